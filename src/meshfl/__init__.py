@@ -1,0 +1,1 @@
+"""Serverless clustered federated learning on a device-to-device mesh."""

@@ -1,0 +1,1 @@
+"""History checker and privacy audit. Imports no protocol logic."""

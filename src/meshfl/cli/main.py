@@ -1,0 +1,59 @@
+"""Command dispatch. Only the invoked command is imported, so that a node starts quickly."""
+
+import importlib
+import os
+import sys
+
+import typer
+
+from meshfl.errors import MeshflError
+
+# The module meshfl.cli.<name>_command defines `run_<name>`, or a Typer `app` with subcommands.
+COMMAND_NAMES = (
+    "demo",
+    "generate",
+    "import",
+    "init",
+    "format",
+    "node",
+    "up",
+    "simulate",
+    "status",
+    "forecast",
+    "export",
+    "dashboard",
+    "report",
+    "verify",
+    "audit",
+    "device",
+    "recover",
+)
+EXIT_ERROR = 2
+
+
+def build_application(command_names: tuple[str, ...] = COMMAND_NAMES) -> typer.Typer:
+    application = typer.Typer(
+        no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
+    )
+    application.callback(help="Clustered federated load forecasting without a server.")(
+        lambda: None
+    )
+    for name in command_names:
+        module = importlib.import_module(f"meshfl.cli.{name}_command")
+        if hasattr(module, "app"):
+            application.add_typer(module.app, name=name)
+        else:
+            application.command(name)(getattr(module, f"run_{name}"))
+    return application
+
+
+def main() -> None:
+    # Nodes are the unit of parallelism. BLAS reads these variables when NumPy is imported.
+    for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
+        os.environ.setdefault(variable, "1")
+    invoked = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
+    try:
+        build_application(invoked or COMMAND_NAMES)(prog_name="meshfl")
+    except (MeshflError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(EXIT_ERROR)

@@ -1,0 +1,1 @@
+"""Coarsening, spectral cuts and the assignment rule. Sees signatures only."""

@@ -1,0 +1,1 @@
+"""The epoch log: quorum, roster, acceptor and record construction (sans-IO)."""

@@ -1,0 +1,1 @@
+"""Fleet directories, readings, importers and synthetic fleets."""

@@ -1,0 +1,1 @@
+"""The device state machine (sans-IO)."""

@@ -1,0 +1,17 @@
+"""Exceptions whose messages are written for users."""
+
+
+class MeshflError(Exception):
+    """An expected failure. The command line prints the message without a traceback."""
+
+
+class InputError(MeshflError):
+    """A file, option or request is invalid. The message names the cause and the fix."""
+
+
+class ProtocolError(MeshflError):
+    """A peer sent a malformed or unauthorized frame. The driver closes that connection."""
+
+
+class StorageError(MeshflError):
+    """A store cannot be read or written: it is full, corrupt or of an unknown format."""

@@ -1,0 +1,1 @@
+"""Fault schedules and churn, shared by the simulator and the launcher."""

@@ -1,0 +1,1 @@
+"""Scheduler, routing and group commit for the devices of one node; shared by both drivers."""

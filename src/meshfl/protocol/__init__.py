@@ -1,0 +1,1 @@
+"""Settings, records, the wire schema and the effects of a device."""

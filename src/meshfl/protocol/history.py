@@ -1,0 +1,170 @@
+"""Schema of a history: what the devices of one node did, one JSON object per line.
+
+Checkers, progress displays and reports read histories; the protocol never does. Hashes are
+hexadecimal. A device's events appear in the order in which they happened, and before any message
+or response that depends on them leaves the node. A restarted node appends to its history.
+"""
+
+from msgspec import Struct
+
+HISTORY_FORMAT_VERSION = 1
+
+
+class BaseEvent(Struct, frozen=True, tag_field="type", cache_hash=True):
+    pass
+
+
+class Boot(BaseEvent, frozen=True, tag="boot"):
+    """The node process started, which implies that all of its devices had stopped."""
+
+    format_version: int
+    fleet_id: str
+    failure_domain: int
+
+
+class Provision(BaseEvent, frozen=True, tag="provision"):
+    """Names the entry's devices, in order."""
+
+    device_ids: tuple[str, ...]
+
+
+class Start(BaseEvent, frozen=True, tag="start"):
+    """The devices started, unconfirmed, with `epoch` on disk (-1 for a blank disk)."""
+
+    epoch: int
+
+
+class Stop(BaseEvent, frozen=True, tag="stop"):
+    """The devices stopped. A crash leaves no such event."""
+
+
+class Persist(BaseEvent, frozen=True, tag="persist"):
+    """A write of the devices became durable. Recorded by the storage layer, after the fsync."""
+
+    epoch: int
+    accepted_hash: str | None
+    model_hashes: tuple[str, ...]
+
+
+class Vote(BaseEvent, frozen=True, tag="vote"):
+    """The devices released an accept vote. `standing` is confirmed, unconfirmed or empty."""
+
+    epoch: int
+    epoch_hash: str
+    standing: str
+
+
+class HeadSummary(Struct, frozen=True):
+    cluster_id: str
+    member_count: int
+    version: int
+    round: int
+    record_hash: str
+    parent_hash: str
+    model_hash: str
+
+
+class Propose(BaseEvent, frozen=True, tag="propose"):
+    """The device, as proposer, sent out a record. `roster` holds half-open index ranges."""
+
+    epoch: int
+    epoch_hash: str
+    parent_hash: str
+    roster: tuple[tuple[int, int], ...]
+    partition_hash: str
+    heads: tuple[HeadSummary, ...]
+
+
+class Decide(BaseEvent, frozen=True, tag="decide"):
+    """The device, as proposer, counted a quorum of accept votes in the previous epoch's roster."""
+
+    epoch: int
+    epoch_hash: str
+    previous_roster: tuple[tuple[int, int], ...]
+
+
+class Commit(BaseEvent, frozen=True, tag="commit"):
+    """The devices hold the epoch durably. `cluster_id` is None while they are unconfirmed."""
+
+    epoch: int
+    epoch_hash: str
+    cluster_id: str | None
+
+
+class Serve(BaseEvent, frozen=True, tag="serve"):
+    """The devices began to serve a version."""
+
+    cluster_id: str
+    version: int
+    round: int
+    model_hash: str
+
+
+class Train(BaseEvent, frozen=True, tag="train"):
+    """The devices began a round's local training under the epoch."""
+
+    epoch: int
+    cluster_id: str
+
+
+class Save(BaseEvent, frozen=True, tag="save"):
+    """The device, as proposer, reported a version saved. `witnesses` holds device identifiers."""
+
+    cluster_id: str
+    version: int
+    round: int
+    model_hash: str
+    witnesses: tuple[str, ...]
+
+
+class WaveEnd(BaseEvent, frozen=True, tag="wave"):
+    """The device, as root of a tree, closed a wave: census, collect, trial or propose."""
+
+    kind: str
+    reply_count: int
+    duration_seconds: float
+    timed_out: bool
+
+
+class Halt(BaseEvent, frozen=True, tag="halt"):
+    """The devices saw conflicting records and stopped."""
+
+    reason: str
+
+
+class Traffic(BaseEvent, frozen=True, tag="traffic"):
+    """Bytes that each of the entry's devices sent since its previous such event.
+
+    Bytes sent before the device first committed a partition are left out.
+    """
+
+    byte_counts: tuple[int, ...]
+
+
+Event = (
+    Boot
+    | Provision
+    | Start
+    | Stop
+    | Persist
+    | Vote
+    | Propose
+    | Decide
+    | Commit
+    | Serve
+    | Train
+    | Save
+    | WaveEnd
+    | Halt
+    | Traffic
+)
+
+
+class Entry(Struct, frozen=True):
+    """One line of a history: an event that happened on each of `devices` (indexes)."""
+
+    # Unix time on real nodes, virtual time in the simulator. No safety check depends on it.
+    time: float
+    node: str
+    devices: list[int]
+    event: Event

@@ -1,0 +1,144 @@
+"""Records of the epoch log. They are immutable and identified by the SHA-256 of their encoding."""
+
+import hashlib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import lru_cache
+
+from msgspec import Struct, msgpack
+from pyroaring import BitMap, FrozenBitMap
+
+
+def compute_hash(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+class Version(Struct, frozen=True, array_like=True, cache_hash=True):
+    """One link of a cluster's chain.
+
+    Round 0 is the origin of a chain and is never served. Its `model_hash` is empty, or names the
+    model that the first round trains from.
+    """
+
+    cluster_id: str
+    version: int = 0
+    round: int = 0
+    model_hash: bytes = b""
+    parent_hash: bytes = b""
+
+    @property
+    def record_hash(self) -> bytes:
+        return compute_hash(msgpack.encode(self))
+
+
+class ClusterEntry(Struct, frozen=True, array_like=True):
+    head: Version
+    # More than half of this many members must answer for the cluster to complete a round.
+    member_count: int
+    # Cut weight over volume on the device-level similarity graph, once measured.
+    conductance_permille: int | None = None
+
+
+class EpochRecord(Struct, frozen=True, array_like=True):
+    number: int
+    parent_hash: bytes
+    # Identifier of the collect wave that produced the record; makes every new record unique.
+    nonce: int
+    roster_hash: bytes
+    partition_hash: bytes
+    # In the order of the partition's cluster identifiers.
+    clusters: tuple[ClusterEntry, ...]
+
+
+class Bundle(Struct, frozen=True, array_like=True):
+    """An encoded EpochRecord with its large parts. A part that the receiver has is None."""
+
+    record: bytes
+    roster: bytes | None
+    partition: bytes | None
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Epoch:
+    """A decoded record with both of its large parts."""
+
+    number: int
+    hash: bytes
+    record: EpochRecord
+    encoded_record: bytes
+    encoded_roster: bytes
+    # Encoded by meshfl.clustering; empty before the bootstrap.
+    partition: bytes
+    roster: FrozenBitMap
+    # Position of each cluster in record.clusters, which is also its bit in a cluster mask.
+    positions: dict[str, int]
+    # Cluster mask of the heads that name each model hash.
+    model_masks: dict[bytes, int]
+
+    def get_head(self, cluster_id: str) -> Version:
+        return self.record.clusters[self.positions[cluster_id]].head
+
+    def build_bundle(self, roster_hash: bytes = b"", partition_hash: bytes = b"") -> Bundle:
+        """Return the bundle for a receiver that holds the parts with the given hashes."""
+        return Bundle(
+            self.encoded_record,
+            None if roster_hash == self.record.roster_hash else self.encoded_roster,
+            None if partition_hash == self.record.partition_hash else self.partition,
+        )
+
+
+@lru_cache(maxsize=64)
+def decode_epoch(encoded_record: bytes, encoded_roster: bytes, partition: bytes) -> Epoch | None:
+    """Return the epoch, or None if a part does not match the hash in the record."""
+    record = msgpack.decode(encoded_record, type=EpochRecord)
+    part_hashes = compute_hash(encoded_roster), compute_hash(partition)
+    if part_hashes != (record.roster_hash, record.partition_hash):
+        return None
+    model_masks: dict[bytes, int] = {}
+    for position, entry in enumerate(record.clusters):
+        if model_hash := entry.head.model_hash:
+            model_masks[model_hash] = model_masks.get(model_hash, 0) | 1 << position
+    return Epoch(
+        number=record.number,
+        hash=compute_hash(encoded_record),
+        record=record,
+        encoded_record=encoded_record,
+        encoded_roster=encoded_roster,
+        partition=partition,
+        roster=FrozenBitMap.deserialize(encoded_roster),
+        positions={entry.head.cluster_id: i for i, entry in enumerate(record.clusters)},
+        model_masks=model_masks,
+    )
+
+
+def open_bundle(bundle: Bundle, base: Epoch) -> Epoch | None:
+    """Decode `bundle`, taking omitted parts from `base`. Return None if those do not match."""
+    return decode_epoch(
+        bundle.record,
+        base.encoded_roster if bundle.roster is None else bundle.roster,
+        base.partition if bundle.partition is None else bundle.partition,
+    )
+
+
+def build_epoch(
+    number: int,
+    roster: Iterable[int],
+    partition: bytes = b"",
+    clusters: tuple[ClusterEntry, ...] = (),
+    parent_hash: bytes = b"",
+    nonce: int = 0,
+) -> Epoch:
+    """Create an epoch. `build_epoch(0, range(device_count))` is a fleet's first."""
+    bitmap = BitMap(roster)
+    bitmap.run_optimize()
+    encoded_roster = bitmap.serialize()
+    record = EpochRecord(
+        number, parent_hash, nonce, compute_hash(encoded_roster), compute_hash(partition), clusters
+    )
+    epoch = decode_epoch(msgpack.encode(record), encoded_roster, partition)
+    assert epoch is not None
+    return epoch
+
+
+# The head of a device with a blank disk. Its empty roster admits no quorum.
+NO_EPOCH = build_epoch(-1, ())

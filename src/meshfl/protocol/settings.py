@@ -1,0 +1,47 @@
+"""Provisioned configuration: the settings of a fleet and the identity of a device."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+MAX_DEVICE_COUNT = 1 << 23
+
+
+class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Settings that are identical on every device of a fleet."""
+
+    fleet_id: str
+    # Fixes the signature's target network and probes, and the initial model.
+    seed: int = 0
+    step_seconds: Annotated[int, Meta(gt=0)] = 900
+    # IANA name; calendar features use it.
+    time_zone: str = "UTC"
+    horizon: Annotated[int, Meta(gt=0)] = 4
+    # "linear", "mlp" or "module:Class".
+    model: str = "linear"
+    # Devices see only this leading fraction of the fleet directory's time range.
+    train_fraction: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    # Time between the starts of two rounds; 0 means back to back.
+    round_interval_seconds: Annotated[float, Meta(ge=0)] = 900.0
+    # Pairwise averaging steps in a round, before the exact sum.
+    gossip_steps: Annotated[int, Meta(ge=0)] = 1
+    # Clusters try each other's models in every round divisible by this; 0 disables the exchange.
+    exchange_interval_rounds: Annotated[int, Meta(ge=0)] = 4
+    # A voter that answers no wave for this long leaves the roster. A shorter timeout tolerates
+    # faster permanent churn; a longer one changes the roster less often during cuts.
+    eviction_timeout_seconds: Annotated[float, Meta(gt=0)] = 1800.0
+    # Relays forward each cluster's sum as soon as it is complete, instead of all sums at once.
+    pipelined_waves: bool = True
+
+
+class DeviceSpec(Struct, frozen=True, array_like=True):
+    """All that a device is told about itself and the mesh."""
+
+    # Position in vote sets; assigned in mesh order and below MAX_DEVICE_COUNT.
+    index: int
+    device_id: str
+    # Indexes of the mesh neighbors.
+    neighbors: tuple[int, ...]
+    # Devices stand for election in ascending rank. Low ranks are central and spread over
+    # failure domains. The rank affects speed only: any device can become the proposer.
+    election_rank: int

@@ -1,0 +1,18 @@
+"""What a device reports about itself to local clients."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from meshfl.protocol.records import Version
+
+State = Literal["bootstrapping", "recovering", "insufficient_history", "training", "paused"]
+
+
+class DeviceStatus(Struct, frozen=True):
+    state: State
+    reason: str | None
+    epoch: int | None
+    cluster_id: str | None
+    serving: Version | None
+    served_model: bytes | None

@@ -1,0 +1,68 @@
+"""The boundary between the protocol and the readings.
+
+Signatures, updates and models are opaque bytes to the protocol. A model is a safetensors file.
+`model=None` stands for the initial model, which the fleet's seed determines. All methods are
+deterministic, and raise ValueError for malformed bytes.
+"""
+
+from collections.abc import Sequence
+from typing import Protocol
+
+
+class Aggregation(Protocol):
+    """Pure functions on updates. They reach no readings, so any device may call them inline."""
+
+    def merge_updates(self, updates: Sequence[bytes]) -> bytes:
+        """Return the weighted sum of two or more updates that were computed from one model."""
+
+    def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
+        """Apply one side of a pairwise gossip exchange: current + (received - sent) / 2.
+
+        The peer applies the opposite change, so the sum over the cluster is preserved.
+        """
+
+    def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
+        """Return the successor of `model` for a cluster's sum, or None if it is not finite."""
+
+    def build_blends(self, candidate: bytes, update: bytes, donors: Sequence[bytes]) -> list[bytes]:
+        """Return at most two mixtures of `candidate` with other clusters' models."""
+
+
+class Workload(Protocol):
+    """Batched kernels over the readings of one node. `devices` holds device indexes.
+
+    The result for a device depends on that device's readings only. It is None if the device has
+    too little history to contribute.
+    """
+
+    @property
+    def aggregation(self) -> Aggregation: ...
+
+    @property
+    def batch_size(self) -> int:
+        """Number of devices for which one call takes about 10 to 20 ms."""
+
+    def compute_signatures(self, devices: Sequence[int]) -> Sequence[bytes | None]: ...
+
+    def compute_updates(
+        self, devices: Sequence[int], model: bytes | None, round_number: int
+    ) -> Sequence[bytes | None]:
+        """Run the local steps of round `round_number` that precede the first gossip step."""
+
+    def refine_updates(
+        self,
+        devices: Sequence[int],
+        model: bytes | None,
+        round_number: int,
+        gossip_step: int,
+        updates: Sequence[bytes],
+    ) -> Sequence[bytes]:
+        """Run the local steps that follow `gossip_step` (from 1), starting from `updates`."""
+
+    def score_models(
+        self, devices: Sequence[int], models: Sequence[bytes]
+    ) -> Sequence[tuple[float, ...] | None]:
+        """Return each device's validation loss under each model: finite, bounded, scale-free."""
+
+    def take_changed_devices(self) -> Sequence[int]:
+        """Return, once, the devices whose signature is outdated by new readings. O(1) if none."""

@@ -1,0 +1,1 @@
+"""Offline evaluation and run reports."""

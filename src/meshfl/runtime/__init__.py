@@ -1,0 +1,1 @@
+"""The real driver: node process, transport, storage and HTTP API."""

@@ -1,0 +1,1 @@
+"""The simulated driver: virtual clock, link and disk models."""
