@@ -1,0 +1,124 @@
+"""Bodies of the HTTP API, shared by the server, the client and the OpenAPI document.
+
+Hashes are hexadecimal SHA-256 digests. Class docstrings appear in the OpenAPI document.
+"""
+
+from datetime import datetime
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+
+from meshfl.protocol.status import State
+
+Timestamp = Annotated[datetime, Meta(tz=True)]
+
+
+class ErrorBody(Struct, frozen=True):
+    """The cause of a failed request."""
+
+    error: str
+
+
+class Serving(Struct, frozen=True):
+    """The model version that a device serves."""
+
+    cluster_id: str
+    version: int
+    round: int
+    model_hash: str
+
+
+class DeviceInfo(Struct, frozen=True):
+    """A device. `epoch` and `cluster_id` are null until it is confirmed."""
+
+    device_id: str
+    state: State
+    reason: str | None
+    epoch: int | None
+    cluster_id: str | None
+    serving: Serving | None
+
+
+class Forecast(Struct, frozen=True):
+    """Load for the steps after `origin`, the timestamp of the last reading used."""
+
+    origin: Timestamp
+    timestamps: list[Timestamp]
+    load_kw: list[float]
+    source: Literal["cluster", "local"]
+    stale: bool
+    serving: Serving | None
+
+
+class Reading(Struct, frozen=True):
+    """Mean load in the interval that starts at `timestamp`. A null `load_kw` is a gap."""
+
+    timestamp: Timestamp
+    load_kw: float | None
+
+
+class SavedVersion(Struct, frozen=True):
+    """A saved version. `parent_hash` is the `record_hash` of the previous round."""
+
+    cluster_id: str
+    version: int
+    round: int
+    record_hash: str
+    parent_hash: str
+    model_hash: str
+    witnesses: list[str]
+
+
+class ClusterInfo(Struct, frozen=True):
+    """A cluster and the head of its chain. Round 0 means that it has no version yet."""
+
+    cluster_id: str
+    member_count: int
+    version: int
+    round: int
+    record_hash: str
+    parent_hash: str
+    model_hash: str
+    conductance: float | None
+    validation_loss: float | None
+
+
+class FleetInfo(Struct, frozen=True):
+    """The newest epoch known to a node. `epoch` is -1 on a blank data directory."""
+
+    fleet_id: str
+    epoch: int
+    epoch_hash: str
+    roster_size: int
+    clusters: list[ClusterInfo]
+    cut_certificates: list[dict[str, Any]]
+
+
+class DeviceGroup(Struct, frozen=True):
+    """The devices of a node that agree in all other fields. Stopped ones are "stopped"."""
+
+    state: State | Literal["stopped"]
+    reason: str | None
+    epoch: int | None
+    cluster_id: str | None
+    serving: Serving | None
+    device_count: int
+
+
+class DeviceColumns(Struct, frozen=True):
+    """One element per device. `sent_bytes` counts from the start of the node process."""
+
+    device_ids: list[str]
+    group_indexes: list[int]
+    sent_bytes: list[int]
+
+
+class NodeSummary(Struct, frozen=True):
+    """A node's devices, grouped by status. `devices` is null unless it was requested."""
+
+    name: str
+    fleet_id: str
+    epoch: int
+    proposer_ids: list[str]
+    groups: list[DeviceGroup]
+    devices: DeviceColumns | None = None
