@@ -1,0 +1,215 @@
+"""Provisioning plan from a topology: device indexes, each node's region and election ranks."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.errors import InputError
+from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
+
+Integers = NDArray[np.integer[Any]]
+Coordinates = NDArray[np.floating[Any]]
+# A scipy.sparse.csr_array. SciPy is imported on first use.
+Graph = Any
+
+EMBEDDING_LANDMARK_COUNT = 6
+MAX_CENTER_SWEEPS = 12
+HILBERT_BITS = 10
+
+
+class Topology(Protocol):
+    """The part of a fleet that placement reads. A row is a position in `device_ids`."""
+
+    @property
+    def device_ids(self) -> Sequence[str]: ...
+
+    @property
+    def positions(self) -> Coordinates | None: ...
+
+    @property
+    def links(self) -> Integers: ...
+
+
+@dataclass(frozen=True)
+class Placement:
+    """All per-device sequences are in index order."""
+
+    # Fleet row of each index.
+    rows: Integers
+    device_ids: list[str]
+    node_ranges: list[range]
+    failure_domains: tuple[int, ...]
+    election_ranks: Integers
+    # The neighbors of index i are neighbor_indexes[neighbor_offsets[i] : neighbor_offsets[i + 1]].
+    neighbor_offsets: Integers
+    neighbor_indexes: Integers
+
+    def get_neighbors(self, index: int) -> tuple[int, ...]:
+        return tuple(self._get_link_targets(range(index, index + 1)).tolist())
+
+    def build_specs(self, node: int) -> list[DeviceSpec]:
+        return [
+            DeviceSpec(i, self.device_ids[i], self.get_neighbors(i), int(self.election_ranks[i]))
+            for i in self.node_ranges[node]
+        ]
+
+    def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
+        """Return the node that hosts each of `indexes`."""
+        return np.searchsorted([hosted.stop for hosted in self.node_ranges], indexes, side="right")
+
+    def get_peer_nodes(self, node: int) -> list[int]:
+        """Return the other nodes that host a mesh neighbor of one of the node's devices."""
+        hosted = self.node_ranges[node]
+        targets = self._get_link_targets(hosted)
+        remote = targets[(targets < hosted.start) | (targets >= hosted.stop)]
+        return [int(peer) for peer in np.unique(self.get_nodes(remote))]
+
+    def _get_link_targets(self, indexes: range) -> Integers:
+        offsets = self.neighbor_offsets
+        return self.neighbor_indexes[offsets[indexes.start] : offsets[indexes.stop]]
+
+
+def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement:
+    """Divide the mesh into one compact region of equal size per entry of `failure_domains`."""
+    device_count, node_count = len(fleet.device_ids), len(failure_domains)
+    if device_count > MAX_DEVICE_COUNT:
+        raise InputError(f"the fleet has {device_count} devices; the limit is {MAX_DEVICE_COUNT}")
+    if not 1 <= node_count <= device_count:
+        raise InputError(
+            f"cannot place {device_count} devices on {node_count} nodes; "
+            f"use between 1 and {device_count} nodes"
+        )
+    links = np.asarray(fleet.links).reshape(-1, 2)
+    coordinates = fleet.positions
+    if coordinates is None or not np.isfinite(coordinates).all() or not coordinates.std(0).any():
+        coordinates = _embed_graph(links, device_count)
+    boundaries = [device_count * node // node_count for node in range(node_count + 1)]
+    rows = _order_regions(coordinates, np.arange(device_count), boundaries)
+    graph = _build_graph(np.argsort(rows)[links], device_count)
+    device_ids = fleet.device_ids
+    return Placement(
+        rows=rows,
+        device_ids=[device_ids[row] for row in rows.tolist()],
+        node_ranges=[range(start, stop) for start, stop in pairwise(boundaries)],
+        failure_domains=tuple(failure_domains),
+        election_ranks=_rank_candidates(graph, np.repeat(failure_domains, np.diff(boundaries))),
+        neighbor_offsets=graph.indptr,
+        neighbor_indexes=graph.indices,
+    )
+
+
+def _build_graph(links: Integers, device_count: int) -> Graph:
+    """Return the symmetric adjacency matrix, without loops or duplicate links."""
+    from scipy.sparse import csr_array
+
+    sources, targets = links[links[:, 0] != links[:, 1]].astype(np.int32).T
+    endpoints = np.concatenate([sources, targets]), np.concatenate([targets, sources])
+    return csr_array((np.ones(2 * len(sources)), endpoints), shape=(device_count, device_count))
+
+
+def _label_components(graph: Graph) -> Integers:
+    from scipy.sparse.csgraph import connected_components
+
+    # Strong components need no transpose, and equal the weak ones in a symmetric graph.
+    labels: Integers = connected_components(graph, connection="strong")[1]
+    return labels
+
+
+def _measure_hops(graph: Graph, source: int) -> Integers:
+    """Return each device's hop distance from `source`, or -1 if it is unreachable."""
+    from scipy.sparse.csgraph import breadth_first_order
+
+    order, predecessors = breadth_first_order(graph, source)
+    predecessors[source] = source
+    positions = np.empty(graph.shape[0], np.int32)
+    positions[order] = np.arange(len(order))
+    # Pointer jumping gives the depths in the search tree in a logarithmic number of passes.
+    ancestors = positions[predecessors[order]]
+    depths = np.minimum(np.arange(len(order)), 1)
+    while ancestors[-1]:
+        depths += depths[ancestors]
+        ancestors = ancestors[ancestors]
+    hops = np.full(graph.shape[0], -1)
+    hops[order] = depths
+    return hops
+
+
+def _embed_graph(links: Integers, device_count: int) -> Coordinates:
+    """Return hop distances to mutually distant landmarks, with the components joined in a chain."""
+    graph = _build_graph(links, device_count)
+    representatives = np.unique(_label_components(graph), return_index=True)[1]
+    if len(representatives) > 1:
+        chain = np.column_stack([representatives[:-1], representatives[1:]])
+        graph = graph + _build_graph(chain, device_count)
+    columns = [_measure_hops(graph, 0)]
+    for _ in range(EMBEDDING_LANDMARK_COUNT):
+        columns.append(_measure_hops(graph, int(np.min(columns[1:] or columns, axis=0).argmax())))
+    return np.column_stack(columns[1:]).astype(np.float64)
+
+
+def _project_on_principal_axes(coordinates: Coordinates) -> Coordinates:
+    centered = coordinates - coordinates.mean(axis=0)
+    projected: Coordinates = centered @ np.linalg.eigh(centered.T @ centered)[1][:, :-3:-1]
+    return projected
+
+
+def _order_regions(coordinates: Coordinates, rows: Integers, boundaries: list[int]) -> Integers:
+    """Order `rows` by recursive bisection at `boundaries`, then along a curve in each region."""
+    points = coordinates[rows]
+    if points.shape[1] > 2:
+        points = _project_on_principal_axes(points)
+    if len(boundaries) == 2:
+        return rows[np.argsort(_compute_hilbert_keys(points), kind="stable")]
+    rows = rows[np.argsort(points[:, points.var(axis=0).argmax()], kind="stable")]
+    middle = len(boundaries) // 2
+    lower_count = boundaries[middle] - boundaries[0]
+    lower = _order_regions(coordinates, rows[:lower_count], boundaries[: middle + 1])
+    upper = _order_regions(coordinates, rows[lower_count:], boundaries[middle:])
+    return np.concatenate([lower, upper])
+
+
+def _compute_hilbert_keys(points: Coordinates) -> Integers:
+    """Return each point's position along a Hilbert curve over the points' bounding square."""
+    offsets = points - points.min(axis=0)
+    x, y = (offsets / (offsets.max() or 1) * (2**HILBERT_BITS - 1)).astype(np.int64).T
+    keys = np.zeros(len(points), np.int64)
+    for bit in reversed(range(HILBERT_BITS)):
+        x_bit, y_bit = x >> bit & 1, y >> bit & 1
+        keys = keys << 2 | (3 * x_bit) ^ y_bit
+        reflection = -(x_bit & ~y_bit)
+        x, y = np.where(y_bit, x, y ^ reflection), np.where(y_bit, y, x ^ reflection)
+    return keys
+
+
+def _order_by_centrality(graph: Graph) -> Integers:
+    """Order indexes by a lower bound on eccentricity, the largest component first.
+
+    Each sweep adds the device farthest from the best candidate as a landmark. The candidate is a
+    center once its bound equals its eccentricity.
+    """
+    labels = _label_components(graph)
+    component_sizes = np.bincount(labels)
+    is_detached = labels != component_sizes.argmax()
+    bounds = np.where(is_detached, 2 * len(labels) - component_sizes[labels], 0)
+    squared_hops = np.zeros(len(labels), np.int64)
+    for _ in range(MAX_CENTER_SWEEPS):
+        candidates = np.flatnonzero(bounds == bounds.min())
+        center = int(candidates[squared_hops[candidates].argmin()])
+        center_hops = _measure_hops(graph, center)
+        if center_hops.max() == bounds[center]:
+            break
+        landmark_hops = _measure_hops(graph, int(center_hops.argmax()))
+        bounds = np.maximum(bounds, landmark_hops)
+        squared_hops += landmark_hops**2
+    return np.lexsort((squared_hops, bounds))
+
+
+def _rank_candidates(graph: Graph, device_domains: Integers) -> Integers:
+    """Rank the most central device of each failure domain first, then the rest by centrality."""
+    order = _order_by_centrality(graph)
+    leading = np.sort(np.unique(device_domains[order], return_index=True)[1])
+    return np.argsort(np.concatenate([order[leading], np.delete(order, leading)]))
