@@ -1,0 +1,172 @@
+"""A typed, blocking client of one node's HTTP API."""
+
+import ipaddress
+import ssl
+from collections.abc import Iterable
+from contextlib import closing
+from functools import cache
+from http import HTTPStatus
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import SplitResult, quote, urlsplit
+
+import msgspec
+
+from meshfl.client.schema import (
+    DeviceInfo,
+    ErrorBody,
+    FleetInfo,
+    Forecast,
+    NodeSummary,
+    Reading,
+    SavedVersion,
+)
+from meshfl.errors import InputError, MeshflError
+from meshfl.protocol.records import compute_hash
+
+DEFAULT_TIMEOUT_SECONDS = 5.0
+
+Body = TypeVar("Body")
+
+
+class NodeError(MeshflError):
+    """A request failed. `status` is the HTTP status, or None if no valid response arrived."""
+
+    def __init__(self, url: str, cause: str, status: int | None = None) -> None:
+        super().__init__(f"{url}: {cause}")
+        self.cause = cause
+        self.status = status
+
+
+def parse_url(url: str) -> SplitResult:
+    try:
+        parts = urlsplit(url)
+        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
+            return parts
+    except ValueError:
+        pass
+    raise InputError(f"invalid node URL {url!r}: expected http://HOST:PORT or https://HOST:PORT")
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+@cache
+def load_tls_context(ca_file: Path | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InputError(f"cannot load the CA certificate {ca_file}: {error}") from error
+
+
+def build_device_path(device_id: str) -> str:
+    return f"/v1/devices/{quote(device_id, safe='')}"
+
+
+class NodeClient:
+    """Thread-safe: each request uses its own connection. Methods raise NodeError.
+
+    `ca_file` is the certificate that signed the node's; the default is the system's trust store.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        token: str | None = None,
+        ca_file: Path | str | None = None,
+        *,
+        name: str | None = None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self.url = url.rstrip("/")
+        self.name = name or self.url
+        self.timeout_seconds = timeout_seconds
+        self._parts = parse_url(self.url)
+        self._headers = {"Content-Type": "application/json"}
+        self._tls_context = None
+        if self._parts.scheme == "https":
+            self._tls_context = load_tls_context(Path(ca_file) if ca_file else None)
+        elif token and not is_loopback(self._parts.hostname or ""):
+            raise InputError(f"{url} would receive the token unencrypted; use an https:// URL")
+        if token:
+            if not (token.isascii() and token.isprintable()):
+                raise InputError("the token must be one line of printable ASCII characters")
+            self._headers["Authorization"] = f"Bearer {token}"
+
+    def get_fleet(self) -> FleetInfo:
+        return self._get_json("/v1/fleet", FleetInfo)
+
+    def get_summary(self, *, with_devices: bool = False) -> NodeSummary:
+        return self._get_json("/v1/summary" + "?devices=true" * with_devices, NodeSummary)
+
+    def list_devices(self) -> list[DeviceInfo]:
+        return self._get_json("/v1/devices", list[DeviceInfo])
+
+    def get_device(self, device_id: str) -> DeviceInfo:
+        return self._get_json(build_device_path(device_id), DeviceInfo)
+
+    def get_forecast(self, device_id: str) -> Forecast:
+        return self._get_json(f"{build_device_path(device_id)}/forecast", Forecast)
+
+    def post_readings(self, device_id: str, readings: Iterable[Reading]) -> None:
+        """Return once the readings are durable. Safe to repeat after a NodeError."""
+        body = msgspec.json.encode(list(readings))
+        self.send_request("POST", f"{build_device_path(device_id)}/readings", body)
+
+    def get_served_model(self, device_id: str) -> bytes:
+        return self.send_request("GET", f"{build_device_path(device_id)}/model")
+
+    def list_versions(self, *, limit: int | None = None) -> list[SavedVersion]:
+        """Return the versions saved on this node, or only the newest `limit` of them."""
+        query = "" if limit is None else f"?limit={limit}"
+        return self._get_json(f"/v1/versions{query}", list[SavedVersion])
+
+    def get_model(self, model_hash: str) -> bytes:
+        """Return a saved model as a safetensors file, checked against `model_hash`."""
+        model = self.send_request("GET", f"/v1/models/{quote(model_hash, safe='')}")
+        if compute_hash(model).hex() != model_hash.lower():
+            raise NodeError(self.url, f"the response does not match model_hash {model_hash}")
+        return model
+
+    def is_ready(self) -> bool:
+        try:
+            self.send_request("GET", "/readyz")
+        except NodeError:
+            return False
+        return True
+
+    def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        """Return the body of a 2xx response. Follows no redirect and uses no proxy."""
+        try:
+            with closing(self._create_connection()) as connection:
+                connection.request(method, self._parts.path + path, body, self._headers)
+                response = connection.getresponse()
+                content = response.read()
+        except TimeoutError as error:
+            raise NodeError(self.url, f"no response within {self.timeout_seconds:g} s") from error
+        except (OSError, HTTPException) as error:
+            raise NodeError(self.url, getattr(error, "strerror", None) or repr(error)) from error
+        if response.status < HTTPStatus.MULTIPLE_CHOICES:
+            return content
+        try:
+            cause = msgspec.json.decode(content, type=ErrorBody).error
+        except msgspec.DecodeError:
+            cause = response.reason
+        raise NodeError(self.url, f"{cause} (HTTP {response.status})", response.status)
+
+    def _create_connection(self) -> HTTPConnection:
+        address, timeout = self._parts.netloc, self.timeout_seconds
+        if self._tls_context is None:
+            return HTTPConnection(address, timeout=timeout)
+        return HTTPSConnection(address, timeout=timeout, context=self._tls_context)
+
+    def _get_json(self, path: str, body_type: type[Body]) -> Body:
+        try:
+            return msgspec.json.decode(self.send_request("GET", path), type=body_type)
+        except msgspec.DecodeError as error:
+            raise NodeError(self.url, f"invalid response to GET {path}: {error}") from error
