@@ -1,0 +1,326 @@
+"""Follows a run through its history entries: who serves what, and when each round completed.
+
+A device is *connected* while it runs in the mesh component that holds a majority of the roster.
+A device that has not started yet counts as connected, so that a slow start delays the rounds. A
+device that restarted counts again once it is confirmed, or after RECOVERY_ROUND_LIMIT rounds.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.protocol import history
+from meshfl.report.topology import CutPredicate, Indexes, ObservedTopology
+
+COMPLETION_PERCENT = 99
+RECOVERY_ROUND_LIMIT = 3
+
+# Bits of a device's exclusion mask. It is connected while the mask is zero.
+_STOPPED, _PAUSED, _RECOVERING, _ISOLATED = 1, 2, 4, 8
+_DEVICE_STATE = np.dtype(
+    [
+        ("exclusions", np.uint8),
+        ("has_started", np.bool_),
+        # Round being served; 0 for none.
+        ("round", np.int32),
+        # One more than the position in RunObserver.versions of the version served last; 0 for none.
+        ("version_number", np.int32),
+        ("byte_count", np.int64),
+    ],
+    align=True,
+)
+
+
+@dataclass(frozen=True)
+class ServedVersion:
+    cluster_id: str
+    version: int
+    round: int
+    model_hash: str
+    first_served_seconds: float
+
+
+@dataclass(frozen=True)
+class CompletedRound:
+    """99% of connected devices served `round` or later at `elapsed_seconds`."""
+
+    round: int
+    start_seconds: float
+    elapsed_seconds: float
+    connected_count: int
+    cluster_ids: frozenset[str]
+    # RunObserver.get_served_positions() at that time; kept for the first `snapshot_limit` rounds.
+    served_positions: NDArray[np.int32] | None
+
+
+class RunObserver:
+    """Consumes the entries of all nodes, roughly in time order.
+
+    `device_ids` and `links` (pairs of rows) are those of the fleet directory. Arguments named
+    `time` are on the clock of the entries. Results are in seconds since `start_time`, which
+    defaults to the time of the first entry.
+    """
+
+    def __init__(
+        self,
+        device_ids: Sequence[str],
+        links: Indexes,
+        *,
+        start_time: float | None = None,
+        snapshot_limit: int = 64,
+    ) -> None:
+        self.topology = ObservedTopology(device_ids, links)
+        self.start_time = start_time
+        self.elapsed_seconds = 0.0
+        self.epoch = 0
+        self.heads: tuple[history.HeadSummary, ...] = ()
+        self.proposer_node: str | None = None
+        self.proposer_device: int | None = None
+        self.bootstrap_seconds: float | None = None
+        self.completed_round = 0
+        self.rounds: list[CompletedRound] = []
+        self.versions: list[ServedVersion] = []
+        self.saves: dict[str, list[tuple[float, history.Save]]] = {}
+        self.waves: list[tuple[float, history.WaveEnd]] = []
+        # Injected faults and other events that a driver wants shown: (seconds, text).
+        self.annotations: list[tuple[float, str]] = []
+        self.halt_reasons: list[str] = []
+        self.node_devices: dict[str, Indexes] = {}
+        self.connected_count = len(device_ids)
+        # Connected devices that serve a round above completed_round.
+        self.ahead_count = 0
+        self._devices = np.zeros(len(device_ids), _DEVICE_STATE)
+        self._roster_size = len(device_ids)
+        self._snapshot_limit = snapshot_limit
+        self._is_resumed = False
+        self._is_topology_stale = True
+        self._proposals: dict[str, history.Propose] = {}
+        self._version_numbers: dict[history.Serve, int] = {}
+        self._round_epochs: dict[int, int] = {}
+        self._training_start_seconds: dict[int, float] = {}
+        self._recovery_deadlines: dict[int, list[Indexes]] = {}
+
+    @property
+    def device_count(self) -> int:
+        return len(self._devices)
+
+    @property
+    def has_majority(self) -> bool:
+        return 2 * self.connected_count > self._roster_size
+
+    def get_running_count(self) -> int:
+        is_stopped = self._devices["exclusions"] & (_STOPPED | _PAUSED) != 0
+        return int(np.count_nonzero(self._devices["has_started"] & ~is_stopped))
+
+    def get_byte_counts(self) -> NDArray[np.int64]:
+        """Return the bytes that each device sent after the bootstrap."""
+        return self._devices["byte_count"].copy()
+
+    def get_served_positions(self) -> NDArray[np.int32]:
+        """Return the position in `versions` of the version each device served last, or -1."""
+        return np.asarray(self._devices["version_number"] - 1)
+
+    def get_saved_seconds(self, completed: CompletedRound) -> float | None:
+        """Return when the last of a round's clusters reported it saved, or None if one has not."""
+        current_ids = {head.cluster_id for head in self.heads}
+        saved_seconds = []
+        for cluster_id in completed.cluster_ids:
+            saves = self.saves.get(cluster_id, ())
+            seconds = next((at for at, save in saves if save.round >= completed.round), None)
+            if seconds is not None:
+                saved_seconds.append(seconds)
+            elif cluster_id in current_ids or not current_ids:
+                return None
+        return max(saved_seconds, default=completed.elapsed_seconds)
+
+    def has_finished_round(self, round_number: int) -> bool:
+        """Return whether `round_number` or a later round is both completed and saved."""
+        return self.completed_round >= round_number and any(
+            self.get_saved_seconds(completed) is not None
+            for completed in self.rounds[round_number - self.completed_round - 1 :]
+        )
+
+    def add_entries(self, entries: Iterable[history.Entry]) -> None:
+        for entry in entries:
+            self.add_entry(entry)
+
+    def add_entry(self, entry: history.Entry) -> None:
+        seconds = self._advance_clock(entry.time)
+        match event := entry.event:
+            case history.Vote() | history.Persist():
+                pass
+            case history.Train():
+                self._training_start_seconds.setdefault(event.epoch, seconds)
+            case history.Commit():
+                if self._recovery_deadlines and event.cluster_id is not None:
+                    self._update_devices(entry.devices, cleared=_RECOVERING)
+            case history.Serve():
+                self._record_serve(entry.devices, event, seconds)
+            case history.WaveEnd():
+                self.waves.append((seconds, event))
+                self._complete_rounds()
+            case history.Propose():
+                self._proposals[event.epoch_hash] = event
+            case history.Decide():
+                self._record_decision(entry, event, seconds)
+            case history.Save():
+                self.saves.setdefault(event.cluster_id, []).append((seconds, event))
+            case history.Provision():
+                self._record_provision(entry, event)
+            case history.Start():
+                self._record_start(np.array(entry.devices, int), event)
+            case history.Stop():
+                self.stop_devices(entry.devices)
+            case history.Halt():
+                self.halt_reasons.append(f"{entry.node}: {event.reason}")
+                self.stop_devices(entry.devices)
+            case history.Boot():
+                self.stop_node(entry.node)
+            case history.Traffic():
+                self._devices["byte_count"][entry.devices] += np.array(event.byte_counts, int)
+
+    def add_annotation(self, text: str, time: float) -> None:
+        self.annotations.append((self._advance_clock(time), text))
+
+    def stop_devices(self, devices: Indexes | list[int]) -> None:
+        self._update_devices(devices, added=_STOPPED, cleared=_PAUSED, served_round=0)
+        self._is_topology_stale = True
+
+    def stop_node(self, node: str) -> None:
+        """Record a crash, which leaves no entry. Add the node's remaining entries first."""
+        if node in self.node_devices:
+            self.stop_devices(self.node_devices[node])
+
+    def set_node_paused(self, node: str, is_paused: bool) -> None:
+        """Record that a node cannot make progress for now, or that it can again."""
+        if node in self.node_devices:
+            added, cleared = (_PAUSED, 0) if is_paused else (0, _PAUSED)
+            self._update_devices(self.node_devices[node], added=added, cleared=cleared)
+            self._refresh_topology()
+
+    def set_cut(self, is_link_cut: CutPredicate | None) -> None:
+        """Replace the known cuts. A link that fails in either direction is cut; None heals all."""
+        self.topology.is_link_cut = is_link_cut
+        self._refresh_topology()
+
+    def _advance_clock(self, time: float) -> float:
+        if self.start_time is None:
+            self.start_time = time
+        seconds = time - self.start_time
+        self.elapsed_seconds = max(self.elapsed_seconds, seconds)
+        return seconds
+
+    def _record_provision(self, entry: history.Entry, event: history.Provision) -> None:
+        missing_count = max(entry.devices, default=-1) + 1 - self.device_count
+        if missing_count > 0:
+            # An enrolled device joins as a restarted one does.
+            enrolled = np.zeros(missing_count, _DEVICE_STATE)
+            enrolled["exclusions"], enrolled["has_started"] = _STOPPED, True
+            self._devices = np.concatenate([self._devices, enrolled])
+        self.topology.name_devices(entry.devices, event.device_ids)
+        known = self.node_devices.get(entry.node, np.empty(0, int))
+        self.node_devices[entry.node] = np.union1d(known, np.array(entry.devices, int))
+
+    def _record_start(self, devices: Indexes, event: history.Start) -> None:
+        restarted = devices[self._devices["has_started"][devices]]
+        self._is_resumed |= event.epoch > 0 and len(restarted) < len(devices)
+        self._devices["has_started"][devices] = True
+        self._update_devices(devices, cleared=_STOPPED | _PAUSED | _ISOLATED, served_round=0)
+        self._is_topology_stale = True
+        if len(restarted):
+            self._update_devices(restarted, added=_RECOVERING)
+            deadline = self.completed_round + RECOVERY_ROUND_LIMIT
+            self._recovery_deadlines.setdefault(deadline, []).append(restarted)
+
+    def _record_decision(self, entry: history.Entry, event: history.Decide, seconds: float) -> None:
+        proposal = self._proposals.pop(event.epoch_hash, None)
+        if proposal is None or event.epoch < self.epoch:
+            return
+        self.epoch, self.heads = event.epoch, proposal.heads
+        self.proposer_node, self.proposer_device = entry.node, entry.devices[0]
+        self._roster_size = sum(end - start for start, end in proposal.roster)
+        if self.bootstrap_seconds is None and self.heads:
+            self.bootstrap_seconds = seconds
+        # Once per epoch instead of once per stopped device, because it visits every link.
+        if self._is_topology_stale:
+            self._refresh_topology()
+            self._complete_rounds()
+
+    def _record_serve(self, devices: list[int], event: history.Serve, seconds: float) -> None:
+        if event not in self._version_numbers:
+            self.versions.append(
+                ServedVersion(
+                    event.cluster_id, event.version, event.round, event.model_hash, seconds
+                )
+            )
+            self._version_numbers[event] = len(self.versions)
+            self._round_epochs[event.round] = event.version
+        indexes = np.array(devices, int)
+        self._devices["version_number"][indexes] = self._version_numbers[event]
+        self._update_devices(indexes, cleared=_RECOVERING, served_round=event.round)
+        self._complete_rounds()
+
+    def _update_devices(
+        self,
+        devices: Indexes | list[int],
+        *,
+        added: int = 0,
+        cleared: int = 0,
+        served_round: int | None = None,
+    ) -> None:
+        """Change exclusion bits and the served round, and adjust the counts in O(len(devices))."""
+        states = self._devices[devices]
+        connected_before, ahead_before = self._count_devices(states)
+        states["exclusions"] = states["exclusions"] & (0xFF ^ cleared) | added
+        if served_round is not None:
+            states["round"] = served_round
+        self._devices[devices] = states
+        connected_after, ahead_after = self._count_devices(states)
+        self.connected_count += connected_after - connected_before
+        self.ahead_count += ahead_after - ahead_before
+
+    def _count_devices(self, states: NDArray[np.void]) -> tuple[int, int]:
+        rounds = states["round"][states["exclusions"] == 0]
+        return len(rounds), int(np.count_nonzero(rounds > self.completed_round))
+
+    def _refresh_topology(self) -> None:
+        exclusions = self._devices["exclusions"]
+        exclusions &= 0xFF ^ _ISOLATED
+        is_running = exclusions & (_STOPPED | _PAUSED) == 0
+        exclusions[self.topology.find_isolated_devices(is_running)] |= _ISOLATED
+        self.connected_count, self.ahead_count = self._count_devices(self._devices)
+        self._is_topology_stale = False
+
+    def _is_next_round_complete(self) -> bool:
+        threshold = COMPLETION_PERCENT * self.connected_count
+        return self.has_majority and 100 * self.ahead_count >= threshold
+
+    def _complete_rounds(self) -> None:
+        while self._is_next_round_complete():
+            self.completed_round += 1
+            _, self.ahead_count = self._count_devices(self._devices)
+            is_from_earlier_run = (
+                self._is_resumed and not self.rounds and self._is_next_round_complete()
+            )
+            if not is_from_earlier_run:
+                self.rounds.append(self._build_completed_round())
+            for devices in self._recovery_deadlines.pop(self.completed_round, ()):
+                self._update_devices(devices, cleared=_RECOVERING)
+
+    def _build_completed_round(self) -> CompletedRound:
+        positions = self.get_served_positions()
+        is_counted = self._devices["exclusions"] == 0
+        counted = positions[is_counted & (self._devices["round"] >= self.completed_round)]
+        previous_seconds = self.rounds[-1].elapsed_seconds if self.rounds else 0.0
+        # A version is trained under the epoch that precedes it.
+        training_epoch = self._round_epochs.get(self.completed_round, 0) - 1
+        return CompletedRound(
+            round=self.completed_round,
+            start_seconds=self._training_start_seconds.get(training_epoch, previous_seconds),
+            elapsed_seconds=self.elapsed_seconds,
+            connected_count=self.connected_count,
+            cluster_ids=frozenset(self.versions[i].cluster_id for i in np.unique(counted)),
+            served_positions=positions if len(self.rounds) < self._snapshot_limit else None,
+        )

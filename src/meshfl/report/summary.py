@@ -1,0 +1,204 @@
+"""The report of a run, from either driver."""
+
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.data.fleet import Fleet
+from meshfl.errors import MeshflError
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.observer import RunObserver
+
+REPORT_FORMAT_VERSION = 1
+ERROR_NAMES = ("served", "cluster", "local", "global", "persistence")
+# Larger fleets are evaluated on a sample of this size, unless predictions are written.
+MAX_EVALUATED_DEVICES = 20_000
+
+# Returns the model with a hexadecimal hash, or None if no node holds it.
+ModelReader = Callable[[str], bytes | None]
+
+
+def write_outputs(
+    observer: RunObserver,
+    fleet: Fleet,
+    settings: FleetSettings,
+    read_model: ModelReader,
+    *,
+    report_path: Path | None,
+    predictions_path: Path | None = None,
+    extra_fields: Mapping[str, Any] | None = None,
+) -> dict[str, Any]:
+    """Write the files of --report and --predictions, where given, and return the summary."""
+    summary = build_summary(observer, fleet) | dict(extra_fields or {})
+    if report_path is not None or predictions_path is not None:
+        summary |= evaluate_run(observer, fleet, settings, read_model, predictions_path)
+    if report_path is not None:
+        write_json_report(report_path, summary)
+    return summary
+
+
+def write_json_report(path: Path, summary: Mapping[str, Any]) -> None:
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
+
+
+def build_summary(observer: RunObserver, fleet: Fleet) -> dict[str, Any]:
+    """Return the report's fields that need no readings. Each error is None."""
+    byte_rates = observer.get_byte_counts() / max(len(observer.rounds), 1)
+    wave_seconds: dict[str, list[float]] = {}
+    for _, wave in observer.waves:
+        wave_seconds.setdefault(wave.kind, []).append(wave.duration_seconds)
+    return {
+        "format_version": REPORT_FORMAT_VERSION,
+        "device_count": observer.device_count,
+        "node_count": len(observer.node_devices),
+        "epoch": observer.epoch,
+        "clusters": [
+            {
+                "cluster_id": head.cluster_id,
+                "member_count": head.member_count,
+                "version": head.version,
+                "round": head.round,
+                "saved_round": max(
+                    (save.round for _, save in observer.saves.get(head.cluster_id, ())), default=0
+                ),
+                "model_hash": head.model_hash,
+            }
+            for head in observer.heads
+        ],
+        "adjusted_rand_index": score_clusters(observer, fleet),
+        "bootstrap_seconds": observer.bootstrap_seconds,
+        "rounds": [
+            {
+                "round": completed.round,
+                "start_seconds": completed.start_seconds,
+                "elapsed_seconds": completed.elapsed_seconds,
+                "saved_seconds": observer.get_saved_seconds(completed),
+                "connected_count": completed.connected_count,
+            }
+            for completed in observer.rounds
+        ],
+        "round_seconds": compute_percentiles(
+            [completed.elapsed_seconds - completed.start_seconds for completed in observer.rounds]
+        ),
+        "wave_seconds": {
+            kind: compute_percentiles(durations) | {"count": len(durations)}
+            for kind, durations in wave_seconds.items()
+        },
+        "bytes_per_device_round": {
+            "mean": round(byte_rates.mean()),
+            "max": round(byte_rates.max()),
+        },
+        "events": [{"seconds": seconds, "text": text} for seconds, text in observer.annotations],
+        "error": dict.fromkeys(ERROR_NAMES),
+    }
+
+
+def evaluate_run(
+    observer: RunObserver,
+    fleet: Fleet,
+    settings: FleetSettings,
+    read_model: ModelReader,
+    predictions_path: Path | None = None,
+) -> dict[str, Any]:
+    """Return the report's error fields; none without a held-out range or a served model."""
+    from meshfl.report.evaluation import evaluate_models
+
+    served = collect_served_models(observer, observer.get_served_positions(), read_model)
+    if settings.train_fraction == 1 or not served:
+        return {}
+    evaluation = evaluate_models(
+        fleet,
+        settings,
+        served,
+        predictions_path=predictions_path,
+        max_devices=MAX_EVALUATED_DEVICES if predictions_path is None else None,
+    )
+    return {"error": dict(evaluation.error)}
+
+
+def collect_served_models(
+    observer: RunObserver, served_positions: NDArray[np.int32], read_model: ModelReader
+) -> dict[int, tuple[str, bytes]]:
+    """Return the cluster identifier and the model of each fleet row that serves one."""
+    row_positions = get_row_positions(observer, served_positions)
+    rows = np.flatnonzero(row_positions >= 0)
+    models = {}
+    for position in np.unique(row_positions[rows]).tolist():
+        version = observer.versions[position]
+        model = read_model(version.model_hash)
+        if model is None:
+            raise MeshflError(
+                f"no data directory holds version {version.version} of cluster "
+                f"{version.cluster_id} (model {version.model_hash})"
+            )
+        models[position] = version.cluster_id, model
+    pairs = zip(rows.tolist(), row_positions[rows].tolist(), strict=True)
+    return {row: models[position] for row, position in pairs}
+
+
+def get_row_positions(
+    observer: RunObserver, served_positions: NDArray[np.int32]
+) -> NDArray[np.int32]:
+    """Reorder `served_positions` from device indexes to the rows of the fleet directory."""
+    indexes = observer.topology.row_indexes
+    return np.where(indexes >= 0, served_positions[indexes], -1)
+
+
+def get_row_clusters(observer: RunObserver) -> list[str | None]:
+    """Return the cluster of the version that each fleet row served last."""
+    # Position -1 selects the trailing None.
+    cluster_ids = [*(version.cluster_id for version in observer.versions), None]
+    positions = get_row_positions(observer, observer.get_served_positions())
+    return [cluster_ids[position] for position in positions.tolist()]
+
+
+def score_clusters(observer: RunObserver, fleet: Fleet) -> float | None:
+    """Return the adjusted Rand index over the labeled devices that served a model, if any."""
+    from meshfl.report.scoring import compute_adjusted_rand_index
+
+    labels = fleet.load_labels()
+    if labels is None:
+        return None
+    pairs = [
+        (label, cluster_id)
+        for label, cluster_id in zip(labels, get_row_clusters(observer), strict=True)
+        if label is not None and cluster_id is not None
+    ]
+    return compute_adjusted_rand_index(*zip(*pairs, strict=True)) if pairs else None
+
+
+def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
+    return {
+        f"p{percent}": float(np.percentile(values, percent)) if values else None
+        for percent in (50, 99)
+    }
+
+
+def format_summary(summary: Mapping[str, Any]) -> str:
+    """Return the lines that a command prints at the end of a run."""
+    lines = [
+        f"{summary['device_count']:,} devices, {len(summary['clusters'])} clusters, "
+        f"epoch {summary['epoch']}"
+    ]
+    lines += [
+        "  {cluster_id}: {member_count:,} members, round {round}, version {version}".format(**entry)
+        for entry in summary["clusters"]
+    ]
+    if summary["adjusted_rand_index"] is not None:
+        lines.append(
+            f"Adjusted Rand index against the labels: {summary['adjusted_rand_index']:.3f}"
+        )
+    if summary["rounds"]:
+        lines.append("Round: p50 {p50:.2f} s, p99 {p99:.2f} s".format(**summary["round_seconds"]))
+        traffic = summary["bytes_per_device_round"]
+        lines.append("Bytes per device and round: mean {mean:,}, max {max:,}".format(**traffic))
+    errors = [
+        f"{name} {error:.4f}" for name, error in summary["error"].items() if error is not None
+    ]
+    if errors:
+        lines.append(f"Held-out normalized MAE: {', '.join(errors)}")
+    return "\n".join(lines)

@@ -1,0 +1,50 @@
+"""The mesh as an observer sees it: device names, links and known cuts."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+Indexes = NDArray[np.integer]
+Mask = NDArray[np.bool_]
+# Takes the device indexes at the two ends of each link, and returns which links are cut.
+CutPredicate = Callable[[Indexes, Indexes], Mask]
+
+
+class ObservedTopology:
+    """Relates device indexes to the rows of a fleet directory, and finds cut-off devices."""
+
+    def __init__(self, device_ids: Sequence[str], links: Indexes) -> None:
+        self._rows_by_id = {device_id: row for row, device_id in enumerate(device_ids)}
+        self._links = links
+        # Device index of each row; -1 until a history names the device.
+        self.row_indexes = np.full(len(device_ids), -1, np.int32)
+        self.is_link_cut: CutPredicate | None = None
+
+    def name_devices(self, indexes: Sequence[int], device_ids: Sequence[str]) -> None:
+        rows = np.array([self._rows_by_id.get(device_id, -1) for device_id in device_ids], int)
+        self.row_indexes[rows[rows >= 0]] = np.array(indexes, int)[rows >= 0]
+
+    def find_isolated_devices(self, is_running: Mask) -> Mask:
+        """Return the running devices outside the largest component of the mesh.
+
+        A device that no history has named yet relays as if it were running. A device that was
+        enrolled later has no known links, and is never isolated.
+        """
+        from scipy.sparse import coo_array, csgraph
+
+        is_named = self.row_indexes >= 0
+        is_row_running = ~is_named | is_running[self.row_indexes]
+        sources, targets = self._links[:, 0], self._links[:, 1]
+        is_up = is_row_running[sources] & is_row_running[targets]
+        if self.is_link_cut is not None:
+            is_up &= ~self.is_link_cut(self.row_indexes[sources], self.row_indexes[targets])
+        graph = coo_array(
+            (np.ones(np.count_nonzero(is_up)), (sources[is_up], targets[is_up])),
+            shape=(len(is_named), len(is_named)),
+        )
+        _, components = csgraph.connected_components(graph, directed=False)
+        largest = np.bincount(components[is_row_running], minlength=1).argmax()
+        is_isolated = np.zeros_like(is_running)
+        is_isolated[self.row_indexes[is_named & is_row_running & (components != largest)]] = True
+        return is_isolated
