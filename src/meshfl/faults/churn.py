@@ -1,0 +1,136 @@
+"""Temporary churn among the devices of one host.
+
+One round stands for 15 minutes. A round's departures are spread over the duration of the previous
+round, and each device returns one such duration later with its disk intact. During the bootstrap,
+and whenever no epoch arrives for 15 minutes, devices leave at the rate per clock hour.
+"""
+
+import math
+from collections.abc import Mapping
+from random import Random
+from typing import Protocol
+
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.status import DeviceStatus
+
+NOMINAL_ROUND_SECONDS = 900.0
+ROUNDS_PER_HOUR = 4
+
+
+class DeviceHost(Protocol):
+    """The part of a host that churn controls."""
+
+    @property
+    def specs(self) -> Mapping[int, DeviceSpec]: ...
+
+    @property
+    def newest_epoch(self) -> Epoch: ...
+
+    def get_status(self, index: int) -> DeviceStatus | None: ...
+
+    def stop_device(self, index: int, now: float) -> None: ...
+
+    def start_device(self, index: int, now: float) -> None: ...
+
+
+class DepartureProcess:
+    """A Poisson process whose intensity is fixed per round, whatever the round's duration."""
+
+    def __init__(self, departures_per_hour: float, random: Random, now: float) -> None:
+        self.round_seconds = NOMINAL_ROUND_SECONDS
+        self._random = random
+        self._round_start = now
+        self._is_round_driven = False
+        self.set_rate(departures_per_hour, now)
+
+    @property
+    def next_deadline(self) -> float:
+        if self._times:
+            return self._times[-1]
+        return self._plan_end if self._departures_per_round else math.inf
+
+    def set_rate(self, departures_per_hour: float, now: float) -> None:
+        self._departures_per_round = departures_per_hour / ROUNDS_PER_HOUR
+        self._plan_departures(now)
+
+    def start_round(self, now: float) -> None:
+        """Plan a round. Departures left from a round that ended early become due at once."""
+        overdue_count = len(self._times) if self._is_round_driven else 0
+        self.round_seconds = min(now - self._round_start, NOMINAL_ROUND_SECONDS)
+        self._round_start, self._is_round_driven = now, True
+        self._plan_departures(now)
+        self._times += [now] * overdue_count
+
+    def take_due_count(self, now: float) -> int:
+        due_count = 0
+        while self._times and self._times[-1] <= now:
+            self._times.pop()
+            due_count += 1
+        if now >= self._plan_end:
+            self.round_seconds, self._is_round_driven = NOMINAL_ROUND_SECONDS, False
+            self._plan_departures(now)
+        return due_count
+
+    def _plan_departures(self, now: float) -> None:
+        self._plan_end = now + NOMINAL_ROUND_SECONDS
+        self._times: list[float] = []
+        intensity, fraction = self._departures_per_round, 0.0
+        while intensity and (fraction := fraction + self._random.expovariate(intensity)) < 1:
+            self._times.append(now + fraction * self.round_seconds)
+        self._times.reverse()
+
+
+class Churn:
+    """Call `advance` after each Host.advance and at `next_deadline`; it is O(1) when idle."""
+
+    def __init__(self, host: DeviceHost, fraction_per_hour: float, seed: int, now: float) -> None:
+        self._host = host
+        self._random = Random(seed)
+        self._fraction_per_hour = fraction_per_hour
+        self._departures = DepartureProcess(fraction_per_hour * len(host.specs), self._random, now)
+        self._epoch_number = host.newest_epoch.number
+        self._return_times: dict[int, float] = {}
+        self._update_deadline()
+
+    def set_rate(self, fraction_per_hour: float, now: float) -> None:
+        if fraction_per_hour != self._fraction_per_hour:
+            self._fraction_per_hour = fraction_per_hour
+            self._departures.set_rate(fraction_per_hour * len(self._host.specs), now)
+            if not fraction_per_hour:
+                self._return_times = dict.fromkeys(self._return_times, now)
+            self._update_deadline()
+
+    def advance(self, now: float) -> None:
+        if (epoch_number := self._host.newest_epoch.number) > self._epoch_number:
+            self._epoch_number = epoch_number
+            self._start_round(now)
+        elif self.next_deadline is None or now < self.next_deadline:
+            return
+        self._start_due_devices(now)
+        self._stop_devices(self._departures.take_due_count(now), now)
+        self._update_deadline()
+
+    def _start_round(self, now: float) -> None:
+        self._departures.start_round(now)
+        round_seconds = self._departures.round_seconds
+        for index, return_time in self._return_times.items():
+            if return_time > now + round_seconds:
+                self._return_times[index] = now + self._random.random() * round_seconds
+
+    def _start_due_devices(self, now: float) -> None:
+        for index in [index for index, time in self._return_times.items() if time <= now]:
+            del self._return_times[index]
+            if index in self._host.specs and self._host.get_status(index) is None:
+                self._host.start_device(index, now)
+
+    def _stop_devices(self, count: int, now: float) -> None:
+        indexes = list(self._host.specs) if count else []
+        for index in self._random.sample(indexes, min(count, len(indexes))):
+            if self._host.get_status(index) is not None:
+                self._host.stop_device(index, now)
+                self._return_times[index] = now + self._departures.round_seconds
+
+    def _update_deadline(self) -> None:
+        deadline = min([self._departures.next_deadline, *self._return_times.values()])
+        self.next_deadline = deadline if deadline < math.inf else None
