@@ -1,0 +1,54 @@
+"""Wire formats of a signature and of a summary, which is an array of supernodes."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+SIGNATURE_FORMAT_VERSION = 1
+SUMMARY_FORMAT_VERSION = 1
+SIGNATURE_HEADER = bytes([SIGNATURE_FORMAT_VERSION])
+SUMMARY_HEADER = bytes([SUMMARY_FORMAT_VERSION])
+
+# Coordinate count of each block of a signature, in wire order.
+BLOCK_SIZES = {"daily": 16, "weekend": 6, "weekday": 7, "dynamics": 9, "level": 2, "moments": 4}
+BLOCK_COUNT = len(BLOCK_SIZES)
+DIMENSION = sum(BLOCK_SIZES.values())
+SIGNATURE_BYTES = 1 + DIMENSION
+# [coordinate, block]: 1 where the coordinate belongs to the block.
+BLOCK_MEMBERSHIP = np.repeat(np.eye(BLOCK_COUNT, dtype=np.float32), [*BLOCK_SIZES.values()], axis=0)
+
+# Distance, in quantization steps, of the smallest difference in behavior that justifies a second
+# model. Each block is scaled to it; see meshfl.learning.signature.
+RESOLUTION = 24.0
+
+# `radii` holds, per block, the root mean square distance of the members from the centroid.
+SUPERNODE = np.dtype(
+    [("centroid", "i1", DIMENSION), ("count", "<u4"), ("radii", "<u2", BLOCK_COUNT)]
+)
+RADIUS_SCALE = 64.0
+
+Floats = NDArray[np.floating]
+Indexes = NDArray[np.intp]
+
+
+def encode_signatures(coordinates: Floats) -> list[bytes]:
+    """Quantize each row of `coordinates`, which are in units of RESOLUTION."""
+    quantized = np.rint(np.clip(coordinates * RESOLUTION, -127, 127)).astype(np.int8)
+    return [SIGNATURE_HEADER + row.tobytes() for row in quantized]
+
+
+def check_signature(signature: bytes) -> None:
+    if len(signature) != SIGNATURE_BYTES or signature[0] != SIGNATURE_FORMAT_VERSION:
+        raise ValueError(
+            f"expected a signature of {SIGNATURE_BYTES} bytes in format {SIGNATURE_FORMAT_VERSION},"
+            f" got {len(signature)} bytes with header {signature[:1]!r}"
+        )
+
+
+def decode_signatures(signatures: Sequence[bytes]) -> NDArray[np.float32]:
+    """Return the coordinates in quantization steps, one row per signature."""
+    for signature in signatures:
+        check_signature(signature)
+    rows = np.frombuffer(b"".join(signatures), np.int8).reshape(-1, SIGNATURE_BYTES)
+    return rows[:, 1:].astype(np.float32)

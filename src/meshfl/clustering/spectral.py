@@ -1,0 +1,51 @@
+"""The similarity graph on supernodes, and Fiedler sweep cuts with their Cheeger bounds."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshfl.clustering.coarsening import Supernodes, compute_squared_distances
+from meshfl.clustering.encoding import RESOLUTION, Floats, Indexes
+
+# Keeps the graph connected, so that the Fiedler vector is unique and orders distant components.
+_TAIL_WEIGHT = 1e-4
+
+
+@dataclass(frozen=True, slots=True)
+class SweepCut:
+    first: Indexes
+    second: Indexes
+    # Second smallest eigenvalue of the normalized Laplacian.
+    eigenvalue: float
+    conductance: float
+
+
+def build_graph(nodes: Supernodes) -> Floats:
+    """Return edge weights under a Gaussian kernel with a local bandwidth per supernode.
+
+    Weights ignore member counts, so a small group has as much volume as its supernodes.
+    """
+    distances = compute_squared_distances(nodes.centroids, nodes.centroids)
+    neighbor_distances = np.sort(distances, axis=1)[:, min(2, len(nodes) - 1)]
+    bandwidths = np.sqrt(
+        nodes.spreads.sum(axis=1) + neighbor_distances / nodes.counts + (RESOLUTION / 4) ** 2
+    )
+    scaled = distances / np.outer(bandwidths, bandwidths)
+    weights: Floats = np.exp(-scaled / 2) + _TAIL_WEIGHT / (1 + distances / RESOLUTION**2) ** 2
+    return weights
+
+
+def find_sweep_cut(graph: Floats, rows: Indexes) -> SweepCut:
+    """Return the cut of least conductance along the Fiedler vector of two or more `rows`."""
+    weights = graph[np.ix_(rows, rows)]
+    degrees = weights.sum(axis=1)
+    scales = degrees**-0.5
+    eigenvalues, eigenvectors = np.linalg.eigh(weights * np.outer(scales, scales))
+    order = np.argsort(eigenvectors[:, -2] * scales, kind="stable")
+    # Entry k is the weight between the first k + 1 supernodes of `order` and the others.
+    cut_weights = np.triu(weights[np.ix_(order, order)].cumsum(axis=0), 1).sum(axis=1)[:-1]
+    volumes = degrees[order].cumsum()[:-1]
+    conductances = cut_weights / np.minimum(volumes, degrees.sum() - volumes)
+    size = int(conductances.argmin()) + 1
+    first, second = sorted((np.sort(rows[order[:size]]), np.sort(rows[order[size:]])), key=min)
+    return SweepCut(first, second, max(0.0, float(1 - eigenvalues[-2])), float(conductances.min()))
