@@ -1,0 +1,122 @@
+"""Rules on the epoch log: one record per number, real quorums, one cluster per device."""
+
+from collections import defaultdict
+
+from pyroaring import BitMap
+
+from meshfl.checker.evidence import Evidence, expand_ranges
+from meshfl.checker.verdict import Findings
+from meshfl.protocol.history import Commit, Decide, Entry, Propose
+
+
+class EpochLog:
+    """The epochs that a proposer decided or a device committed."""
+
+    def __init__(self, evidence: Evidence, findings: Findings) -> None:
+        self._evidence = evidence
+        self._findings = findings
+        self._proposals = {event.epoch_hash: event for event in evidence.proposals.devices}
+        # One entry for each (number, hash); a fork has two hashes under one number.
+        self._entries: dict[tuple[int, str], Entry] = {}
+        for commit in evidence.commits.devices:
+            self._entries[commit.epoch, commit.epoch_hash] = evidence.commits.get_entry(commit)
+        self._decisions: dict[str, Decide] = {}
+        for decide in evidence.decisions.devices:
+            self._entries[decide.epoch, decide.epoch_hash] = evidence.decisions.get_entry(decide)
+            self._decisions[decide.epoch_hash] = decide
+        self.hashes = dict(sorted(self._entries))
+        # In ascending order. An epoch is absent if its proposer's history is lost.
+        self.records: dict[int, Propose] = {
+            number: self._proposals[epoch_hash]
+            for number, epoch_hash in self.hashes.items()
+            if epoch_hash in self._proposals
+        }
+
+    def check_epochs(self) -> None:
+        for (number, epoch_hash), entry in sorted(self._entries.items()):
+            if epoch_hash != self.hashes[number]:
+                message = f"two different records were committed as epoch {number}"
+                other = self._entries[number, self.hashes[number]]
+                self._findings.add_violation("P4", "epoch_fork", message, entry, other)
+            self._check_parent(number, epoch_hash)
+            if not self._is_formatted(number, epoch_hash):
+                self._check_quorum(number, epoch_hash, entry)
+        self._check_membership()
+
+    def _is_formatted(self, number: int, epoch_hash: str) -> bool:
+        """Return whether `init` or `recover` wrote the epoch, which then needs no votes."""
+        is_first = number - 1 not in self.hashes and epoch_hash not in self._proposals
+        return is_first and number in self._evidence.start_epochs
+
+    def _check_parent(self, number: int, epoch_hash: str) -> None:
+        record, parent_hash = self._proposals.get(epoch_hash), self.hashes.get(number - 1)
+        if record and parent_hash and (number - 1, record.parent_hash) not in self._entries:
+            self._findings.add_violation(
+                "P3",
+                "broken_epoch_link",
+                f"epoch {number} does not extend the committed epoch {number - 1}",
+                self._entries[number - 1, parent_hash],
+                self._evidence.proposals.get_entry(record),
+            )
+
+    def _find_voting_roster(self, number: int, epoch_hash: str) -> BitMap | None:
+        """Prefer the previous record's roster to the one that the proposer claims to have used."""
+        if parent := self.records.get(number - 1):
+            return expand_ranges(parent.roster)
+        if decide := self._decisions.get(epoch_hash):
+            return expand_ranges(decide.previous_roster)
+        return self._evidence.get_recorded_devices() if self._evidence.assume_complete else None
+
+    def _check_quorum(self, number: int, epoch_hash: str, entry: Entry) -> None:
+        roster = self._find_voting_roster(number, epoch_hash)
+        if roster is None:
+            self._findings.unverified_counts["quorums"] += 1
+            return
+        confirmed, unconfirmed, empty = (
+            self._evidence.voters[epoch_hash, standing] & roster
+            for standing in ("confirmed", "unconfirmed", "empty")
+        )
+        if is_quorum(len(roster), confirmed, unconfirmed, empty):
+            return
+        unrecorded = self._evidence.find_unrecorded_devices(roster, number)
+        if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty):
+            self._findings.unverified_counts["quorums"] += 1
+            return
+        message = (
+            f"epoch {number} was committed with {len(confirmed)} confirmed, {len(unconfirmed)} "
+            f"unconfirmed and {len(empty)} empty voters of a roster of {len(roster)}"
+        )
+        self._findings.add_violation("P4", "no_quorum", message, entry)
+
+    def _check_membership(self) -> None:
+        commits = self._evidence.commits
+        by_epoch: dict[int, list[Commit]] = defaultdict(list)
+        for commit, devices in commits.devices.items():
+            if commit.cluster_id is None:
+                continue
+            record = self._proposals.get(commit.epoch_hash)
+            if record and all(head.cluster_id != commit.cluster_id for head in record.heads):
+                message = f"a device joined {commit.cluster_id}, which epoch {commit.epoch} lacks"
+                entry = commits.get_entry(commit)
+                self._findings.add_violation("P3", "unknown_cluster", message, entry)
+            for other in by_epoch[commit.epoch]:
+                shared = devices & commits.devices[other]
+                if shared and other.cluster_id != commit.cluster_id:
+                    self._report_two_clusters(shared.min(), other, commit)
+            by_epoch[commit.epoch].append(commit)
+
+    def _report_two_clusters(self, device: int, first: Commit, second: Commit) -> None:
+        message = (
+            f"device index {device} belongs to both {first.cluster_id} and {second.cluster_id} "
+            f"in epoch {first.epoch}"
+        )
+        node = self._evidence.get_node(device)
+        entries = (self._evidence.commits.get_entry(commit, node) for commit in (first, second))
+        self._findings.add_violation("P3", "two_clusters", message, *entries, device=device)
+
+
+def is_quorum(roster_size: int, confirmed: BitMap, unconfirmed: BitMap, empty: BitMap) -> bool:
+    """Apply the quorum rule. It is restated here so that the checker shares no protocol logic."""
+    full_voters = confirmed | unconfirmed
+    weight = len(full_voters) + len(empty - full_voters) / 2
+    return len(confirmed) > roster_size / 2 or weight > roster_size * 3 / 4

@@ -1,0 +1,81 @@
+"""What all histories say together, without any order between nodes."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from pyroaring import BitMap
+
+from meshfl.protocol.history import Commit, Decide, Entry, Propose, Save, Serve
+
+EventT = TypeVar("EventT")
+
+
+class EventIndex(Generic[EventT]):
+    """For each distinct event, the devices on which it happened and one entry per node."""
+
+    def __init__(self) -> None:
+        self.devices: dict[EventT, BitMap] = {}
+        self._entries: dict[EventT, dict[str, Entry]] = {}
+
+    def add_entry(self, event: EventT, entry: Entry) -> None:
+        if (devices := self.devices.get(event)) is None:
+            self.devices[event] = BitMap(entry.devices)
+            self._entries[event] = {entry.node: entry}
+        else:
+            devices.update(entry.devices)
+            self._entries[event].setdefault(entry.node, entry)
+
+    def get_entry(self, event: EventT, node: str = "") -> Entry:
+        """Return the event's first entry on `node`, or else on any node."""
+        entries = self._entries[event]
+        return entries.get(node) or next(iter(entries.values()))
+
+
+@dataclass
+class Gap:
+    """`devices` may have acted in epochs `first_epoch` to `last_epoch` without a record."""
+
+    devices: BitMap
+    first_epoch: int
+    last_epoch: float = math.inf
+
+
+class Evidence:
+    def __init__(self, assume_complete: bool) -> None:
+        self.assume_complete = assume_complete
+        self.fleet_ids: set[str] = set()
+        self.node_devices: dict[str, BitMap] = defaultdict(BitMap)
+        self.device_indexes: dict[str, int] = {}
+        self.start_epochs: set[int] = {0}
+        self.gaps: list[Gap] = []
+        self.proposals: EventIndex[Propose] = EventIndex()
+        self.decisions: EventIndex[Decide] = EventIndex()
+        self.commits: EventIndex[Commit] = EventIndex()
+        self.serves: EventIndex[Serve] = EventIndex()
+        self.saves: EventIndex[Save] = EventIndex()
+        # Keyed by (epoch hash, standing).
+        self.voters: dict[tuple[str, str], BitMap] = defaultdict(BitMap)
+        # The devices on which each model hash has been durable.
+        self.model_holders: dict[str, BitMap] = defaultdict(BitMap)
+
+    def get_recorded_devices(self) -> BitMap:
+        return BitMap().union(*self.node_devices.values())
+
+    def get_node(self, device: int) -> str:
+        return next((node for node, devices in self.node_devices.items() if device in devices), "")
+
+    def find_unrecorded_devices(self, devices: BitMap, epoch: int) -> BitMap:
+        """Return those of `devices` whose events around `epoch` may be missing."""
+        if self.assume_complete:
+            return BitMap()
+        gaps = (gap.devices for gap in self.gaps if gap.first_epoch <= epoch <= gap.last_epoch)
+        return devices - self.get_recorded_devices().difference(BitMap(), *gaps)
+
+
+def expand_ranges(ranges: tuple[tuple[int, int], ...]) -> BitMap:
+    indexes = BitMap()
+    for start, stop in ranges:
+        indexes.add_range(start, stop)
+    return indexes

@@ -1,0 +1,89 @@
+"""Rules on progress: connected devices keep up, and the fleet resumes once faults have ended."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from pyroaring import BitMap
+
+from meshfl.checker.epochs import EpochLog
+from meshfl.checker.evidence import Evidence
+from meshfl.checker.replay import NodeReplay
+from meshfl.checker.verdict import Findings
+from meshfl.protocol.history import Commit
+
+MAX_LAG_ROUNDS = 3
+
+
+def check_connected_lag(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
+    """Check the lag bound without clocks.
+
+    A member that commits each of its cluster's consecutive rounds is connected. By the time it has
+    committed MAX_LAG_ROUNDS + 2 of them, it must have served one.
+    """
+    servers: dict[tuple[str | None, int], BitMap] = defaultdict(BitMap)
+    for serve, devices in evidence.serves.devices.items():
+        servers[serve.cluster_id, serve.version] |= devices
+    # For each cluster and round, the members that committed the round and never served it.
+    skipped: dict[str, list[BitMap]] = defaultdict(list)
+    window_size = MAX_LAG_ROUNDS + 2
+    for number, record in log.records.items():
+        for cluster_id in (head.cluster_id for head in record.heads if head.version == number):
+            commit = Commit(number, record.epoch_hash, cluster_id)
+            members = evidence.commits.devices.get(commit, BitMap())
+            skipped[cluster_id].append(members - servers[cluster_id, number])
+            window = skipped[cluster_id][-window_size:]
+            if len(window) == window_size and (lagging := BitMap.intersection(*window)):
+                device = lagging.min()
+                message = (
+                    f"device index {device} committed {window_size} consecutive rounds of "
+                    f"{cluster_id}, up to epoch {number}, and served none of them"
+                )
+                entry = evidence.commits.get_entry(commit, evidence.get_node(device))
+                findings.add_violation("P4", "connected_lag", message, entry, device=device)
+
+
+def check_recovery(
+    evidence: Evidence,
+    log: EpochLog,
+    replays: Iterable[NodeReplay],
+    faults_end_time: float,
+    findings: Findings,
+) -> None:
+    """Check the final state of a run that had time to recover after `faults_end_time`."""
+    serves = evidence.serves
+    head_rounds: dict[str, int] = {}
+    if log.records:
+        head_rounds = {head.cluster_id: head.round for head in log.records[max(log.records)].heads}
+    active_clusters = {
+        save.cluster_id
+        for save in evidence.saves.devices
+        if evidence.saves.get_entry(save).time > faults_end_time
+    }
+    if stuck := sorted((head_rounds.keys() or {"the fleet"}) - active_clusters):
+        message = f"{', '.join(stuck)} saved no version after faults ended at {faults_end_time}"
+        findings.add_violation("liveness", "stuck", message)
+
+    unchecked = BitMap()
+    for replay in replays:
+        running = find_running_devices(replay, faults_end_time)
+        unchecked |= running & replay.serving
+        if idle := running - replay.serving:
+            message = f"device index {idle.min()} is running but serves no version at the end"
+            findings.add_violation("liveness", "not_serving", message)
+    for serve in sorted(serves.devices, key=lambda event: -event.version):
+        devices = serves.devices[serve] & unchecked
+        unchecked -= devices
+        lag_rounds = head_rounds.get(serve.cluster_id, 0) - serve.round
+        if devices and lag_rounds > MAX_LAG_ROUNDS:
+            device = devices.min()
+            message = f"device index {device} ends {lag_rounds} rounds behind {serve.cluster_id}"
+            entry = serves.get_entry(serve, evidence.get_node(device))
+            findings.add_violation("P4", "final_lag", message, entry, device=device)
+
+
+def find_running_devices(replay: NodeReplay, faults_end_time: float) -> BitMap:
+    """Return the devices that ran after faults ended. A node that was silent since has crashed."""
+    if replay.last_time <= faults_end_time:
+        return BitMap()
+    stopped_later = (device for device, time in replay.stop_times.items() if time > faults_end_time)
+    return replay.running | BitMap(stopped_later)

@@ -1,0 +1,75 @@
+"""The result of checking histories."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from typing import Literal
+
+from msgspec import Struct, json, structs
+
+from meshfl.protocol.history import Entry
+
+Promise = Literal["P1", "P2", "P3", "P4", "liveness"]
+Status = Literal["passed", "violated", "incomplete"]
+EXIT_CODES: dict[Status, int] = {"passed": 0, "violated": 1, "incomplete": 2}
+
+
+class Violation(Struct, frozen=True):
+    promise: Promise
+    rule: str
+    message: str
+    # The history entries that contradict the rule, each reduced to one device.
+    counterexample: tuple[Entry, ...]
+
+
+class Verdict(Struct, frozen=True):
+    status: Status
+    # The first violation of each rule, shortest counterexample first.
+    violations: tuple[Violation, ...]
+    # What could not be checked, and why.
+    notes: tuple[str, ...]
+    device_count: int
+    epoch_count: int
+    saved_version_count: int
+
+    @property
+    def passed(self) -> bool:
+        return self.status == "passed"
+
+    @property
+    def exit_code(self) -> int:
+        return EXIT_CODES[self.status]
+
+    def format_text(self) -> str:
+        headline = {
+            "passed": "P1 to P4 hold",
+            "violated": "VIOLATION",
+            "incomplete": "The histories are too incomplete to tell",
+        }[self.status]
+        lines = [
+            f"{headline}: {self.device_count:,} devices, {self.epoch_count:,} epochs, "
+            f"{self.saved_version_count:,} saved versions"
+        ]
+        for violation in self.violations:
+            lines.append(f"{violation.promise} ({violation.rule}): {violation.message}")
+            lines.extend(f"  {json.encode(entry).decode()}" for entry in violation.counterexample)
+        lines.extend(f"note: {note}" for note in self.notes)
+        return "\n".join(lines)
+
+
+@dataclass
+class Findings:
+    """Collects violations, and counts the claims whose evidence may have been lost."""
+
+    violations: dict[str, Violation] = field(default_factory=dict)
+    unverified_counts: Counter[str] = field(default_factory=Counter)
+
+    def add_violation(
+        self, promise: Promise, rule: str, message: str, *entries: Entry, device: int | None = None
+    ) -> None:
+        """Keep the violation if it is the rule's first. Entries are reduced to `device`."""
+        if rule not in self.violations:
+            counterexample = tuple(
+                structs.replace(entry, devices=entry.devices[:1] if device is None else [device])
+                for entry in entries
+            )
+            self.violations[rule] = Violation(promise, rule, message, counterexample)

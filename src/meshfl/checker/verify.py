@@ -1,0 +1,102 @@
+"""Checks histories against the promises P1 to P4.
+
+The checker imports the history schema and no protocol logic. It replays each node's entries in
+order, then checks the union of all nodes' events, so no safety rule compares clocks.
+
+A claim such as a quorum is proven, refuted or unverified. It is unverified when the missing
+evidence may have been in a lost history, or in the tail of one that ends without a Stop event.
+"""
+
+from collections.abc import Iterable
+from itertools import chain
+from pathlib import Path
+
+from meshfl.checker.epochs import EpochLog
+from meshfl.checker.evidence import Evidence, expand_ranges
+from meshfl.checker.files import HISTORY_PATTERN, find_files, order_histories, read_history
+from meshfl.checker.liveness import check_connected_lag, check_recovery
+from meshfl.checker.replay import NodeReplay
+from meshfl.checker.verdict import Findings, Status, Verdict
+from meshfl.checker.versions import check_versions
+from meshfl.errors import InputError
+from meshfl.protocol.history import Entry
+
+__all__ = ["Verdict", "verify_entries", "verify_histories"]
+
+
+def verify_histories(
+    paths: Iterable[Path | str],
+    *,
+    faults_end_time: float | None = None,
+    assume_complete: bool = False,
+) -> Verdict:
+    """Check history files, and the `*.jsonl` files under directories. See `verify_entries`."""
+    files = order_histories(find_files(paths, HISTORY_PATTERN))
+    entries = chain.from_iterable(map(read_history, files))
+    try:
+        return verify_entries(
+            entries, faults_end_time=faults_end_time, assume_complete=assume_complete
+        )
+    except OverflowError as error:
+        raise InputError("a history is corrupt: it has a device index outside uint32") from error
+
+
+def verify_entries(
+    entries: Iterable[Entry], *, faults_end_time: float | None = None, assume_complete: bool = False
+) -> Verdict:
+    """Check `entries`, which are in order within each node.
+
+    With `faults_end_time`, on the entries' clock, every cluster must save a version after that
+    time, and every running device must end at most 3 rounds behind. With `assume_complete`, no
+    entry can have been lost, so missing evidence is a violation.
+    """
+    evidence, findings = Evidence(assume_complete), Findings()
+    replays: dict[str, NodeReplay] = {}
+    for entry in entries:
+        if entry.node not in replays:
+            replays[entry.node] = NodeReplay(entry.node, evidence, findings)
+        replays[entry.node].apply_entry(entry)
+    if len(evidence.fleet_ids) > 1:
+        raise InputError(
+            f"the histories belong to the fleets {sorted(evidence.fleet_ids)}; "
+            "verify one fleet at a time"
+        )
+    for replay in replays.values():
+        replay.mark_truncation()
+
+    log = EpochLog(evidence, findings)
+    log.check_epochs()
+    check_versions(evidence, log, findings)
+    check_connected_lag(evidence, log, findings)
+    if faults_end_time is not None:
+        check_recovery(evidence, log, replays.values(), faults_end_time, findings)
+    return build_verdict(evidence, log, findings)
+
+
+def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verdict:
+    """Histories suffice if they cover most devices and prove most of the quorums."""
+    recorded = evidence.get_recorded_devices()
+    rosters = {record.roster for record in log.records.values()}
+    missing_count = len(recorded.union(*map(expand_ranges, rosters))) - len(recorded)
+    epoch_count = len(log.hashes.keys() - {0})
+    notes = [
+        f"{count:,} {claim} could not be checked, because a history is missing or truncated"
+        for claim, count in findings.unverified_counts.items()
+    ]
+    if missing_count:
+        notes.append(f"{missing_count:,} devices of the roster have no history")
+    if not epoch_count:
+        notes.append("no history records a committed epoch")
+    status: Status = "passed"
+    if findings.violations:
+        status = "violated"
+    elif missing_count >= len(recorded) or findings.unverified_counts["quorums"] >= epoch_count / 2:
+        status = "incomplete"
+    violations = sorted(
+        findings.violations.values(),
+        key=lambda violation: (violation.promise == "liveness", len(violation.counterexample)),
+    )
+    saved_versions = {(save.cluster_id, save.version) for save in evidence.saves.devices}
+    return Verdict(
+        status, tuple(violations), tuple(notes), len(recorded), epoch_count, len(saved_versions)
+    )

@@ -1,0 +1,110 @@
+"""Rules on model versions: a single chain per cluster, and three witnesses per saved version."""
+
+from collections import defaultdict
+
+from pyroaring import BitMap
+
+from meshfl.checker.epochs import EpochLog
+from meshfl.checker.evidence import Evidence
+from meshfl.checker.verdict import Findings
+from meshfl.protocol.history import Entry, HeadSummary, Propose, Save, Serve
+
+REQUIRED_WITNESS_COUNT = 3
+
+
+def check_versions(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
+    uses: list[tuple[Serve | Save, Entry]] = [
+        *((event, evidence.serves.get_entry(event)) for event in evidence.serves.devices),
+        *((event, evidence.saves.get_entry(event)) for event in evidence.saves.devices),
+    ]
+    check_unique_names(uses, findings)
+    for use, entry in uses:
+        check_committed(use, entry, evidence, log, findings)
+    check_chains(evidence, log, findings)
+    check_witnesses(evidence, findings)
+
+
+def get_identity(version: Serve | Save | HeadSummary) -> tuple[str, int, int, str]:
+    return version.cluster_id, version.version, version.round, version.model_hash
+
+
+def check_unique_names(uses: list[tuple[Serve | Save, Entry]], findings: Findings) -> None:
+    first_uses: dict[tuple[str, str], tuple[Serve | Save, Entry]] = {}
+    for use, entry in uses:
+        for name in (f"version {use.version}", f"round {use.round}"):
+            first_use, first_entry = first_uses.setdefault((use.cluster_id, name), (use, entry))
+            if get_identity(first_use) != get_identity(use):
+                message = f"cluster {use.cluster_id} has two different models as {name}"
+                findings.add_violation("P2", "version_fork", message, first_entry, entry)
+
+
+def check_committed(
+    use: Serve | Save, entry: Entry, evidence: Evidence, log: EpochLog, findings: Findings
+) -> None:
+    """Check that the epoch whose number is the version has that model as a head."""
+    record = log.records.get(use.version)
+    if record is None and not evidence.assume_complete:
+        findings.unverified_counts["epoch records of versions"] += 1
+    elif record is None or get_identity(use) not in map(get_identity, record.heads):
+        message = f"no committed epoch has this model as {use.cluster_id} version {use.version}"
+        findings.add_violation("P2", "uncommitted_version", message, entry)
+
+
+def check_chains(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
+    newest: dict[str, tuple[Propose, HeadSummary]] = {}
+    last_record = None
+    for record in log.records.values():
+        for head in record.heads:
+            old_record, old_head = newest.get(head.cluster_id, (record, head))
+            newest[head.cluster_id] = record, head
+            if old_record is not record and old_record is not last_record:
+                rule, problem = "reused_cluster_id", "reuses the identifier of a removed cluster"
+            elif not is_extension(old_head, old_record.epoch, head, record.epoch):
+                rule, problem = "broken_chain", f"does not extend epoch {old_record.epoch}'s head"
+            else:
+                continue
+            message = f"the head of {head.cluster_id} in epoch {record.epoch} {problem}"
+            entries = map(evidence.proposals.get_entry, (old_record, record))
+            findings.add_violation("P2", rule, message, *entries)
+        last_record = record
+
+
+def is_extension(old: HeadSummary, old_epoch: int, new: HeadSummary, new_epoch: int) -> bool:
+    """Return whether `new` can follow `old`, at one round per epoch at most."""
+    if new == old:
+        return True
+    round_count = new.round - old.round
+    is_linked = round_count > 1 or new.parent_hash == old.record_hash
+    return is_linked and 0 < round_count <= new.version - old_epoch and new.version <= new_epoch
+
+
+def check_witnesses(evidence: Evidence, findings: Findings) -> None:
+    """Recount each saved version's witnesses from their own Persist and Commit events."""
+    memberships: dict[str | None, list[tuple[int, BitMap]]] = defaultdict(list)
+    for commit, devices in evidence.commits.devices.items():
+        memberships[commit.cluster_id].append((commit.epoch, devices))
+    for save in evidence.saves.devices:
+        indexes = [evidence.device_indexes.get(device_id) for device_id in set(save.witnesses)]
+        named = BitMap(index for index in indexes if index is not None)
+        # Witnesses store the candidate under the epoch that precedes the version.
+        proven = BitMap(
+            device
+            for device in named & evidence.model_holders[save.model_hash]
+            if any(
+                epoch >= save.version - 1 and device in members
+                for epoch, members in reversed(memberships[save.cluster_id])
+            )
+        )
+        if len(proven) >= REQUIRED_WITNESS_COUNT:
+            continue
+        possible_count = len(proven | evidence.find_unrecorded_devices(named, save.version))
+        if not evidence.assume_complete:
+            possible_count += indexes.count(None)
+        if possible_count >= REQUIRED_WITNESS_COUNT:
+            findings.unverified_counts["witness sets"] += 1
+            continue
+        message = (
+            f"{save.cluster_id} version {save.version} was reported saved with {len(proven)} "
+            f"members holding it durably, expected at least {REQUIRED_WITNESS_COUNT}"
+        )
+        findings.add_violation("P1", "too_few_witnesses", message, evidence.saves.get_entry(save))

@@ -1,0 +1,200 @@
+"""Each rule of the checker, on a scripted history with one defect."""
+
+import subprocess
+import sys
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from meshfl.checker.verify import verify_entries, verify_histories
+from meshfl.errors import InputError
+from meshfl.protocol import history as events
+from meshfl.protocol.history import Entry
+
+DEVICES = range(5)
+ROSTER = ((0, 5),)
+
+
+def build_entries(event, devices=DEVICES, time=100.0):
+    return [Entry(time, f"node-{device}", [device], event) for device in devices]
+
+
+def build_boot(device, epoch, time=100.0):
+    boot = events.Boot(events.HISTORY_FORMAT_VERSION, "fleet", device)
+    sequence = boot, events.Provision((f"d{device}",)), events.Start(epoch)
+    return [Entry(time, f"node-{device}", [device], event) for event in sequence]
+
+
+def build_epoch(number, devices=DEVICES):
+    epoch_hash, model_hash, round_number = f"e{number}", f"m{number}", number - 1
+    version = number if round_number else 0
+    head = events.HeadSummary(
+        "c1", 5, version, round_number, f"r{number}", f"r{number - 1}", model_hash
+    )
+    sequence = [
+        (events.Propose(number, epoch_hash, f"e{number - 1}", ROSTER, "p", (head,)), [0]),
+        (events.Persist(number - 1, epoch_hash, (model_hash,)), devices),
+        (events.Vote(number, epoch_hash, "confirmed" if version else "unconfirmed"), devices),
+        (events.Decide(number, epoch_hash, ROSTER), [0]),
+        (events.Commit(number, epoch_hash, "c1"), devices),
+        (events.Train(number, "c1"), devices),
+    ]
+    if version:
+        identity = "c1", version, round_number, model_hash
+        sequence.append((events.Serve(*identity), devices))
+        sequence.append((events.Save(*identity, ("d0", "d1", "d2")), [0]))
+    return [entry for event, where in sequence for entry in build_entries(event, where, number)]
+
+
+def build_history(epoch_count=3):
+    entries = [entry for device in DEVICES for entry in build_boot(device, 0, time=0.0)]
+    return entries + [entry for i in range(epoch_count) for entry in build_epoch(i + 1)]
+
+
+def remove_events(entries, event_type, devices=DEVICES):
+    return [
+        entry
+        for entry in entries
+        if not (isinstance(entry.event, event_type) and entry.devices[0] in devices)
+    ]
+
+
+def change_events(entries, event_type, **fields):
+    return [
+        replace(entry, event=replace(entry.event, **fields))
+        if isinstance(entry.event, event_type)
+        else entry
+        for entry in entries
+    ]
+
+
+def write_histories(directory, entries):
+    for entry in entries:
+        with (directory / f"{entry.node}.jsonl").open("ab") as file:
+            file.write(msgspec.json.encode(entry) + b"\n")
+
+
+def get_rules(verdict):
+    return {violation.rule for violation in verdict.violations}
+
+
+UNLINKED_HEAD = events.HeadSummary("c1", 5, 4, 3, "r4", "other", "m4")
+DEFECTS = {
+    "vote_before_fsync": build_entries(events.Vote(4, "e4", "confirmed"), [1]) + build_epoch(4),
+    "no_quorum": remove_events(build_epoch(4), events.Vote, [2, 3, 4]),
+    "overstated_standing": build_boot(1, 3) + build_epoch(4),
+    "stale_confirmation": build_boot(1, 1) + build_entries(events.Commit(2, "e2", "c1"), [1]),
+    "epoch_decreased": build_entries(events.Commit(2, "e2", "c1"), [1]),
+    "epoch_fork": build_entries(events.Commit(3, "other", "c1"), [1]),
+    "broken_epoch_link": change_events(build_epoch(4), events.Propose, parent_hash="other"),
+    "two_clusters": build_entries(events.Commit(3, "e3", "c2"), [1]),
+    "unknown_cluster": change_events(build_epoch(4), events.Commit, cluster_id="c2"),
+    "uncommitted_training": build_entries(events.Train(4, "c1"), [1]),
+    "repeated_training": build_entries(events.Train(3, "c1"), [1]),
+    "version_decreased": build_boot(1, 2) + build_entries(events.Serve("c1", 2, 1, "m2"), [1]),
+    "version_fork": build_entries(events.Serve("c1", 3, 2, "other"), [1]),
+    "uncommitted_version": change_events(build_epoch(4), events.Serve, model_hash="other"),
+    "broken_chain": change_events(build_epoch(4), events.Propose, heads=(UNLINKED_HEAD,)),
+    "too_few_witnesses": change_events(build_epoch(4), events.Save, witnesses=("d0", "d1", "d1")),
+    "connected_lag": remove_events(build_history(8)[len(build_history()) :], events.Serve, [4]),
+    "halted": build_entries(events.Halt("conflict"), [1]),
+}
+
+
+@pytest.mark.parametrize("assume_complete", [False, True])
+def test_correct_history_passes(assume_complete):
+    verdict = verify_entries(build_history(), assume_complete=assume_complete, faults_end_time=2)
+    assert (verdict.status, verdict.notes) == ("passed", ())
+    assert (verdict.device_count, verdict.epoch_count, verdict.saved_version_count) == (5, 3, 2)
+
+
+@pytest.mark.parametrize("rule", DEFECTS)
+def test_defect_is_found_without_clocks_or_order_between_nodes(rule):
+    entries = build_history() + DEFECTS[rule] + build_entries(events.Stop())
+    entries = sorted(entries, key=lambda entry: entry.node, reverse=True)
+    verdict = verify_entries(replace(entry, time=-entry.time) for entry in entries)
+    assert rule in get_rules(verdict)
+    assert all(1 <= len(violation.counterexample) <= 2 for violation in verdict.violations)
+
+
+def test_named_witness_must_have_stored_the_model():
+    entries = build_history() + build_epoch(4, [0, 1, 3])
+    assert get_rules(verify_entries(entries, assume_complete=True)) == {"too_few_witnesses"}
+
+
+@pytest.mark.parametrize(("empty_count", "expected"), [(2, set()), (3, {"no_quorum"})])
+def test_empty_voters_count_half(empty_count, expected):
+    entries = build_history(1)
+    empty = [entry for entry in entries if entry.devices[0] < empty_count]
+    others = [entry for entry in entries if entry.devices[0] >= empty_count]
+    entries = change_events(empty, events.Vote, standing="empty") + others
+    assert get_rules(verify_entries(entries, assume_complete=True)) == expected
+
+
+def test_votes_lost_with_a_history_tail_are_unverified():
+    entries = build_history() + build_epoch(4, [0, 1]) + build_boot(2, 3)
+    verdict = verify_entries(entries)
+    assert verdict.passed
+    assert any("quorums" in note for note in verdict.notes)
+    assert "no_quorum" in get_rules(verify_entries(entries, assume_complete=True))
+
+
+def test_liveness_after_faults_end():
+    assert get_rules(verify_entries(build_history(), faults_end_time=3.5)) == {"stuck"}
+    restarted = build_history() + build_boot(4, 3)
+    assert get_rules(verify_entries(restarted, faults_end_time=2)) == {"not_serving"}
+    entries = build_history() + [e for i in range(4, 8) for e in build_epoch(i, range(4))]
+    entries += build_entries(events.Stop())
+    assert verify_entries(entries).passed
+    assert get_rules(verify_entries(entries, faults_end_time=3.5)) == {"final_lag"}
+
+
+@pytest.mark.parametrize(
+    ("lost_nodes", "expected"),
+    [([2], "passed"), ([2, 3, 4], "incomplete"), (DEVICES, "incomplete")],
+)
+def test_lost_histories(tmp_path, lost_nodes, expected):
+    write_histories(tmp_path, [e for e in build_history() if e.devices[0] not in lost_nodes])
+    assert verify_histories([tmp_path]).status == expected
+
+
+@pytest.mark.parametrize("torn_line", [b'{"time":3.0,"no', b'{"ti\n', b"\0" * 40])
+def test_torn_lines_are_skipped_only_at_a_crash(tmp_path, torn_line):
+    write_histories(tmp_path, build_history())
+    path = tmp_path / "node-1.jsonl"
+    path.write_bytes(path.read_bytes() + torn_line)
+    assert verify_histories([tmp_path]).passed
+    write_histories(tmp_path, build_boot(1, 3))
+    assert verify_histories([tmp_path]).passed
+    path.write_bytes(path.read_bytes() + torn_line)
+    write_histories(tmp_path, build_entries(events.Stop()))
+    with pytest.raises(InputError, match=r"node-1\.jsonl, line"):
+        verify_histories([tmp_path])
+
+
+def test_copies_and_later_files_of_one_node(tmp_path):
+    replacement = build_boot(4, -1, time=-5.0) + build_epoch(4, [4])
+    replacement = [e for e in remove_events(replacement, events.Vote) if e.node == "node-4"]
+    parts = {"a": replacement, "b": build_history(2), "c": build_history()}
+    parts["c"] += build_epoch(4, range(4))
+    for name, entries in parts.items():
+        (tmp_path / name).mkdir()
+        write_histories(tmp_path / name, entries)
+    assert verify_histories([tmp_path, tmp_path / "c"]).passed
+
+
+@pytest.mark.parametrize(
+    ("entries", "exit_code", "expected_text"),
+    [
+        (build_history(), 0, "P1 to P4 hold"),
+        (build_history() + DEFECTS["version_fork"], 1, '"model_hash":"other"'),
+        (build_history(0), 2, "too incomplete"),
+    ],
+)
+def test_command_exit_codes(tmp_path, entries, exit_code, expected_text):
+    write_histories(tmp_path, entries)
+    command = [sys.executable, "-m", "meshfl", "verify", tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == exit_code
+    assert expected_text in result.stdout
