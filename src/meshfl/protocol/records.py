@@ -8,9 +8,28 @@ from functools import lru_cache
 from msgspec import Struct, msgpack
 from pyroaring import BitMap, FrozenBitMap
 
+# A version is durable on this many members, and in this many failure domains, before its commit.
+WITNESS_COUNT = 3
+
+# Paxos ballot: a counter, then the proposer's boot nonce.
+Ballot = tuple[int, int]
+NO_BALLOT: Ballot = (0, 0)
+
 
 def compute_hash(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Model:
+    hash: bytes
+    data: bytes
+
+
+@lru_cache(maxsize=512)
+def open_model(data: bytes) -> Model:
+    """Return `data` with its hash. The cache makes the devices of a process share one copy."""
+    return Model(compute_hash(data), data)
 
 
 class Version(Struct, frozen=True, array_like=True, cache_hash=True):
@@ -37,6 +56,14 @@ class ClusterEntry(Struct, frozen=True, array_like=True):
     member_count: int
     # Cut weight over volume on the device-level similarity graph, once measured.
     conductance_permille: int | None = None
+    # Mean validation loss of the head among the members that took part in its trial.
+    validation_loss: float | None = None
+    # Members that answered the collect wave of this epoch; None in the epoch of a partition.
+    answered_count: int | None = None
+
+    @property
+    def required_count(self) -> int:
+        return max(self.member_count // 2 + 1, WITNESS_COUNT)
 
 
 class EpochRecord(Struct, frozen=True, array_like=True):
@@ -64,6 +91,7 @@ class Epoch:
 
     number: int
     hash: bytes
+    hex_hash: str
     record: EpochRecord
     encoded_record: bytes
     encoded_roster: bytes
@@ -101,6 +129,7 @@ def decode_epoch(encoded_record: bytes, encoded_roster: bytes, partition: bytes)
     return Epoch(
         number=record.number,
         hash=compute_hash(encoded_record),
+        hex_hash=compute_hash(encoded_record).hex(),
         record=record,
         encoded_record=encoded_record,
         encoded_roster=encoded_roster,

@@ -1,0 +1,206 @@
+"""One device: wires its components together and dispatches events to them."""
+
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple
+
+from meshfl.consensus.quorum import CONFIRMED
+from meshfl.consensus.receipts import Receipts
+from meshfl.device.membership import Membership
+from meshfl.device.models import ModelCache
+from meshfl.device.proposer import Proposer
+from meshfl.device.replica import Replica
+from meshfl.device.responder import Responder
+from meshfl.device.training import decline_offer
+from meshfl.mesh.timeouts import compute_initial_timeout
+from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import Waves
+from meshfl.protocol import messages
+from meshfl.protocol.effects import DurableState, Port, SignatureJob
+from meshfl.protocol.messages import NO_DEVICE
+from meshfl.protocol.records import Bundle, Epoch, open_bundle
+from meshfl.protocol.settings import DeviceSpec, FleetSettings
+from meshfl.protocol.workload import Aggregation
+
+
+class Platform(NamedTuple):
+    """Constants that are the same for all devices of a node."""
+
+    settings: FleetSettings
+    aggregation: Aggregation
+    failure_domain: int
+    hop_seconds: float
+
+
+class Device:
+    __slots__ = (
+        "aggregation",
+        "device_id",
+        "failure_domain",
+        "membership",
+        "min_hop_seconds",
+        "models",
+        "port",
+        "proposer",
+        "receipts",
+        "replica",
+        "responder",
+        "settings",
+        "tree",
+        "waves",
+    )
+
+    def __init__(
+        self, spec: DeviceSpec, platform: Platform, port: Port, state: DurableState, boot_nonce: int
+    ) -> None:
+        self.device_id = spec.device_id
+        self.settings, self.aggregation, self.failure_domain, self.min_hop_seconds = platform
+        self.port = port
+        self.responder = Responder(self)
+        self.waves = Waves(port, self.responder, platform.hop_seconds)
+        self.tree = Tree(port, self.waves, self, spec.election_rank, boot_nonce)
+        self.receipts = Receipts(port, self.tree, spec.neighbors, boot_nonce)
+        self.membership = Membership(state.cluster_id)
+        self.models = ModelCache(port, self.waves, state.models)
+        self.replica = Replica(port, state, self.membership, self.models)
+        self.proposer: Proposer | None = None
+
+    def start(self, neighbors: Iterable[int]) -> None:
+        """Start with the links to `neighbors` up."""
+        self.tree.start(neighbors)
+        self.refresh_signature()
+
+    def receive_message(self, source: int, message: messages.Message) -> None:
+        if source in self.tree.neighbor_depths:
+            _HANDLERS[type(message)](self, source, message)
+        elif type(message) is messages.LinkUp:
+            self._handle_link_up(source, message)
+
+    def handle_durable(self, state: DurableState) -> None:
+        self.replica.handle_durable(state)
+        self.responder.resume()
+
+    def handle_storage_failure(self) -> None:
+        self.responder.resume()
+
+    def refresh_signature(self) -> None:
+        self.port.compute(SignatureJob(), self._handle_own_signature)
+
+    def commit_bundle(self, bundle: Bundle) -> None:
+        epoch = open_bundle(bundle, self.get_head())
+        if epoch is not None:
+            self.replica.commit_epoch(epoch)
+
+    def handle_receipt(self, receipt: messages.Receipt) -> None:
+        if self.receipts.route_receipt(receipt):
+            self.replica.acceptor.add_receipt(receipt.epoch_hash)
+            self.replica.confirm_boot()
+
+    def get_gossip_peers(self) -> list[int]:
+        links = self.tree.neighbor_depths
+        return [peer for peer in self.membership.get_edges(self.get_head())[2] if peer in links]
+
+    def get_head(self) -> Epoch:
+        return self.replica.acceptor.head
+
+    def get_build_lease_seconds(self) -> float:
+        device_count = max(len(self.get_head().roster), self.port.index)
+        timeout_seconds = compute_initial_timeout("collect", device_count, self.waves.hop_seconds)
+        return 2 * timeout_seconds + self.settings.round_interval_seconds / 8
+
+    def start_proposing(self) -> None:
+        self.proposer = self.proposer or Proposer(self)
+        self.proposer.await_tree()
+
+    def stop_proposing(self) -> bool:
+        assert self.proposer is not None
+        if self.proposer.has_quorum:
+            return False
+        self.proposer.runner.cancel_steps()
+        self.proposer = None
+        return True
+
+    def _handle_own_signature(self, signature: bytes | None) -> None:
+        membership = self.membership
+        if membership.is_signature_known and signature == membership.signature:
+            return
+        membership.set_signature(signature)
+        if signature is not None:
+            self.port.multicast(self.tree.neighbor_depths, messages.Signature(signature))
+        if self.replica.acceptor.standing != CONFIRMED:
+            membership.apply_rule(self.get_head())
+            self.replica.confirm_boot()
+        self.responder.resume()
+
+    def _handle_link_up(self, neighbor: int, _: messages.LinkUp) -> None:
+        self.tree.handle_link_up(neighbor)
+        if self.membership.signature is not None:
+            self.port.send(neighbor, messages.Signature(self.membership.signature))
+
+    def _handle_link_down(self, neighbor: int, _: messages.LinkDown) -> None:
+        if neighbor == self.replica.head_source:
+            self.replica.head_source = NO_DEVICE
+        self.tree.handle_link_down(neighbor)
+        if self.responder.training is not None:
+            self.responder.training.stop_waiting(neighbor)
+
+    def _handle_beacon(self, source: int, beacon: messages.Beacon) -> None:
+        self.tree.handle_beacon(source, beacon)
+        replica = self.replica
+        if beacon.head_epoch > replica.acceptor.head.number and replica.head_source == NO_DEVICE:
+            replica.request_head(source)
+
+    def _handle_head_transfer(self, _: int, transfer: messages.HeadTransfer) -> None:
+        self.replica.head_source = NO_DEVICE
+        self.commit_bundle(transfer.bundle)
+        self.responder.resume()
+        self.responder.continue_catch_up()
+
+    def _handle_model_transfer(self, _: int, transfer: messages.ModelTransfer) -> None:
+        was_requested = bool(self.models.requests)
+        self.models.handle_transfer(transfer)
+        if self.replica.serve_head():
+            self.replica.persist_models()
+        if was_requested:
+            self.responder.resume()
+
+    def _handle_model_missing(self, _: int, missing: messages.ModelMissing) -> None:
+        self.models.handle_missing(missing)
+        self.responder.resume()
+
+    def _handle_gossip(self, source: int, gossip: messages.Gossip) -> None:
+        if self.responder.training is not None:
+            self.responder.training.handle_gossip(source, gossip)
+        elif gossip.is_offer:
+            decline_offer(self.port, source, gossip)
+
+
+def _handle_request(device: Device, source: int, request: messages.Request) -> None:
+    device.responder.handle_request(source, request)
+
+
+_HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
+    messages.LinkUp: Device._handle_link_up,
+    messages.LinkDown: Device._handle_link_down,
+    messages.Beacon: Device._handle_beacon,
+    messages.Shed: lambda device, source, _: device.tree.handle_shed(source),
+    messages.Signature: lambda device, source, message: device.membership.set_neighbor_signature(
+        source, message.signature
+    ),
+    messages.Census: _handle_request,
+    messages.Collect: _handle_request,
+    messages.Trial: _handle_request,
+    messages.Propose: _handle_request,
+    messages.Flush: lambda device, source, flush: device.waves.handle_flush(source, flush),
+    messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
+    messages.Receipt: lambda device, _, receipt: device.handle_receipt(receipt),
+    messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
+        source, request
+    ),
+    messages.HeadTransfer: Device._handle_head_transfer,
+    messages.ModelRequest: lambda device, source, request: device.models.request_model(
+        request.model_hash, source
+    ),
+    messages.ModelTransfer: Device._handle_model_transfer,
+    messages.ModelMissing: Device._handle_model_missing,
+    messages.Gossip: Device._handle_gossip,
+}

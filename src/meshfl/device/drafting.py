@@ -1,0 +1,89 @@
+"""Builds the cluster entries of the next epoch, and decides when to survey the signatures."""
+
+from collections.abc import Mapping
+
+from meshfl.clustering.partition import decode_partition
+from meshfl.consensus.roster import RosterPlanner
+from meshfl.protocol.messages import Answer, Findings
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version, compute_hash
+
+# A survey follows once outliers grow by this share of the fleet, or the fleet by this factor.
+OUTLIER_SHARE = 0.002
+FLEET_GROWTH = 1.05
+
+# By cluster position, the model to commit and its validation loss.
+Winners = Mapping[int, tuple[bytes, float | None]]
+
+
+class DriftMonitor:
+    def __init__(self) -> None:
+        self.is_survey_due = False
+        self._outlier_floor: int | None = None
+        self._surveyed_count: int | None = None
+
+    def add_findings(self, findings: Findings, present_count: int, head: Epoch) -> None:
+        if findings.summary is not None or not head.partition:
+            self.is_survey_due, self._outlier_floor = False, None
+            self._surveyed_count = present_count
+            return
+        if self._surveyed_count is None:
+            self._surveyed_count = sum(decode_partition(head.partition).member_counts)
+        if self._outlier_floor is None or findings.outlier_count < self._outlier_floor:
+            self._outlier_floor = findings.outlier_count
+        new_outlier_count = findings.outlier_count - self._outlier_floor
+        self.is_survey_due = may_repartition(present_count, head) and (
+            new_outlier_count >= max(WITNESS_COUNT, OUTLIER_SHARE * present_count)
+            or 2 * findings.refreshed_count > present_count
+            or present_count > FLEET_GROWTH * self._surveyed_count
+            or any(entry.member_count < WITNESS_COUNT for entry in head.record.clusters)
+        )
+
+
+def may_repartition(present_count: int, head: Epoch) -> bool:
+    return 4 * present_count > 3 * len(head.roster)
+
+
+def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry, ...]:
+    """Return the entries of a new partition. A cluster that stays keeps its chain."""
+    decoded = decode_partition(partition)
+    former = {entry.head.cluster_id: entry for entry in head.record.clusters}
+    entries = []
+    for cluster_id, member_count in zip(decoded.cluster_ids, decoded.member_counts, strict=True):
+        entry = former.get(cluster_id, ClusterEntry(Version(cluster_id), 0))
+        entries.append(ClusterEntry(entry.head, int(member_count), None, entry.validation_loss))
+    return tuple(entries)
+
+
+def build_round_entries(
+    head: Epoch, answer: Answer, winners: Winners, planner: RosterPlanner, now: float
+) -> tuple[ClusterEntry, ...]:
+    """Return the entries after a round, given the answer to its collect wave."""
+    answered_counts = {part.position: part.member_count for part in answer.sums}
+    silent_count = max(0, len(head.roster) - sum(answered_counts.values()))
+    totals = (answer.findings and answer.findings.totals) or {}
+    entries = []
+    for position, entry in enumerate(head.record.clusters):
+        version, validation_loss = entry.head, entry.validation_loss
+        if position in winners:
+            model, validation_loss = winners[position]
+            version = Version(
+                version.cluster_id,
+                head.number + 1,
+                version.round + 1,
+                compute_hash(model),
+                version.record_hash,
+            )
+        moved_count, cut_weight, volume = totals.get(position, (0, 0.0, 0.0))
+        answered_count = answered_counts.get(position, 0)
+        # No cluster has more members than those that answered plus all silent devices.
+        member_count = min(entry.member_count - moved_count, answered_count + silent_count)
+        member_count = planner.plan_member_count(
+            version.cluster_id, member_count, answered_count, now
+        )
+        conductance = entry.conductance_permille
+        if conductance is None and answered_count:
+            conductance = round(1000 * cut_weight / volume) if volume > 0 else 0
+        entries.append(
+            ClusterEntry(version, member_count, conductance, validation_loss, answered_count)
+        )
+    return tuple(entries)

@@ -1,0 +1,80 @@
+"""A device's signature, its similarity edges and its cluster."""
+
+from meshfl.clustering.assignment import assign_cluster, measure_edges
+from meshfl.protocol.records import NO_EPOCH, Epoch
+
+
+class Membership:
+    __slots__ = (
+        "_assigned_partition",
+        "_edges",
+        "_neighbor_signatures",
+        "cluster_id",
+        "cluster_mask",
+        "former_position",
+        "is_outlier",
+        "is_refreshed",
+        "is_signature_known",
+        "position",
+        "signature",
+    )
+
+    def __init__(self, cluster_id: str | None) -> None:
+        self.signature: bytes | None = None
+        self.is_signature_known = False
+        # The signature changed since it last entered a summary.
+        self.is_refreshed = False
+        # Provisional until the device is confirmed; it then changes only with the epoch.
+        self.cluster_id = cluster_id
+        self.position = 0
+        self.cluster_mask = 0
+        # Position of the cluster that the device left in this epoch, under an unchanged partition.
+        self.former_position: int | None = None
+        self.is_outlier = False
+        self._assigned_partition: bytes | None = NO_EPOCH.record.partition_hash
+        self._neighbor_signatures: dict[int, bytes] = {}
+        self._edges: tuple[float, float, list[int]] | None = None
+
+    def set_signature(self, signature: bytes | None) -> None:
+        self.is_refreshed = self.is_signature_known
+        self.signature, self.is_signature_known = signature, True
+        self._assigned_partition = None
+
+    def set_neighbor_signature(self, neighbor: int, signature: bytes) -> None:
+        if self._edges is not None and self._neighbor_signatures.get(neighbor) != signature:
+            self._edges = None
+        self._neighbor_signatures[neighbor] = signature
+
+    def apply_rule(self, epoch: Epoch) -> bool:
+        """Choose the device's cluster in `epoch`. Return whether it changed."""
+        self.former_position = None
+        if epoch.record.partition_hash == self._assigned_partition or not epoch.partition:
+            return False
+        self._assigned_partition = epoch.record.partition_hash
+        self._edges = None
+        former = self.cluster_id if self.cluster_id in epoch.positions else None
+        if self.signature is None:
+            largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
+            cluster_id, self.is_outlier = former or largest.head.cluster_id, False
+        else:
+            cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, former)
+        self.cluster_id = cluster_id
+        self.position = epoch.positions[cluster_id]
+        self.cluster_mask = 1 << self.position
+        is_new_partition = epoch.record.clusters[self.position].answered_count is None
+        if former is not None and former != cluster_id and not is_new_partition:
+            self.former_position = epoch.positions[former]
+        return former != cluster_id
+
+    def get_edges(self, epoch: Epoch) -> tuple[float, float, list[int]]:
+        """Return the cut weight, the volume and the neighbors in the same cluster."""
+        if self._edges is None:
+            signatures = self._neighbor_signatures
+            if self.signature is None or self.cluster_id is None or not signatures:
+                return 0.0, 0.0, []
+            neighbors = list(signatures)
+            cut_weight, volume, positions = measure_edges(
+                epoch.partition, self.signature, self.cluster_id, list(signatures.values())
+            )
+            self._edges = cut_weight, volume, [neighbors[position] for position in positions]
+        return self._edges

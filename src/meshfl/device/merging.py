@@ -1,0 +1,122 @@
+"""Merges the answers to a wave. The size of the result does not grow with their number."""
+
+from collections.abc import Sequence
+
+from meshfl.clustering.coarsening import merge_summaries
+from meshfl.consensus.quorum import merge_votes
+from meshfl.consensus.receipts import Source
+from meshfl.device.trial import merge_trial_results
+from meshfl.protocol.messages import Answer, ClusterSum, Findings
+from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.workload import Aggregation
+
+# One spare, so that a trial still reaches enough failure domains if the path to one breaks.
+MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
+
+
+class Accumulator:
+    """The answers that a device has received and not yet passed on."""
+
+    __slots__ = ("domains", "findings", "own_vote", "sources", "sums", "vote_sets")
+
+    def __init__(self) -> None:
+        self.sums: dict[int, list[ClusterSum]] = {}
+        self.vote_sets: tuple[bytes, ...] = ()
+        self.own_vote: int | None = None
+        self.domains: tuple[int, ...] = ()
+        self.sources: tuple[Source, ...] = ()
+        self.findings: tuple[Findings, ...] = ()
+
+    def add_answer(self, child: int, answer: Answer) -> None:
+        for cluster_sum in answer.sums:
+            self.add_sum(cluster_sum)
+        if answer.votes:
+            self.vote_sets += (answer.votes,)
+        if answer.domains:
+            self.add_domains(answer.domains)
+        if answer.nonces:
+            self.sources += ((child, answer.nonces),)
+        if answer.findings is not None:
+            self.findings += (answer.findings,)
+
+    def add_sum(self, cluster_sum: ClusterSum) -> None:
+        self.sums.setdefault(cluster_sum.position, []).append(cluster_sum)
+
+    def add_domains(self, domains: tuple[int, ...]) -> None:
+        if not self.domains:
+            self.domains = domains
+        elif domains != self.domains:
+            self.domains = tuple(dict.fromkeys(domains[:1] + self.domains + domains))
+            self.domains = self.domains[:MAX_DOMAIN_COUNT]
+
+    def take_sum(self, position: int, aggregation: Aggregation) -> ClusterSum:
+        sums = self.sums.pop(position)
+        return sums[0] if len(sums) == 1 else merge_sums(sums, aggregation)
+
+    def build_votes(self) -> bytes | None:
+        if self.own_vote is None and not self.vote_sets:
+            return None
+        return merge_votes(self.vote_sets, self.own_vote)
+
+    def build_answer(self, aggregation: Aggregation, nonces: tuple[int, ...]) -> Answer:
+        sums: tuple[ClusterSum, ...] = ()
+        while self.sums:
+            sums += (self.take_sum(min(self.sums), aggregation),)
+        findings = merge_findings(self.findings) if self.findings else None
+        return Answer(sums, self.build_votes(), self.domains, nonces, findings)
+
+
+def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterSum:
+    """Add the sums of one cluster. Only updates from the newest base model are kept."""
+    member_count = 0
+    newest = sums[0]
+    updates: list[bytes] = []
+    for cluster_sum in sums:
+        member_count += cluster_sum.member_count
+        if cluster_sum.update is None:
+            continue
+        if not updates or cluster_sum.base_round > newest.base_round:
+            newest, updates = cluster_sum, [cluster_sum.update]
+        elif cluster_sum.base_round == newest.base_round:
+            updates.append(cluster_sum.update)
+    update = aggregation.merge_updates(updates) if len(updates) > 1 else newest.update
+    return ClusterSum(newest.position, member_count, newest.base_round, update, newest.base_model)
+
+
+def merge_findings(parts: Sequence[Findings]) -> Findings:
+    if len(parts) == 1:
+        return parts[0]
+    first = parts[0]
+    promised, accepted, newer = first.promised, first.accepted, first.newer
+    outlier_count = refreshed_count = 0
+    totals: dict[int, tuple[int, float, float]] = {}
+    summaries = []
+    trials = first.trials[:0]
+    for part in parts:
+        outlier_count += part.outlier_count
+        refreshed_count += part.refreshed_count
+        trials += part.trials
+        if part.totals:
+            for position, new in part.totals.items():
+                old = totals.get(position)
+                totals[position] = (
+                    (old[0] + new[0], old[1] + new[1], old[2] + new[2]) if old else new
+                )
+        if part.summary:
+            summaries.append(part.summary)
+        if part.promised > promised:
+            promised = part.promised
+        if part.accepted and (accepted is None or part.accepted[0] > accepted[0]):
+            accepted = part.accepted
+        if part.newer and (newer is None or part.newer[0] > newer[0]):
+            newer = part.newer
+    return Findings(
+        outlier_count,
+        refreshed_count,
+        totals or None,
+        merge_summaries(summaries) if len(summaries) > 1 else next(iter(summaries), None),
+        merge_trial_results(trials) if trials else (),
+        promised,
+        accepted,
+        newer,
+    )

@@ -1,0 +1,73 @@
+"""The models that a device holds, and their transfer along the tree."""
+
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.messages import (
+    MAX_CLUSTER_COUNT,
+    NO_DEVICE,
+    ModelMissing,
+    ModelRequest,
+    ModelTransfer,
+)
+from meshfl.protocol.records import Epoch, Model, open_model
+
+# Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
+MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
+
+
+class ModelCache:
+    __slots__ = ("_port", "_waves", "models", "pushed_mask", "requests")
+
+    def __init__(self, port: Port, waves: Waves, models: frozenset[Model]) -> None:
+        self._port = port
+        self._waves = waves
+        self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
+        # For each hash requested from the parent, the neighbors that wait for it.
+        self.requests: dict[bytes, set[int]] = {}
+        # Clusters whose model was forwarded to the children in the current wave.
+        self.pushed_mask = 0
+
+    def get_model(self, model_hash: bytes) -> bytes | None:
+        model = self.models.get(model_hash)
+        return None if model is None else model.data
+
+    def add_model(self, data: bytes) -> None:
+        model = open_model(data)
+        self.models[model.hash] = model
+        if len(self.models) > MAX_MODEL_COUNT:
+            del self.models[next(iter(self.models))]
+        if self.requests and (requesters := self.requests.pop(model.hash, None)):
+            self._port.multicast(sorted(requesters), ModelTransfer(model.data))
+
+    def retain_heads(self, epoch: Epoch) -> None:
+        heads = epoch.model_masks
+        self.models = {key: model for key, model in self.models.items() if key in heads}
+
+    def handle_transfer(self, transfer: ModelTransfer) -> None:
+        self.add_model(transfer.model)
+        children = self._waves.children
+        if children and (mask := transfer.cluster_mask & ~self.pushed_mask):
+            self.pushed_mask |= mask
+            targets = [child for child in reversed(children) if children[child].cluster_mask & mask]
+            self._port.multicast(targets, transfer)
+
+    def request_model(self, model_hash: bytes, requester: int = NO_DEVICE) -> None:
+        """Send the model to `requester`, first asking the parent for it if necessary."""
+        if model := self.models.get(model_hash):
+            self._port.send(requester, ModelTransfer(model.data))
+        elif model_hash in self.requests:
+            self.requests[model_hash].add(requester)
+        elif self._waves.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
+            self._port.send(requester, ModelMissing(model_hash))
+        else:
+            self.requests[model_hash] = {requester}
+            self._port.send(self._waves.parent, ModelRequest(model_hash))
+
+    def handle_missing(self, missing: ModelMissing) -> None:
+        self._port.multicast(sorted(self.requests.pop(missing.model_hash, ())), missing)
+
+    def repeat_requests(self) -> None:
+        requests, self.requests = self.requests, {}
+        for model_hash, requesters in requests.items():
+            for requester in sorted(requesters):
+                self.request_model(model_hash, requester)

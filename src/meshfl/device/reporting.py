@@ -1,0 +1,47 @@
+"""Describes a device's state to local clients."""
+
+from meshfl.device.device import Device
+from meshfl.protocol.messages import DETACHED
+from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.status import DeviceStatus, State
+
+
+def build_status(device: Device) -> DeviceStatus:
+    replica = device.replica
+    cluster_id = replica.durable.cluster_id
+    epoch = None if cluster_id is None else replica.durable.head.number
+    state, reason = _describe_state(device)
+    return DeviceStatus(state, reason, epoch, cluster_id, replica.serving, replica.served_model)
+
+
+def _describe_state(device: Device) -> tuple[State, str | None]:
+    durable = device.replica.durable
+    membership = device.membership
+    quorum_reason = _describe_missing_quorum(device)
+    if durable.cluster_id is not None and quorum_reason is not None:
+        return "paused", quorum_reason
+    if membership.is_signature_known and membership.signature is None and quorum_reason is None:
+        return "insufficient_history", "a signature needs 2 days of readings that are not constant"
+    if durable.cluster_id is None:
+        if durable.head.partition or durable.is_empty:
+            return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this restart"
+        waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
+        return "bootstrapping", quorum_reason or waiting
+    entry = durable.head.record.clusters[durable.head.positions[durable.cluster_id]]
+    if entry.answered_count is not None and entry.answered_count < entry.required_count:
+        return "paused", (
+            f"too few members of cluster {durable.cluster_id}: "
+            f"{entry.answered_count} present, {entry.required_count} required"
+        )
+    return "training", None
+
+
+def _describe_missing_quorum(device: Device) -> str | None:
+    roster_size = len(device.get_head().roster)
+    if not roster_size:
+        return "blank disk: waiting for 1 neighbor to send the newest epoch"
+    if shortfall := device.responder.get_shortfall():
+        return f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
+    if device.tree.depth == DETACHED:
+        return f"electing a proposer: 1 voter present, {roster_size // 2 + 1} required"
+    return None

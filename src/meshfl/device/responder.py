@@ -1,0 +1,334 @@
+"""A device's part in each wave.
+
+A request passes through three stages: catching up to the proposer's head; applying the request
+(promise, accept or store); and waiting for the write and for computations. `resume` re-evaluates
+them after every event that can end one. The device's own answer is built when the reply leaves, and
+holds only what is durable by then.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from functools import partial
+from typing import TYPE_CHECKING
+
+from meshfl.clustering.coarsening import summarize_signature
+from meshfl.consensus.quorum import CONFIRMED, STANDING_NAMES, build_vote
+from meshfl.device.merging import Accumulator
+from meshfl.device.training import TrainingRound
+from meshfl.device.trial import route_trial
+from meshfl.protocol import history
+from meshfl.protocol.effects import ScoreJob
+from meshfl.protocol.messages import (
+    Answer,
+    ClusterSum,
+    Collect,
+    Findings,
+    Propose,
+    Request,
+    Trial,
+    TrialResult,
+    Witness,
+)
+from meshfl.protocol.records import Epoch, open_bundle
+
+if TYPE_CHECKING:
+    from meshfl.device.device import Device
+
+# Progress of the device's own answer to the current request.
+_CATCHING_UP, _WAITING, _READY, _REFUSED, _ANSWERED = range(5)
+
+
+class Responder:
+    __slots__ = (
+        "_collected",
+        "_device",
+        "_is_scoring",
+        "_losses",
+        "_request",
+        "_stage",
+        "accumulator",
+        "training",
+    )
+
+    def __init__(self, device: Device) -> None:
+        self._device = device
+        self._request: Request | None = None
+        self._stage = _ANSWERED
+        self.accumulator = Accumulator()
+        # The children's answers to the last collect wave, which route the next trial.
+        self._collected: list[tuple[int, Answer]] = []
+        self.training: TrainingRound | None = None
+        self._is_scoring = False
+        self._losses: tuple[float, ...] | None = None
+
+    def get_shortfall(self) -> tuple[int, int] | None:
+        return None if self._request is None else self._request.header.shortfall
+
+    def handle_request(self, source: int, request: Request) -> None:
+        device = self._device
+        header = request.header
+        if not device.tree.admit_wave(source, header):
+            return
+        self._request, self._stage = request, _CATCHING_UP
+        self.accumulator = Accumulator()
+        if type(request) is Trial:
+            self._forward_trial(request)
+        else:
+            device.waves.open_wave(request)
+            if type(request) is Collect:
+                self._collected = []
+                if self.training is not None:
+                    self.training.stop_waiting()
+        device.models.pushed_mask = 0
+        if device.models.requests:
+            device.models.repeat_requests()
+        replica = device.replica
+        acceptor = replica.acceptor
+        if header.head_epoch <= acceptor.head.number:
+            acceptor.check_commit(header.head_epoch, header.head_hash)
+            replica.request_head_model()
+        elif acceptor.accepted is not None and acceptor.accepted.hash == header.head_hash:
+            replica.commit_epoch(acceptor.accepted)
+        else:
+            replica.request_head(source)
+        self.resume()
+
+    def resume(self) -> None:
+        request = self._request
+        if self._stage > _WAITING or request is None:
+            return
+        device = self._device
+        replica = device.replica
+        head = replica.acceptor.head
+        if head.hash != request.header.head_hash:
+            if head.number < request.header.head_epoch:
+                return
+            self._stage = _REFUSED
+        elif self._stage == _CATCHING_UP:
+            self._stage = _WAITING if self._apply_request(request, head) else _REFUSED
+        if self._stage == _WAITING:
+            if replica.is_durable:
+                if not self._advance_computations(request, head):
+                    return
+            elif not device.port.is_storage_failing():
+                return
+            self._stage = _READY
+        device.waves.finish_own_answer()
+
+    def get_cluster_mask(self) -> int:
+        return self._device.membership.cluster_mask
+
+    def add_answer(self, child: int, answer: Answer) -> None:
+        self.accumulator.add_answer(child, answer)
+        if type(self._request) is Collect:
+            self._collected.append((child, answer))
+
+    def take_early_answers(self, last: Answer | None) -> Sequence[Answer]:
+        """Return one answer per finished cluster sum, in ascending position."""
+        device = self._device
+        if type(self._request) is not Collect or not device.settings.pipelined_waves:
+            return ()
+        self._add_own_answer()
+        accumulator = self.accumulator
+        if last is None:
+            if len(accumulator.sums) < 2:
+                return ()
+            positions = sorted(accumulator.sums)[:-1]
+        else:
+            limit = last.sums[-1].position if last.sums else -1
+            positions = [position for position in sorted(accumulator.sums) if position <= limit]
+        return [Answer((accumulator.take_sum(p, device.aggregation),)) for p in positions]
+
+    def take_answer(self) -> Answer:
+        device = self._device
+        self._add_own_answer()
+        accumulator, self.accumulator = self.accumulator, Accumulator()
+        needs_receipt = accumulator.sources or (
+            device.replica.acceptor.standing != CONFIRMED and type(self._request) is Collect
+        )
+        nonces = device.receipts.issue_nonces(accumulator.sources) if needs_receipt else ()
+        return accumulator.build_answer(device.aggregation, nonces)
+
+    def handle_root_progress(self, is_complete: bool) -> None:
+        if self._device.proposer is not None:
+            self._device.proposer.runner.handle_progress(is_complete)
+
+    def handle_parent_change(self) -> None:
+        self._device.models.repeat_requests()
+        self.continue_catch_up()
+
+    def continue_catch_up(self) -> None:
+        if self._stage == _CATCHING_UP:
+            self._device.replica.request_head(self._device.waves.parent)
+
+    def _forward_trial(self, trial: Trial) -> None:
+        device = self._device
+        can_store = not device.port.is_storage_failing()
+        is_member = can_store and device.replica.acceptor.standing == CONFIRMED
+        routes = route_trial(
+            trial,
+            device.waves.children,
+            self._collected,
+            device.membership.position if is_member else None,
+            device.failure_domain if can_store else None,
+        )
+        device.waves.open_wave(trial, reversed(list(routes)))
+
+    def _apply_request(self, request: Request, head: Epoch) -> bool:
+        """Update and persist the device's state. Return False to refuse the request."""
+        replica = self._device.replica
+        acceptor = replica.acceptor
+        is_changed = request.header.saved is not None
+        if is_changed:
+            replica.saved = request.header.saved
+        if type(request) is Propose:
+            epoch = open_bundle(request.bundle, head)
+            if epoch is None or not acceptor.accept_epoch(request.ballot, epoch):
+                return False
+            is_changed = True
+        elif type(request) is Collect:
+            is_changed = is_changed or request.ballot != acceptor.promised
+            if not acceptor.promise_ballot(request.ballot):
+                return False
+        elif type(request) is Trial:
+            self._store_and_score(request)
+            is_changed = True
+        if is_changed:
+            replica.persist_state()
+        return True
+
+    def _store_and_score(self, trial: Trial) -> None:
+        device = self._device
+        self._is_scoring, self._losses = False, None
+        is_member = device.replica.acceptor.standing == CONFIRMED
+        for group in trial.groups:
+            for model in group.models:
+                device.models.add_model(model)
+            if is_member and group.position == device.membership.position:
+                self._is_scoring = True
+                device.port.compute(ScoreJob(group.models), partial(self._handle_losses, trial))
+        device.replica.serve_head()
+
+    def _handle_losses(self, trial: Trial, losses: tuple[float, ...] | None) -> None:
+        if trial is self._request:
+            self._is_scoring, self._losses = False, losses
+            self.resume()
+
+    def _advance_computations(self, request: Request, head: Epoch) -> bool:
+        """Start the round if it is due. Return whether all computations for `request` are done."""
+        if type(request) is not Collect:
+            return type(request) is not Trial or not self._is_scoring
+        device = self._device
+        cluster_id = device.replica.durable.cluster_id
+        if cluster_id is None:
+            return device.membership.is_signature_known or not request.needs_summary
+        if self.training is None or self.training.epoch != head.number:
+            self.start_training(head, cluster_id)
+            return False
+        return self.training.is_finished
+
+    def start_training(self, epoch: Epoch, cluster_id: str) -> None:
+        """Train from the head's model or, if that is unreachable, from the newest one here."""
+        device = self._device
+        head = epoch.get_head(cluster_id)
+        base_round, base_model = head.round, device.models.get_model(head.model_hash)
+        if base_model is None:
+            if head.model_hash in device.models.requests:
+                return
+            base_round, serving = -1, device.replica.serving
+            if serving is not None and serving.cluster_id == cluster_id:
+                base_round, base_model = serving.round, device.replica.served_model
+        if self.training is not None:
+            self.training.abandon_round()
+        device.port.record(history.Train(epoch.number, cluster_id))
+        self.training = TrainingRound(
+            device.port,
+            device.aggregation,
+            epoch.number,
+            epoch.positions[cluster_id],
+            head.round + 1,
+            base_round,
+            base_model,
+            device.settings.gossip_steps,
+            device.get_gossip_peers,
+            self.resume,
+        )
+
+    def _add_own_answer(self) -> None:
+        request, stage = self._request, self._stage
+        if stage == _ANSWERED or request is None:
+            return
+        self._stage = _ANSWERED
+        device = self._device
+        acceptor = device.replica.acceptor
+        head = acceptor.head
+        accumulator = self.accumulator
+        if head.number > request.header.head_epoch:
+            accumulator.findings += (Findings(newer=(head.number, head.build_bundle())),)
+        elif stage == _REFUSED:
+            accumulator.findings += (Findings(promised=acceptor.promised),)
+        elif stage == _CATCHING_UP or not self.may_vote(request):
+            return
+        elif type(request) is Trial:
+            accumulator.findings += (Findings(trials=self._build_trial_results(request)),)
+        else:
+            accumulator.own_vote = build_vote(device.port.index, acceptor.standing)
+            if type(request) is Collect:
+                self._add_collect_answer(request, head)
+            elif type(request) is Propose and (accepted := acceptor.accepted) is not None:
+                standing = STANDING_NAMES[acceptor.standing]
+                device.port.record(history.Vote(accepted.number, accepted.hex_hash, standing))
+
+    def may_vote(self, request: Request) -> bool:
+        replica = self._device.replica
+        return replica.is_durable and replica.acceptor.head.hash == request.header.head_hash
+
+    def _add_collect_answer(self, request: Collect, head: Epoch) -> None:
+        device = self._device
+        accumulator = self.accumulator
+        membership = device.membership
+        acceptor = device.replica.acceptor
+        accumulator.add_domains((device.failure_domain,))
+        totals = {}
+        if device.replica.durable.cluster_id is not None:
+            accumulator.add_sum(self._build_own_sum(request, head))
+            if request.needs_edges:
+                cut_weight, volume, _ = membership.get_edges(head)
+                totals[membership.position] = (0, cut_weight, volume)
+            if membership.former_position is not None:
+                totals[membership.former_position] = (1, 0.0, 0.0)
+        summary = None
+        if request.needs_summary:
+            membership.is_refreshed = False
+            summary = summarize_signature(membership.signature) if membership.signature else None
+        accepted = None
+        if acceptor.accepted is not None:
+            record = head.record
+            bundle = acceptor.accepted.build_bundle(record.roster_hash, record.partition_hash)
+            accepted = (acceptor.accepted_ballot, bundle)
+        if totals or summary or accepted or membership.is_outlier or membership.is_refreshed:
+            counts = int(membership.is_outlier), int(membership.is_refreshed)
+            accumulator.findings += (Findings(*counts, totals or None, summary, accepted=accepted),)
+
+    def _build_own_sum(self, request: Collect, head: Epoch) -> ClusterSum:
+        position = self._device.membership.position
+        training = self.training
+        if training is None or training.epoch != head.number or not training.is_finished:
+            return ClusterSum(position, 1, -1, None)
+        training.is_submitted = True
+        base_model = training.base_model if request.missing_mask >> position & 1 else None
+        return ClusterSum(position, 1, training.base_round, training.update, base_model)
+
+    def _build_trial_results(self, trial: Trial) -> tuple[TrialResult, ...]:
+        device = self._device
+        durable = device.replica.durable
+        stored = {model.data for model in durable.models}
+        results = []
+        for group in trial.groups:
+            if stored.issuperset(group.models):
+                is_member = durable.head.positions.get(durable.cluster_id or "") == group.position
+                losses = self._losses or () if is_member else ()
+                witness = Witness(device.device_id, device.failure_domain, is_member)
+                results.append(TrialResult(group.position, (witness,), int(bool(losses)), losses))
+        return tuple(results)

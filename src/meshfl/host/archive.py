@@ -1,0 +1,180 @@
+"""The layout of a host's keys in its store, and offline access to them.
+
+host/format                 DISK_FORMAT_VERSION
+host/state/<sequence>       one group commit: distinct states, each with a bitmap of devices
+host/part/<hash>            an epoch record, roster or partition; deleted once unreferenced
+host/model/<hash>           a model; never deleted
+host/version/<number><id>   a committed version whose model is here; never deleted
+host/saved/<number><id>     that version's witnesses, once it is known to be saved
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cache
+
+import msgspec
+from msgspec import Struct, msgpack
+from pyroaring import BitMap
+
+from meshfl.errors import StorageError
+from meshfl.host.store import Store
+from meshfl.protocol.effects import DurableState
+from meshfl.protocol.records import (
+    NO_EPOCH,
+    Ballot,
+    Epoch,
+    EpochRecord,
+    Model,
+    Version,
+    decode_epoch,
+    open_model,
+)
+
+DISK_FORMAT_VERSION = 1
+
+STATE_PREFIX = b"host/state/"
+PART_PREFIX = b"host/part/"
+_FORMAT_KEY = b"host/format"
+_FORMAT_VALUE = str(DISK_FORMAT_VERSION).encode()
+_MODEL_PREFIX = b"host/model/"
+_VERSION_PREFIX = b"host/version/"
+_SAVED_PREFIX = b"host/saved/"
+# Keys that stay valid without the device states, for example in a replacement store.
+ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, _SAVED_PREFIX)
+
+
+class StoredVersion(Struct, frozen=True):
+    version: Version
+    # Empty if the version is committed and stored here, but not known here to be saved.
+    witnesses: tuple[str, ...]
+
+
+class _StateRow(Struct, frozen=True, array_like=True):
+    devices: bytes
+    head_hash: bytes
+    is_empty: bool
+    promised: Ballot
+    accepted_ballot: Ballot
+    accepted_hash: bytes | None
+    cluster_id: str | None
+    model_hashes: list[bytes]
+
+
+def format_store(
+    store: Store, devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
+) -> None:
+    """Write the first epoch of a fleet generation to a store that holds no device state."""
+    state = DurableState(epoch, is_empty=False, models=frozenset(map(open_model, models)))
+    store.write_batch(list_blobs(state) | encode_states(0, {state: list(devices)}))
+
+
+def list_versions(store: Store) -> list[StoredVersion]:
+    """Return the versions whose model is in `store`, oldest first."""
+    witnesses = {
+        key.removeprefix(_SAVED_PREFIX): msgpack.decode(value, type=tuple[str, ...])
+        for key, value in store.scan_prefix(_SAVED_PREFIX)
+    }
+    return [
+        StoredVersion(
+            msgpack.decode(value, type=Version),
+            witnesses.get(key.removeprefix(_VERSION_PREFIX), ()),
+        )
+        for key, value in store.scan_prefix(_VERSION_PREFIX)
+    ]
+
+
+def read_model(store: Store, model_hash: bytes) -> bytes | None:
+    return store.read_value(_MODEL_PREFIX + model_hash)
+
+
+def read_newest_epoch(store: Store) -> Epoch:
+    heads = {state.head for state in read_states(store)[0].values()}
+    return max(heads, key=lambda head: head.number, default=NO_EPOCH)
+
+
+def build_state_key(sequence: int) -> bytes:
+    return STATE_PREFIX + sequence.to_bytes(8)
+
+
+def encode_states(sequence: int, groups: Mapping[DurableState, list[int]]) -> dict[bytes, bytes]:
+    rows = [
+        _StateRow(
+            BitMap(devices).serialize(),
+            state.head.hash,
+            state.is_empty,
+            state.promised,
+            state.accepted_ballot,
+            None if state.accepted is None else state.accepted.hash,
+            state.cluster_id,
+            sorted(model.hash for model in state.models),
+        )
+        for state, devices in groups.items()
+    ]
+    return {_FORMAT_KEY: _FORMAT_VALUE, build_state_key(sequence): msgpack.encode(rows)}
+
+
+def list_blobs(state: DurableState) -> dict[bytes, bytes]:
+    """Return the immutable values, by key, that must be durable together with `state`."""
+    blobs = {_MODEL_PREFIX + model.hash: model.data for model in state.models}
+    for epoch in (state.head, state.accepted):
+        if epoch is not None:
+            blobs[PART_PREFIX + epoch.hash] = epoch.encoded_record
+            blobs[PART_PREFIX + epoch.record.roster_hash] = epoch.encoded_roster
+            blobs[PART_PREFIX + epoch.record.partition_hash] = epoch.partition
+    witnesses = {} if state.saved is None else dict(state.saved.witnesses)
+    for position, entry in enumerate(state.head.record.clusters):
+        head = entry.head
+        if head.round and _MODEL_PREFIX + head.model_hash in blobs:
+            name = head.version.to_bytes(8) + head.cluster_id.encode()
+            blobs[_VERSION_PREFIX + name] = msgpack.encode(head)
+            if position in witnesses:
+                blobs[_SAVED_PREFIX + name] = msgpack.encode(witnesses[position])
+    return blobs
+
+
+def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
+    """Return each device's newest state, and the sequence numbers of the group commits."""
+    stored_format = store.read_value(_FORMAT_KEY)
+    if stored_format not in (None, _FORMAT_VALUE):
+        raise StorageError(
+            f"disk format {stored_format!r} is not supported; expected {DISK_FORMAT_VERSION}"
+        )
+
+    def read_blob(key: bytes) -> bytes:
+        value = store.read_value(key)
+        if value is None:
+            raise StorageError(f"the store is corrupt: key {key!r} is missing")
+        return value
+
+    @cache
+    def load_epoch(epoch_hash: bytes) -> Epoch:
+        encoded = read_blob(PART_PREFIX + epoch_hash)
+        record = msgpack.decode(encoded, type=EpochRecord)
+        roster = read_blob(PART_PREFIX + record.roster_hash)
+        epoch = decode_epoch(encoded, roster, read_blob(PART_PREFIX + record.partition_hash))
+        if epoch is None or epoch.hash != epoch_hash:
+            raise StorageError(f"the store is corrupt: epoch {epoch_hash.hex()} has another hash")
+        return epoch
+
+    @cache
+    def load_model(model_hash: bytes) -> Model:
+        return open_model(read_blob(_MODEL_PREFIX + model_hash))
+
+    states: dict[int, DurableState] = {}
+    sequences = []
+    try:
+        for key, value in list(store.scan_prefix(STATE_PREFIX)):
+            sequences.append(int.from_bytes(key.removeprefix(STATE_PREFIX)))
+            for row in msgpack.decode(value, type=list[_StateRow]):
+                state = DurableState(
+                    load_epoch(row.head_hash),
+                    row.is_empty,
+                    row.promised,
+                    row.accepted_ballot,
+                    None if row.accepted_hash is None else load_epoch(row.accepted_hash),
+                    row.cluster_id,
+                    frozenset(map(load_model, row.model_hashes)),
+                )
+                states.update(dict.fromkeys(BitMap.deserialize(row.devices), state))
+    except (msgspec.DecodeError, ValueError) as error:
+        raise StorageError(f"the store is corrupt: {error}") from error
+    return states, sequences

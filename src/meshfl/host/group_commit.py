@@ -1,0 +1,103 @@
+"""Combines the devices' writes into one batch per fsync.
+
+Most devices write equal states, so a batch holds each distinct state once, with a bitmap of its
+devices. Batches append to a log, which a full snapshot replaces every SNAPSHOT_INTERVAL batches.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from meshfl.host import archive
+from meshfl.host.store import Store, WriteBatch
+from meshfl.protocol.effects import DurableState
+from meshfl.protocol.records import NO_EPOCH
+
+SNAPSHOT_INTERVAL = 128
+RETRY_SECONDS = 0.5
+_MAX_SUPERSEDED_COUNT = 4096
+
+Groups = dict[DurableState, list[int]]
+
+
+def group_devices(states: Mapping[int, DurableState]) -> Groups:
+    groups: Groups = {}
+    for index, state in states.items():
+        groups.setdefault(state, []).append(index)
+    return groups
+
+
+@dataclass(frozen=True)
+class Write:
+    states: dict[int, DurableState]
+    groups: Groups
+    # The keys of the blobs that are on disk, and of the log, once this write has succeeded.
+    blob_keys: set[bytes]
+    sequences: list[int]
+
+
+class GroupCommit:
+    def __init__(self, store: Store) -> None:
+        self._durable, self._sequences = archive.read_states(store)
+        self._blob_keys = {key for key, _ in store.scan_prefix(archive.PART_PREFIX)}
+        self._queued: dict[int, DurableState] = {}
+        # Replaced before they were written; their versions are archived all the same.
+        self._superseded: dict[DurableState, None] = {}
+        self._in_flight: Write | None = None
+        # When to try again after a failed write; None while writes succeed.
+        self.retry_time: float | None = None
+        heads = {state.head for state in self._durable.values()}
+        self.newest_epoch = max(heads, key=lambda head: head.number, default=NO_EPOCH)
+
+    def get_durable_state(self, index: int) -> DurableState:
+        return self._durable.get(index) or DurableState()
+
+    def has_unwritten_state(self, index: int) -> bool:
+        is_in_flight = self._in_flight is not None and index in self._in_flight.states
+        return is_in_flight or index in self._queued
+
+    def queue_state(self, index: int, state: DurableState) -> None:
+        replaced = self._queued.get(index)
+        if replaced is not None and len(self._superseded) < _MAX_SUPERSEDED_COUNT:
+            self._superseded[replaced] = None
+        self._queued[index] = state
+
+    def take_batch(self, now: float) -> WriteBatch | None:
+        is_waiting = self.retry_time is not None and now < self.retry_time
+        if not self._queued or self._in_flight is not None or is_waiting:
+            return None
+        states, self._queued = self._queued, {}
+        groups = group_devices(states)
+        is_snapshot = len(self._sequences) >= SNAPSHOT_INTERVAL
+        rows = group_devices(self._durable | states) if is_snapshot else groups
+        blobs: dict[bytes, bytes] = {}
+        for state in self._superseded | rows:
+            blobs |= archive.list_blobs(state)
+        self._superseded = {}
+        batch: dict[bytes, bytes | None] = {
+            key: blobs[key] for key in sorted(blobs.keys() - self._blob_keys)
+        }
+        sequence = self._sequences[-1] + 1 if self._sequences else 0
+        batch |= archive.encode_states(sequence, rows)
+        if is_snapshot:
+            unreferenced = sorted(self._blob_keys - blobs.keys())
+            batch |= {key: None for key in unreferenced if key.startswith(archive.PART_PREFIX)}
+            batch |= dict.fromkeys(map(archive.build_state_key, self._sequences))
+            # A write that reports failure may still have been applied.
+            self._blob_keys.intersection_update(blobs)
+        sequences = [sequence] if is_snapshot else [*self._sequences, sequence]
+        self._in_flight = Write(states, groups, self._blob_keys | blobs.keys(), sequences)
+        return batch
+
+    def complete_write(self, succeeded: bool, now: float) -> Write:
+        write, self._in_flight = self._in_flight, None
+        assert write is not None, "complete_write requires a batch in flight"
+        if succeeded:
+            self.retry_time = None
+            self._durable |= write.states
+            self._blob_keys, self._sequences = write.blob_keys, write.sequences
+            heads = [self.newest_epoch, *(state.head for state in write.groups)]
+            self.newest_epoch = max(heads, key=lambda head: head.number)
+        else:
+            self.retry_time = now + RETRY_SECONDS
+            self._queued = write.states | self._queued
+        return write

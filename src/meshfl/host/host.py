@@ -1,0 +1,331 @@
+"""Runs the devices of one node. A driver supplies time, frames and write completions."""
+
+import heapq
+import logging
+import random
+from collections import deque
+from collections.abc import Container, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from meshfl.consensus.acceptor import ConflictError
+from meshfl.device.device import Device, Platform
+from meshfl.device.reporting import build_status
+from meshfl.host.group_commit import GroupCommit, Write
+from meshfl.host.jobs import Callback, JobQueue
+from meshfl.host.port import DevicePort, HostQueues
+from meshfl.host.recorder import RecordCallback, Recorder
+from meshfl.host.router import CaptureCallback, LinkModel, Router
+from meshfl.host.store import Store, WriteBatch
+from meshfl.protocol import history
+from meshfl.protocol.effects import DurableState
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.settings import DeviceSpec, FleetSettings
+from meshfl.protocol.status import DeviceStatus
+from meshfl.protocol.workload import Workload
+
+# Events per call of advance. Fewer pass a wave to other nodes sooner, at more system calls.
+SLICE_EVENT_COUNT = 1000
+_BOOT_NONCE_BITS = 62
+_DEVICE_ERRORS = (ConflictError, ValueError, msgspec.DecodeError)
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class HostCounters:
+    messages_sent: int
+    bytes_sent: int
+    group_commits: int
+    write_failures: int
+    updates_computed: int
+    invalid_messages: int
+
+
+class Host:
+    def __init__(
+        self,
+        settings: FleetSettings,
+        devices: Sequence[DeviceSpec],
+        *,
+        failure_domain: int,
+        store: Store,
+        workload: Workload,
+        seed: int,
+        hop_seconds: float = 0.002,
+        record: RecordCallback | None = None,
+        capture: CaptureCallback | None = None,
+    ) -> None:
+        """Read the devices' states from `store`.
+
+        `seed` determines the boot nonces, so it must differ between any two boots of any nodes.
+        `hop_seconds` is a low estimate of one hop's latency. `capture` receives the source, target
+        and encoding of every message.
+        """
+        self._platform = Platform(settings, workload.aggregation, failure_domain, hop_seconds)
+        self._workload = workload
+        self._random = random.Random(seed)
+        self._router = Router(devices, capture)
+        self._storage = GroupCommit(store)
+        self._jobs = JobQueue(workload)
+        self._recorder = Recorder(record)
+        self._queues = HostQueues(self._router, self._storage, self._jobs, self._recorder)
+        self._devices: dict[int, Device] = {}
+        # The port of each device's newest boot, running or not.
+        self._ports: dict[int, DevicePort] = {}
+        self._halt_reasons: dict[int, str] = {}
+        # Finished writes and computations that their devices have yet to handle.
+        self._completions: deque[tuple[Device, Callback, Any]] = deque()
+        # Devices that start once the last write of their previous boot has ended.
+        self._starting: set[int] = set()
+        # Each device's sent_bytes at its last Traffic event, or when its bootstrap ended.
+        self._reported_bytes: dict[int, int] = {}
+        self._commit_count = self._failure_count = self._invalid_count = 0
+
+    @property
+    def specs(self) -> Mapping[int, DeviceSpec]:
+        return self._router.specs
+
+    @property
+    def link_model(self) -> LinkModel | None:
+        return self._router.link_model
+
+    @link_model.setter
+    def link_model(self, link_model: LinkModel | None) -> None:
+        self._router.link_model = link_model
+
+    @property
+    def newest_epoch(self) -> Epoch:
+        return self._storage.newest_epoch
+
+    @property
+    def counters(self) -> HostCounters:
+        return HostCounters(
+            self._queues.message_count,
+            self._queues.byte_count,
+            self._commit_count,
+            self._failure_count,
+            self._jobs.update_count,
+            self._invalid_count,
+        )
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self._router.inbox or self._completions or self._jobs.batches)
+
+    @property
+    def next_deadline(self) -> float | None:
+        timers = self._queues.timers
+        deadline = timers[0][0] if timers else None
+        release_time = self._router.get_release_time()
+        if release_time is not None and (deadline is None or release_time < deadline):
+            deadline = release_time
+        retry_time = self._storage.retry_time
+        if retry_time is not None and retry_time > self._queues.now:
+            return retry_time if deadline is None else min(deadline, retry_time)
+        return deadline
+
+    def get_status(self, index: int) -> DeviceStatus | None:
+        if reason := self._halt_reasons.get(index):
+            return DeviceStatus("paused", f"halted: {reason}", None, None, None, None)
+        device = self._devices.get(index)
+        return None if device is None else build_status(device)
+
+    def get_proposers(self) -> list[int]:
+        return [index for index, device in self._devices.items() if device.proposer is not None]
+
+    def get_sent_bytes(self, index: int) -> int:
+        port = self._ports.get(index)
+        return 0 if port is None else port.sent_bytes
+
+    def start(self, now: float) -> None:
+        self._queues.now = now
+        settings, _, failure_domain, _ = self._platform
+        boot = history.Boot(history.HISTORY_FORMAT_VERSION, settings.fleet_id, failure_domain)
+        self._recorder.write_entry([], boot)
+        self._record_provision(self.specs.values())
+        self._start_devices(list(self.specs))
+
+    def close(self) -> None:
+        self.record_traffic()
+        self._recorder.write_entry(list(self._devices), history.Stop())
+
+    def record_traffic(self) -> None:
+        totals = {index: self.get_sent_bytes(index) for index in sorted(self._reported_bytes)}
+        counts = tuple(total - self._reported_bytes[index] for index, total in totals.items())
+        self._recorder.write_entry(list(totals), history.Traffic(counts))
+        self._reported_bytes = totals
+
+    def stop_device(self, index: int, now: float) -> None:
+        self._queues.now = now
+        self._starting.discard(index)
+        if self._devices.pop(index, None) is not None:
+            self._router.stop_device(index)
+            self._jobs.remove_device(index)
+            self._recorder.write_entry([index], history.Stop())
+
+    def start_device(self, index: int, now: float, *, wipe: bool = False) -> None:
+        self._queues.now = now
+        if index in self._devices or index not in self.specs:
+            return
+        if wipe:
+            self._storage.queue_state(index, DurableState())
+        if self._storage.has_unwritten_state(index):
+            self._starting.add(index)
+        else:
+            self._start_devices([index])
+
+    def add_device(self, spec: DeviceSpec, now: float) -> None:
+        self._router.add_device(spec)
+        self._record_provision([spec])
+        self.start_device(spec.index, now)
+
+    def add_link(self, local: int, neighbor: int, now: float) -> None:
+        self._queues.now = now
+        self._router.add_link(local, neighbor)
+
+    def remove_device(self, index: int, now: float) -> None:
+        self.stop_device(index, now)
+        self._router.remove_device(index)
+
+    def connect_peer(self, peer: str, remote_devices: Container[int], now: float) -> None:
+        """Exchange frames with `peer`, which may speak for `remote_devices` only."""
+        self._queues.now = now
+        self._router.connect_peer(peer, remote_devices)
+
+    def disconnect_peer(self, peer: str, now: float) -> None:
+        self._queues.now = now
+        self._router.disconnect_peer(peer)
+
+    def receive_frame(self, peer: str, frame: bytes, now: float) -> None:
+        """Queue the messages of `frame`. On ProtocolError, the driver closes the connection."""
+        self._queues.now = now
+        self._router.receive_frame(peer, frame)
+
+    def take_frames(self) -> list[tuple[str, bytes]]:
+        return self._router.take_frames()
+
+    def take_write_batch(self) -> WriteBatch | None:
+        """Return the next group commit, or None while one is in flight."""
+        return self._storage.take_batch(self._queues.now)
+
+    def complete_write(self, succeeded: bool, now: float) -> None:
+        self._queues.now = now
+        was_failing = self._storage.retry_time is not None
+        write = self._storage.complete_write(succeeded, now)
+        if succeeded:
+            self._commit_count += 1
+            self._announce_write(write)
+        else:
+            self._failure_count += 1
+            if not was_failing:
+                self._completions.extend(
+                    (device, Device.handle_storage_failure, device)
+                    for device in self._devices.values()
+                )
+        starting, self._starting = self._starting, set()
+        for index in sorted(starting):
+            self.start_device(index, now)
+
+    def advance(self, now: float) -> None:
+        """Run one slice. Messages go before timeouts, and both before computations."""
+        self._queues.now = now
+        self._router.release_delayed(now)
+        for index in self._workload.take_changed_devices():
+            if device := self._devices.get(index):
+                device.refresh_signature()
+        budget = self._deliver_messages(SLICE_EVENT_COUNT)
+        budget = self._fire_timers(budget, now)
+        if budget == SLICE_EVENT_COUNT and not self._completions and self._jobs.batches:
+            self._completions.extend(
+                (self._devices[index], callback, result)
+                for index, callback, result in self._jobs.run_batch()
+            )
+        self._deliver_messages(self._deliver_completions(budget))
+        self._recorder.flush_entries()
+
+    def _deliver_messages(self, budget: int) -> int:
+        inbox, devices = self._router.inbox, self._devices
+        while inbox and budget:
+            budget -= 1
+            source, target, message = inbox.popleft()
+            if target in devices:
+                try:
+                    devices[target].receive_message(source, message)
+                except _DEVICE_ERRORS as error:
+                    self._handle_error(target, error)
+        return budget
+
+    def _deliver_completions(self, budget: int) -> int:
+        completions, devices = self._completions, self._devices
+        while completions and budget:
+            budget -= 1
+            device, callback, result = completions.popleft()
+            index = device.port.index
+            if devices.get(index) is device:
+                try:
+                    callback(result)
+                except _DEVICE_ERRORS as error:
+                    self._handle_error(index, error)
+        return budget
+
+    def _fire_timers(self, budget: int, now: float) -> int:
+        timers = self._queues.timers
+        while timers and budget and timers[0][0] <= now:
+            budget -= 1
+            _, _, port, callback = heapq.heappop(timers)
+            if port.index in self._devices and self._ports[port.index] is port:
+                try:
+                    callback()
+                except _DEVICE_ERRORS as error:
+                    self._handle_error(port.index, error)
+        return budget
+
+    def _handle_error(self, index: int, error: Exception) -> None:
+        """Halt a device that saw a conflict. Restart one that a malformed payload interrupted."""
+        _logger.error("device %s: %s", self.specs[index].device_id, error, exc_info=error)
+        now = self._queues.now
+        if isinstance(error, ConflictError):
+            self._recorder.write_entry([index], history.Halt(str(error)))
+            self.stop_device(index, now)
+            self._halt_reasons[index] = str(error)
+        else:
+            self._invalid_count += 1
+            self.stop_device(index, now)
+            self.start_device(index, now)
+
+    def _start_devices(self, indexes: list[int]) -> None:
+        for index, routes in self._router.start_devices(indexes).items():
+            state = self._storage.get_durable_state(index)
+            port = DevicePort(index, routes, self._queues, self.get_sent_bytes(index))
+            boot_nonce = self._random.getrandbits(_BOOT_NONCE_BITS)
+            device = Device(self.specs[index], self._platform, port, state, boot_nonce)
+            self._ports[index], self._devices[index] = port, device
+            self._halt_reasons.pop(index, None)
+            if state.head.partition:
+                self._reported_bytes.setdefault(index, 0)
+            port.record(history.Start(state.head.number))
+            device.start(routes)
+        self._recorder.flush_entries()
+
+    def _announce_write(self, write: Write) -> None:
+        for state, indexes in write.groups.items():
+            accepted_hash = None if state.accepted is None else state.accepted.hex_hash
+            model_hashes = tuple(sorted(model.hash.hex() for model in state.models))
+            event = history.Persist(state.head.number, accepted_hash, model_hashes)
+            self._recorder.write_entry(sorted(indexes), event)
+            if state.head.partition and len(self._reported_bytes) < len(self._ports):
+                for index in indexes:
+                    self._reported_bytes.setdefault(index, self.get_sent_bytes(index))
+        devices = self._devices
+        self._completions.extend(
+            (device, device.handle_durable, state)
+            for index, state in write.states.items()
+            if (device := devices.get(index)) is not None
+        )
+
+    def _record_provision(self, specs: Iterable[DeviceSpec]) -> None:
+        device_ids = {spec.index: spec.device_id for spec in specs}
+        self._recorder.write_entry(list(device_ids), history.Provision(tuple(device_ids.values())))

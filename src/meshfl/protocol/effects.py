@@ -1,0 +1,69 @@
+"""The effects of a device. A host collects them through a Port; none runs during the call."""
+
+from collections.abc import Callable, Iterable
+from typing import Any, NamedTuple, Protocol
+
+from msgspec import Struct
+
+from meshfl.protocol.history import Event
+from meshfl.protocol.messages import Message, SavedHeads
+from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Ballot, Epoch, Model
+
+
+class DurableState(NamedTuple):
+    """All that a device keeps across a restart. The defaults describe a blank disk."""
+
+    head: Epoch = NO_EPOCH
+    is_empty: bool = True
+    promised: Ballot = NO_BALLOT
+    accepted_ballot: Ballot = NO_BALLOT
+    accepted: Epoch | None = None
+    # The device's cluster in `head`; None if it was unconfirmed.
+    cluster_id: str | None = None
+    models: frozenset[Model] = frozenset()
+    saved: SavedHeads | None = None
+
+
+class SignatureJob(Struct, frozen=True):
+    pass
+
+
+class UpdateJob(Struct, frozen=True):
+    """The local steps after `gossip_step` gossip steps. From step 1, the operand is the update."""
+
+    model: bytes | None
+    round: int
+    gossip_step: int
+
+
+class ScoreJob(Struct, frozen=True):
+    models: tuple[bytes, ...]
+
+
+Job = SignatureJob | UpdateJob | ScoreJob
+
+
+class Port(Protocol):
+    """One device's only access to the outside."""
+
+    index: int
+
+    def get_time(self) -> float:
+        """Return the monotonic time, in seconds, that the driver supplied for this event."""
+
+    def send(self, target: int, message: Message) -> None:
+        """Queue `message` for a neighbor. It is dropped unless the link is up."""
+
+    def multicast(self, targets: Iterable[int], message: Message) -> None: ...
+
+    def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
+
+    def persist(self, state: DurableState) -> None:
+        """Queue a write. A newer state replaces one that is still queued."""
+
+    def is_storage_failing(self) -> bool: ...
+
+    def compute(self, job: Job, callback: Callable[[Any], None], operand: bytes = b"") -> None:
+        """Queue a computation on the device's readings, replacing its queued job of that type."""
+
+    def record(self, event: Event) -> None: ...
