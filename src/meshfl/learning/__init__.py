@@ -1,1 +1,1 @@
-"""Signatures, forecast models and local training. With data, the only package that sees readings."""
+"""Signatures, forecast models and local training. Besides data, only it sees readings."""

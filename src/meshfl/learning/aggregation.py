@@ -1,0 +1,100 @@
+"""Arithmetic on encoded updates and models. Nothing here reaches readings."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from meshfl.learning import codec
+from meshfl.learning.codec import Parameters, decode_update, encode_sum
+from meshfl.learning.model import FederatedModel, flatten_parameters
+from meshfl.learning.window import Floats
+
+# Shares of the donor in the two blends: the nearest donor, and the mean of all donors.
+NEAREST_DONOR_FRACTION = 0.5
+MEAN_DONOR_FRACTION = 0.25
+
+
+class ModelAggregation:
+    """Implements protocol.workload.Aggregation for any FederatedModel."""
+
+    def __init__(self, model: FederatedModel) -> None:
+        self._model = model
+        self._initial_parameters = {
+            name: np.ascontiguousarray(tensor) for name, tensor in model.create_parameters().items()
+        }
+        self._initial_model = codec.encode_model(self._initial_parameters)
+        self.decode_model = lru_cache(maxsize=128)(self._decode_model)
+
+    def _decode_model(self, model: bytes | None) -> Parameters:
+        encoded = self._initial_model if model is None else model
+        return codec.decode_model(encoded, self._initial_parameters)
+
+    def encode_updates(self, vectors: Floats) -> list[bytes | None]:
+        """Clip and encode one vector per device. A vector that is not finite gives None."""
+        max_norm = self._model.max_update_norm
+        with np.errstate(all="ignore"):
+            norms = np.sqrt(np.vecdot(vectors, vectors))
+            clipped = vectors * (max_norm / np.maximum(norms, max_norm))[:, None]
+            updates = codec.encode_updates(clipped, use_float16=self._model.use_float16)
+        return [
+            update if is_finite else None
+            for update, is_finite in zip(updates, np.isfinite(norms).tolist(), strict=True)
+        ]
+
+    def merge_updates(self, updates: Sequence[bytes]) -> bytes:
+        total, *others = _decode_operands(updates)
+        for other in others:
+            total = total + other
+        return encode_sum(total, updates)
+
+    def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
+        operands = current, sent, received
+        current_sum, sent_sum, received_sum = _decode_operands(operands)
+        return encode_sum(current_sum + (received_sum - sent_sum) * np.float32(0.5), operands)
+
+    def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
+        parameters = self.decode_model(model)
+        total = decode_update(update)
+        if not (np.isfinite(total).all() and total[0] > 0):
+            return None
+        with np.errstate(all="ignore"):
+            try:
+                mean_update = total[1:] / total[0]
+                successor = self._model.apply_update(parameters, mean_update, float(total[0]))
+            except np.linalg.LinAlgError:
+                return None
+            return self._encode_finite_model(successor)
+
+    def build_blends(self, candidate: bytes, update: bytes, donors: Sequence[bytes]) -> list[bytes]:
+        own = self.decode_model(candidate)
+        others = [self.decode_model(donor) for donor in donors]
+        if not others:
+            return []
+        own_vector = flatten_parameters(own)
+        toward_each = [
+            self._model.blend_parameters(own, other, NEAREST_DONOR_FRACTION) for other in others
+        ]
+        toward_nearest = min(
+            toward_each,
+            key=lambda blend: float(np.linalg.norm(flatten_parameters(blend) - own_vector)),
+        )
+        mean_donor = {name: np.mean([other[name] for other in others], axis=0) for name in own}
+        toward_mean = self._model.blend_parameters(own, mean_donor, MEAN_DONOR_FRACTION)
+        blends = dict.fromkeys(map(self._encode_finite_model, [toward_nearest, toward_mean]))
+        return [blend for blend in blends if blend is not None and blend != candidate]
+
+    def _encode_finite_model(self, parameters: Parameters) -> bytes | None:
+        tensors = {
+            name: np.asarray(parameters[name], initial.dtype).reshape(initial.shape)
+            for name, initial in self._initial_parameters.items()
+        }
+        return codec.encode_model(tensors) if codec.is_finite(tensors) else None
+
+
+def _decode_operands(updates: Sequence[bytes]) -> list[Floats]:
+    operands = list(map(decode_update, updates))
+    sizes = set(map(len, operands))
+    if len(sizes) != 1:
+        raise ValueError(f"updates must have one size, but have {sorted(sizes)} values")
+    return operands

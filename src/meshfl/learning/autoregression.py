@@ -1,0 +1,34 @@
+"""Autoregression from autocovariances (Yule-Walker), which add up across devices.
+
+The Gram matrix of the lags is Toeplitz, so ORDER + horizon numbers describe the whole regression.
+"""
+
+import numpy as np
+
+from meshfl.learning.window import Floats, stack_lags, stack_leads
+
+ORDER = 24
+_LAGS = np.arange(ORDER)
+_TOEPLITZ_INDEXES = np.abs(_LAGS[:, None] - _LAGS)
+_RELATIVE_RIDGE = 1e-4 * np.eye(ORDER)
+
+
+def compute_autocovariances(series: Floats, horizon: int) -> Floats:
+    """Return [device, ORDER + horizon]: sums of products at lags from 0."""
+    products = np.vecdot(stack_leads(series, ORDER + horizon - 1), series[:, None])
+    return np.concatenate([np.vecdot(series, series)[:, None], products], axis=1)
+
+
+def solve_filters(autocovariances: Floats) -> Floats:
+    """Return [..., horizon, ORDER]: the least-squares weights of the lags for each lead."""
+    correlations = autocovariances.astype(np.float64)
+    correlations /= np.maximum(correlations[..., :1], 1e-20)
+    leads = np.arange(1, correlations.shape[-1] - ORDER + 1)
+    gram = correlations[..., _TOEPLITZ_INDEXES] + _RELATIVE_RIDGE
+    filters = np.linalg.solve(gram, correlations[..., _LAGS[:, None] + leads])
+    return np.ascontiguousarray(filters.mT, np.float32)
+
+
+def apply_filters(filters: Floats, series: Floats) -> Floats:
+    """Return the forecasts of `series` from every origin, as [device, horizon, origin]."""
+    return filters @ np.ascontiguousarray(stack_lags(series, ORDER))

@@ -1,0 +1,164 @@
+"""The seasonal baseline: the load that other days lead one to expect at each step.
+
+    baseline = cluster profile of the day type (working day or weekend)
+             + the device's mean deviation from it on other days of that type
+             + blend . (further deviations on the same weekday and on recent days)
+
+The device's mean counts the cluster profile as `prior_days` extra days, so that a short history
+relies on the cluster. A day never enters its own baseline.
+"""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.learning.window import Floats, LoadWindow, draw_private_noise
+
+DAY_TYPE_COUNT = 2
+BLEND_SIZE = 2
+MIN_PRIOR_DAYS = 0.05
+MAX_PRIOR_DAYS = 40.0
+# A slot of a device's profile leaves the device only as a mean of at least this many readings.
+MIN_PROFILE_READINGS = 3
+MAX_PROFILE_LOAD = 8.0
+_MEMORY_DAYS = 28.0
+_RECENT_MEMORY_DAYS = 2.0
+_FIRST_WEEKEND_DAY = 5
+
+
+@dataclass(frozen=True, slots=True)
+class BaselineTerms:
+    """Both arrays cover the window's steps and `horizon` more."""
+
+    # [device, step]
+    mean: Floats
+    # [device, BLEND_SIZE, step]
+    deviations: Floats
+
+    def apply_blend(self, blend: Floats) -> Floats:
+        """Return the baseline for `blend`, which is [BLEND_SIZE] or [device, BLEND_SIZE]."""
+        return self.mean + (blend[..., None, :] @ self.deviations)[:, 0]
+
+
+def compute_baseline_terms(
+    window: LoadWindow, profile: Floats | None = None, prior_days: float = MIN_PRIOR_DAYS
+) -> BaselineTerms:
+    """Without a cluster `profile`, [day type, slot], the mean of all other days replaces it."""
+    calendar = window.calendar
+    any_day, same_type, blend_kernels = _build_day_kernels(
+        calendar.first_weekday, calendar.day_count, window.is_training
+    )
+    observed = calendar.fold_series(window.observed)
+    loads = calendar.fold_series(window.loads)
+    if profile is None:
+        prior = _average_days(any_day, loads * observed, observed, 1e-6)
+    else:
+        prior = profile[_get_day_types(calendar.weekdays)]
+    residuals = (loads - prior) * observed
+    own_mean = _average_days(same_type, residuals, observed, prior_days)
+    weights = blend_kernels @ observed[:, None]
+    deviations = blend_kernels @ residuals[:, None] - own_mean[:, None] * weights
+    deviations /= weights + np.float32(0.05)
+    return BaselineTerms(calendar.unfold_grid(prior + own_mean), calendar.unfold_grid(deviations))
+
+
+def _average_days(kernel: Floats, values: Floats, observed: Floats, zero_days: float) -> Floats:
+    """Return weighted means over days, in which `zero_days` extra days have the value 0."""
+    return np.asarray(kernel @ values / (kernel @ observed + np.float32(zero_days)), np.float32)
+
+
+def _get_day_types(weekdays: NDArray[np.int64]) -> NDArray[np.intp]:
+    return (weekdays >= _FIRST_WEEKEND_DAY).astype(np.intp)
+
+
+@lru_cache(maxsize=16)
+def _build_day_kernels(
+    first_weekday: int, day_count: int, is_circular: bool
+) -> tuple[Floats, Floats, Floats]:
+    """Return weights [day, other day] for any day, the same day type, and the blended terms.
+
+    In a circular window, later days stand in for the days before its start. Every training origin
+    then has as much history as a forecast has.
+    """
+    days = np.arange(day_count)
+    offsets = days[:, None] - days
+    ages = offsets % day_count
+    is_usable = ages > 0 if is_circular else offsets > 0
+    day_types = _get_day_types((first_weekday + days) % 7)
+    is_same_type = day_types[:, None] == day_types
+    any_day = is_usable * np.exp(-ages / _MEMORY_DAYS)
+    recent = is_usable * is_same_type * np.exp((3 - ages) / _RECENT_MEMORY_DAYS)
+    # Subnormal weights would slow the products down.
+    recent[recent < 1e-6] = 0
+    blend_kernels = np.array([any_day * (offsets % 7 == 0), recent], np.float32)
+    return any_day.astype(np.float32), (any_day * is_same_type).astype(np.float32), blend_kernels
+
+
+def count_profile_statistics(slot_count: int) -> int:
+    return DAY_TYPE_COUNT * (slot_count + 1) + 3
+
+
+def compute_profile_statistics(window: LoadWindow) -> Floats:
+    """Return each device's noised mean day per day type, its weights and three variance terms.
+
+    The newest day, which is incomplete, is left out, so that the noise changes once a day.
+    """
+    calendar = window.calendar
+    device_count, step_count = window.loads.shape
+    slot_count = calendar.slot_count
+    days = slice(-(-calendar.cells[0] // slot_count), calendar.cells[step_count] // slot_count)
+    day_types = _get_day_types(calendar.weekdays[days])
+    membership = (np.arange(DAY_TYPE_COUNT)[:, None] == day_types).astype(np.float32)
+    observed = calendar.fold_series(window.observed)[:, days]
+    loads = calendar.fold_series(window.loads)[:, days]
+
+    counts = membership @ observed
+    means = (membership @ (loads * observed) / np.maximum(counts, 1)).clip(
+        -MAX_PROFILE_LOAD, MAX_PROFILE_LOAD
+    )
+    is_shared = counts.min(axis=2) >= MIN_PROFILE_READINGS
+    day_counts = counts.mean(axis=2) * is_shared
+    deviations = (loads - means[:, day_types]) * observed
+    degrees_of_freedom = np.maximum(np.maximum(counts - 1, 0).sum(axis=(1, 2)), 1)
+    spreads = np.sqrt(np.square(deviations).sum(axis=(1, 2)) / degrees_of_freedom)
+    day_variances = _measure_roughness(deviations).sum(axis=1) * slot_count / degrees_of_freedom
+
+    noise = draw_private_noise(loads, DAY_TYPE_COUNT * slot_count).reshape(means.shape)
+    noised = means + noise * spreads[:, None, None] * np.sqrt(3 / np.maximum(counts, 1))
+    # Erratic devices count less, which also bounds the variance terms.
+    roughness = _measure_roughness(means)
+    trust = 1 / np.maximum(day_variances + roughness.max(axis=1), 1)
+    weights = day_counts * trust[:, None]
+    type_weights = is_shared.sum(axis=1) * trust
+    variance_terms = [(weights * roughness).sum(axis=1), type_weights * day_variances, type_weights]
+    sums = (noised * weights[:, :, None]).reshape(device_count, -1)
+    return np.concatenate([sums, weights, np.transpose(variance_terms)], axis=1, dtype=np.float32)
+
+
+def solve_profile(statistics: Floats) -> tuple[Floats, float] | None:
+    """Return the cluster's profile and `prior_days`, or None if no device shared a mean day.
+
+    `prior_days` is the ratio of the variance between a device's days to that between devices.
+    """
+    sums, weights, (total_roughness, sampling_variance, type_weight) = np.split(
+        statistics, [-3 - DAY_TYPE_COUNT, -3]
+    )
+    if not weights.sum() > 0:
+        return None
+    sums = sums.reshape(DAY_TYPE_COUNT, -1)
+    # A day type that no device shared takes the profile of the other.
+    sources = np.where(weights > 0, np.arange(DAY_TYPE_COUNT), weights.argmax())
+    profile = sums[sources] / weights[sources, None]
+    excess_variance = total_roughness - weights @ _measure_roughness(profile) - sampling_variance
+    device_variance = max(excess_variance / weights.sum(), 1e-12)
+    prior_days = sampling_variance / type_weight / device_variance
+    max_prior_days = MAX_PRIOR_DAYS if weights.all() else MIN_PRIOR_DAYS
+    return profile, float(np.clip(prior_days, MIN_PRIOR_DAYS, max_prior_days))
+
+
+def _measure_roughness(days: Floats) -> Floats:
+    """Return the mean squared change over two slots, which ignores the level of a day."""
+    changes = days[..., 2:] - days[..., :-2]
+    return np.asarray(np.vecdot(changes, changes) / max(changes.shape[-1], 1))

@@ -1,0 +1,84 @@
+"""Positions of forecast steps in the local day and week."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.data.series import DAY_SECONDS
+from meshfl.data.time_zones import get_offset_seconds, load_zone
+
+# Weekday of 1970-01-01, with Monday as 0.
+_EPOCH_WEEKDAY = 3
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Calendar:
+    """Maps consecutive steps to the cells of a [day, slot] grid in local time."""
+
+    first_step: int
+    slot_count: int
+    day_count: int
+    first_weekday: int
+    # day * slot_count + slot of each step. A clock change repeats or skips cells.
+    cells: NDArray[np.int64]
+    # `cells`, as a slice if they are consecutive.
+    cell_index: slice | NDArray[np.int64]
+    # Cosine and sine of the time of day, [2, step].
+    day_phase: NDArray[np.float32]
+
+    @property
+    def weekdays(self) -> NDArray[np.int64]:
+        """Weekday of each day of the grid, with Monday as 0."""
+        return (self.first_weekday + np.arange(self.day_count)) % 7
+
+    def fold_series(self, series: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Convert [device, step] to [device, day, slot]. Cells without a step are 0."""
+        device_count, step_count = series.shape
+        grid = np.zeros((device_count, self.day_count * self.slot_count), np.float32)
+        if isinstance(self.cell_index, slice):
+            grid[:, self.cell_index][:, :step_count] = series
+        else:
+            grid[:, self.cells[:step_count]] = series
+        return grid.reshape(device_count, self.day_count, self.slot_count)
+
+    def unfold_grid(self, grid: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Convert [..., day, slot] to [..., step]."""
+        return grid.reshape(*grid.shape[:-2], -1)[..., self.cell_index]
+
+
+def count_slots(step_seconds: int) -> int:
+    """Return the number of steps in a day, rounded up."""
+    return -(-DAY_SECONDS // step_seconds)
+
+
+@lru_cache(maxsize=32)
+def build_calendar(first_step: int, step_count: int, step_seconds: int, time_zone: str) -> Calendar:
+    seconds = (first_step + np.arange(step_count, dtype=np.int64)) * step_seconds
+    slot_count = count_slots(step_seconds)
+    cells = (seconds + _compute_utc_offsets(seconds, time_zone)) * slot_count // DAY_SECONDS
+    first_day = int(cells.min()) // slot_count
+    cells -= first_day * slot_count
+    is_consecutive = bool((np.diff(cells) == 1).all())
+    angles = cells * (2 * np.pi / slot_count)
+    return Calendar(
+        first_step=first_step,
+        slot_count=slot_count,
+        day_count=int(cells.max()) // slot_count + 1,
+        first_weekday=(first_day + _EPOCH_WEEKDAY) % 7,
+        cells=cells,
+        cell_index=slice(int(cells[0]), int(cells[-1]) + 1) if is_consecutive else cells,
+        day_phase=np.array([np.cos(angles), np.sin(angles)], np.float32),
+    )
+
+
+def _compute_utc_offsets(seconds: NDArray[np.int64], time_zone: str) -> NDArray[np.int64]:
+    """Bisect `seconds`, assuming that the offset never changes and reverts within a week."""
+    zone = load_zone(time_zone)
+    first, last = int(seconds[0]), int(seconds[-1])
+    offset = get_offset_seconds(zone, first)
+    if last - first <= 7 * DAY_SECONDS and offset == get_offset_seconds(zone, last):
+        return np.full(len(seconds), offset)
+    halves = np.array_split(seconds, 2)
+    return np.concatenate([_compute_utc_offsets(half, time_zone) for half in halves])

@@ -1,0 +1,99 @@
+"""Inputs of the output layer. Nearly all are differences, which keeps them weakly correlated."""
+
+import numpy as np
+
+from meshfl.learning.window import Floats, LoadWindow, stack_lags
+
+# Leads are forecast in blocks of this size. The leads of a block share one feature vector.
+BLOCK_SIZE = 4
+STATE_FEATURE_COUNT = 11
+
+
+def count_features(horizon: int) -> int:
+    return 2 * min(horizon, BLOCK_SIZE) + STATE_FEATURE_COUNT
+
+
+def split_horizon(horizon: int) -> list[slice]:
+    """Return blocks of equal size that cover all leads. The last may overlap its predecessor."""
+    size = min(horizon, BLOCK_SIZE)
+    starts = [min(start, horizon - size) for start in range(0, horizon, size)]
+    return [slice(start, start + size) for start in starts]
+
+
+def group_blocks(horizon: int) -> list[list[slice]]:
+    """Return the blocks that share weights: blocks 0, 1, 2 to 3, 4 to 7 and so on."""
+    blocks = split_horizon(horizon)
+    group_count = (len(blocks) - 1).bit_length() + 1
+    return [blocks[(1 << group) >> 1 : 1 << group] for group in range(group_count)]
+
+
+def compute_moving_mean(series: Floats, step_count: int) -> Floats:
+    """Return the mean of the last `step_count` values at each step, or of all if fewer."""
+    sums = series.cumsum(axis=1)
+    sums[:, step_count:] = sums[:, step_count:] - sums[:, :-step_count]
+    sums /= np.minimum(np.arange(1, series.shape[1] + 1, dtype=np.float32), step_count)
+    return sums
+
+
+class FeatureBuilder:
+    """Combines two forecasts with the recent state of the load.
+
+    `baseline` covers the window's steps and `horizon` more. `anomalies` is the load minus the
+    baseline, and `anomaly_forecasts` is [device, horizon, origin].
+    """
+
+    def __init__(
+        self, window: LoadWindow, baseline: Floats, anomalies: Floats, anomaly_forecasts: Floats
+    ) -> None:
+        device_count, step_count = window.loads.shape
+        self._baseline = baseline
+        self._anomalies = anomalies
+        self._anomaly_forecasts = anomaly_forecasts
+        shape = (device_count, count_features(window.horizon), step_count)
+        self._features = np.empty(shape, np.float32)
+        state = self._features[:, -STATE_FEATURE_COUNT:]
+        _write_state_features(state, window, baseline[:, :step_count], anomalies)
+
+    def build_features(self, block: slice) -> Floats:
+        """Return [device, feature, origin] for the leads in `block`, valid until the next call.
+
+        The first features are the increments from lead to lead, of the baseline and then of the
+        anomaly forecast.
+        """
+        features = self._features
+        step_count = features.shape[2]
+        size = block.stop - block.start
+        previous_baseline, previous_anomaly = self._baseline[:, :step_count], self._anomalies
+        for position, lead in enumerate(range(block.start, block.stop)):
+            baseline = self._baseline[:, lead + 1 : lead + 1 + step_count]
+            anomaly = self._anomaly_forecasts[:, lead]
+            np.subtract(baseline, previous_baseline, out=features[:, position])
+            np.subtract(anomaly, previous_anomaly, out=features[:, size + position])
+            previous_baseline, previous_anomaly = baseline, anomaly
+        return features
+
+
+def create_default_weights(horizon: int) -> Floats:
+    """Return [lead, feature] weights that forecast the baseline plus the anomaly forecast."""
+    size = min(horizon, BLOCK_SIZE)
+    parts = [np.tri(size), np.tri(size), np.zeros((size, STATE_FEATURE_COUNT))]
+    return np.concatenate(parts, axis=1, dtype=np.float32)
+
+
+def _write_state_features(
+    state: Floats, window: LoadWindow, baseline: Floats, anomalies: Floats
+) -> None:
+    loads = window.loads
+    lags = stack_lags(loads, 8)
+    np.subtract(lags[:, :2], lags[:, 1:3], out=state[:, :2])
+    state[:, 2] = anomalies
+    state[:, 3] = compute_moving_mean(anomalies, window.calendar.slot_count)
+    # Anomalies persist longer at some times of day, as cloud cover does in the morning.
+    np.multiply(anomalies[:, None], window.calendar.day_phase[:, : loads.shape[1]], state[:, 4:6])
+    # Order statistics let a linear layer ignore short peaks, as a median forecast should.
+    low, high = np.minimum(lags[:, 1], lags[:, 2]), np.maximum(lags[:, 1], lags[:, 2])
+    np.subtract(np.maximum(low, np.minimum(high, loads)), loads, out=state[:, 6])
+    np.subtract(lags.min(axis=1), loads, out=state[:, 7])
+    np.abs(anomalies, out=state[:, 8])
+    np.multiply(baseline, 0.1, out=state[:, 9])
+    state[:, 10] = 0.1

@@ -1,0 +1,204 @@
+"""The default model: four linear stages, each solved in closed form from summed statistics.
+
+1. The cluster's profile of a working day and of a weekend day (baseline.py).
+2. The blend of same-weekday and recent deviations in the baseline.
+3. An autoregression of the anomaly, which is the load minus the baseline (autoregression.py).
+4. An output layer that minimizes the absolute error (features.py, regression.py).
+
+Each stage needs the results of the earlier ones. The initial model has none, so in the first round
+a device substitutes the solution of its own statistics. One round therefore fits all four stages.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from meshfl.learning import autoregression, baseline, regression
+from meshfl.learning.baseline import BLEND_SIZE, DAY_TYPE_COUNT, BaselineTerms
+from meshfl.learning.calendar import count_slots
+from meshfl.learning.codec import Parameters
+from meshfl.learning.features import FeatureBuilder, create_default_weights, group_blocks
+from meshfl.learning.model import ForecastModel
+from meshfl.learning.regression import clip_rows, pack_statistics, solve_step, unpack_statistics
+from meshfl.learning.window import Floats, LoadWindow
+from meshfl.protocol.settings import FleetSettings
+
+# Profile statistics change once a day, so only rounds 1, 17, 33 and so on carry them.
+PROFILE_INTERVAL_ROUNDS = 16
+# Bounds on one device's statistics for each stage.
+MAX_BLEND_NORM = 0.5
+MAX_AUTOCOVARIANCE_NORM = 4.0
+MAX_OUTPUT_NORM = 8.0
+# Newton steps that a device takes alone before it computes its first statistics.
+LOCAL_STEP_COUNT = 2
+LOCAL_STEP_STRIDE = 3
+LOCAL_DAMPING = 0.02
+CLUSTER_DAMPING = 1e-3
+# The `moments` tensor holds the profile's unit, prior_days, the blend and the autocovariances.
+_BLEND = slice(2, 2 + BLEND_SIZE)
+_AUTOCOVARIANCES = slice(_BLEND.stop, None)
+
+
+@dataclass(frozen=True, slots=True)
+class _Stages:
+    builder: FeatureBuilder
+    # Of the blend and the autoregression; empty unless requested or needed.
+    statistics: list[Floats]
+
+
+class LinearModel(ForecastModel):
+    # Each stage is clipped by itself, so this bound is never reached.
+    max_update_norm = 1e5
+    use_float16 = False
+
+    def __init__(self, settings: FleetSettings) -> None:
+        super().__init__(settings)
+        self._groups = group_blocks(settings.horizon)
+        self._slot_count = count_slots(settings.step_seconds)
+        self.batch_size = 64 // len(self._groups)
+
+    def create_parameters(self) -> Parameters:
+        horizon = self.settings.horizon
+        return {
+            "profile": np.zeros((DAY_TYPE_COUNT, self._slot_count), np.int8),
+            "moments": np.zeros(_BLEND.stop + autoregression.ORDER + horizon, np.float32),
+            "output": np.array([create_default_weights(horizon)] * len(self._groups), np.float16),
+        }
+
+    def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
+        builder = run_stages(parameters, window).builder
+        device_count, step_count = window.loads.shape
+        changes = np.empty((device_count, window.horizon, step_count), np.float32)
+        for blocks, weights in zip(self._groups, parameters["output"], strict=True):
+            for block in blocks:
+                changes[:, block] = weights.astype(np.float32) @ builder.build_features(block)
+        changes += window.loads[:, None]
+        return changes
+
+    def compute_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int
+    ) -> Floats:
+        stages = run_stages(parameters, window, with_statistics=True)
+        statistics = stages.statistics
+        targets, is_target = window.get_targets()
+        # Secret weights keep the difference of two rounds' updates from isolating the new origins.
+        origin_weights = window.get_training_origins() * window.draw_origin_weights()
+        for blocks, weights in zip(self._groups, parameters["output"], strict=True):
+            block = blocks[len(blocks) // 2]
+            features = stages.builder.build_features(block)
+            errors = targets[:, block] - window.loads[:, None]
+            errors -= weights.astype(np.float32) @ features
+            local_step_count = LOCAL_STEP_COUNT if _is_initial(parameters) else 0
+            statistics.append(
+                _compute_output_statistics(
+                    features, errors, is_target[:, block], origin_weights, local_step_count
+                )
+            )
+        if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
+            statistics.append(baseline.compute_profile_statistics(window))
+        return np.concatenate(statistics, axis=1)
+
+    def apply_update(
+        self, parameters: Parameters, mean_update: Floats, device_count: float
+    ) -> Parameters:
+        output = parameters["output"].astype(np.float32)
+        group_count, lead_count, feature_count = output.shape
+        sizes = [
+            regression.count_statistics(BLEND_SIZE, 1),
+            autoregression.ORDER + self.settings.horizon,
+            *[regression.count_statistics(feature_count, lead_count)] * group_count,
+        ]
+        profile_size = baseline.count_profile_statistics(self._slot_count)
+        if len(mean_update) - sum(sizes) not in (0, profile_size):
+            raise ValueError(f"update has {len(mean_update)} values, which fits no linear update")
+        blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
+
+        moments = parameters["moments"].copy()
+        moments[_BLEND] = solve_step(*unpack_statistics(blend, BLEND_SIZE), LOCAL_DAMPING)[0]
+        moments[_AUTOCOVARIANCES] = autocovariances
+        for weights, layer in zip(output, layers, strict=True):
+            weights += solve_step(*unpack_statistics(layer, feature_count), CLUSTER_DAMPING)
+        quantized_profile = parameters["profile"]
+        if len(profile) and (solution := baseline.solve_profile(profile)):
+            loads, moments[1] = solution
+            moments[0] = max(np.abs(loads).max() / 127, 1e-9)
+            quantized_profile = np.rint(loads / moments[0])
+        return {"profile": quantized_profile, "moments": moments, "output": output}
+
+    def blend_parameters(self, own: Parameters, donor: Parameters, fraction: float) -> Parameters:
+        """Blend the output layer only: the profile and the dynamics are what defines a cluster."""
+        return {**own, **super().blend_parameters({"output": own["output"]}, donor, fraction)}
+
+
+def _is_initial(parameters: Parameters) -> bool:
+    return not parameters["moments"].any()
+
+
+def run_stages(
+    parameters: Parameters, window: LoadWindow, *, with_statistics: bool = False
+) -> _Stages:
+    """Run the stages that precede the output layer."""
+    moments = parameters["moments"]
+    is_initial = _is_initial(parameters)
+    profile_unit, prior_days = moments[:2]
+    if profile_unit > 0:
+        profile = parameters["profile"] * profile_unit
+        terms = baseline.compute_baseline_terms(window, profile, prior_days)
+    else:
+        terms = baseline.compute_baseline_terms(window)
+    blend, autocovariances = moments[_BLEND], moments[_AUTOCOVARIANCES]
+    statistics = []
+    if with_statistics or is_initial:
+        gram, products, device_weights = _compute_blend_statistics(window, terms)
+        statistics.append(
+            clip_rows(pack_statistics(gram, products) * device_weights, MAX_BLEND_NORM)
+        )
+        if is_initial:
+            blend = solve_step(gram, products, LOCAL_DAMPING)[:, 0].clip(0, 1)
+    expected_loads = terms.apply_blend(blend)
+    anomalies = window.loads - expected_loads[:, : -window.horizon]
+    window.fill_gaps(anomalies)
+    if with_statistics or is_initial:
+        own = autoregression.compute_autocovariances(anomalies * window.observed, window.horizon)
+        statistics.append(clip_rows(own * device_weights, MAX_AUTOCOVARIANCE_NORM))
+        if is_initial:
+            autocovariances = own
+    filters = autoregression.solve_filters(autocovariances)
+    anomaly_forecasts = autoregression.apply_filters(filters, anomalies)
+    return _Stages(FeatureBuilder(window, expected_loads, anomalies, anomaly_forecasts), statistics)
+
+
+def _compute_blend_statistics(
+    window: LoadWindow, terms: BaselineTerms
+) -> tuple[Floats, Floats, Floats]:
+    """Return the normal equations of the blend on two-step changes, and each device's weight.
+
+    The weight turns sums of squares into the units of the mean absolute error.
+    """
+    step_count = window.loads.shape[1]
+    residuals = window.loads - terms.mean[:, :step_count]
+    series = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
+    changes = series[:, :, 2:] - series[:, :, :-2]
+    observed_changes = changes * (window.observed[:, 2:] * window.observed[:, :-2])[:, None]
+    products = np.vecdot(observed_changes[:, :, None], changes[:, None, :-1])
+    total_errors = np.abs(observed_changes[:, -1]).sum(axis=1, keepdims=True)
+    return products[:, :-1], products[:, -1:], 1 / (total_errors + np.float32(1e-3 * step_count))
+
+
+def _compute_output_statistics(
+    features: Floats,
+    errors: Floats,
+    is_target: Floats,
+    origin_weights: Floats,
+    local_step_count: int,
+) -> Floats:
+    """Return a quadratic model of the loss, expanded after `local_step_count` local steps."""
+    errors *= is_target
+    offset = np.zeros((len(errors), errors.shape[1], features.shape[1]), np.float32)
+    for _ in range(local_step_count):
+        statistics = regression.compute_newton_statistics(features, errors, origin_weights)
+        step = solve_step(*statistics, LOCAL_DAMPING)
+        errors -= (step @ features) * is_target
+        offset += step
+    curvature, descent = regression.compute_newton_statistics(features, errors, origin_weights)
+    return clip_rows(pack_statistics(curvature, descent + offset @ curvature), MAX_OUTPUT_NORM)

@@ -1,0 +1,85 @@
+"""The protocol that every forecast model implements, including `--model module:Class`."""
+
+from abc import ABC, abstractmethod
+
+import numpy as np
+
+from meshfl.learning.codec import Parameters
+from meshfl.learning.window import Floats, LoadWindow
+from meshfl.protocol.settings import FleetSettings
+
+
+class FederatedModel(ABC):
+    """The part of a model that sees no readings. The defaults are federated averaging."""
+
+    # A device's update is scaled down to this Euclidean norm.
+    max_update_norm = 1.0
+    # Whether sums of a few devices travel as float16. It suits parameter deltas, and does not
+    # suit statistics that enter a matrix inverse.
+    use_float16 = True
+
+    def __init__(self, settings: FleetSettings) -> None:
+        self.settings = settings
+
+    @abstractmethod
+    def create_parameters(self) -> Parameters:
+        """Return the initial parameters, as a function of the settings alone."""
+
+    def apply_update(
+        self, parameters: Parameters, mean_update: Floats, device_count: float
+    ) -> Parameters:
+        """Return the next parameters. Raise ValueError if `mean_update` has the wrong size."""
+        deltas = unflatten_parameters(mean_update, parameters)
+        return {name: tensor + deltas[name] for name, tensor in parameters.items()}
+
+    def blend_parameters(self, own: Parameters, donor: Parameters, fraction: float) -> Parameters:
+        """Move `own` by `fraction` of the way toward another cluster's parameters."""
+        return {name: (1 - fraction) * own[name] + fraction * donor[name] for name in own}
+
+
+class ForecastModel(FederatedModel):
+    """A stateless, deterministic learning algorithm.
+
+    Row i of every result must depend on row i of the window only.
+    """
+
+    # Number of devices for which compute_updates takes about 15 ms.
+    batch_size = 16
+
+    @abstractmethod
+    def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
+        """Return [device, horizon, origin]: the scaled loads after each step of `window`."""
+
+    @abstractmethod
+    def compute_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int
+    ) -> Floats:
+        """Return [device, size]: the vectors that leave the devices, to be averaged."""
+
+    def refine_updates(
+        self,
+        parameters: Parameters,
+        window: LoadWindow,
+        round_number: int,
+        gossip_step: int,
+        updates: Floats,
+    ) -> Floats:
+        """Continue training from `updates`, which have been averaged with a neighbor's."""
+        return updates
+
+
+def flatten_parameters(parameters: Parameters) -> Floats:
+    return np.concatenate([tensor.ravel() for tensor in parameters.values()], dtype=np.float32)
+
+
+def unflatten_parameters(vectors: Floats, template: Parameters) -> dict[str, Floats]:
+    """Split the last axis of `vectors` into tensors that are shaped like those of `template`."""
+    expected_size = sum(tensor.size for tensor in template.values())
+    if vectors.shape[-1] != expected_size:
+        raise ValueError(f"vector has {vectors.shape[-1]} values, expected {expected_size}")
+    tensors, start = {}, 0
+    for name, tensor in template.items():
+        part = vectors[..., start : start + tensor.size]
+        tensors[name] = part.reshape(*vectors.shape[:-1], *tensor.shape)
+        start += tensor.size
+    return tensors

@@ -1,0 +1,70 @@
+"""Newton steps for the absolute error, from statistics that add up across devices."""
+
+from functools import cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.learning.window import Floats
+
+# The loss is quadratic for errors under this fraction of the device's mean absolute error.
+SMOOTHING_FRACTION = 0.2
+MIN_SMOOTHING = 1e-3
+
+
+def compute_newton_statistics(
+    features: Floats, errors: Floats, origin_weights: Floats
+) -> tuple[Floats, Floats]:
+    """Return the curvature [device, feature, feature] and the descent [device, lead, feature].
+
+    `features` is [device, feature, origin], and `errors` (target minus forecast, 0 for a gap) is
+    [device, lead, origin]. This is iteratively reweighted least squares with one curvature for all
+    leads; the descent direction is exact for each lead, so the fixed point minimizes its loss.
+    """
+    shares = origin_weights / np.maximum(origin_weights.sum(axis=1, keepdims=True), 1)
+    magnitudes = np.abs(errors)
+    mean_errors = magnitudes @ shares[:, :, None]
+    magnitudes += SMOOTHING_FRACTION * mean_errors + MIN_SMOOTHING
+    weights = np.divide(shares[:, None], magnitudes, out=magnitudes)
+    lead_totals = weights.sum(axis=2, keepdims=True) + np.float32(1e-20)
+    lead_factors = lead_totals.mean(axis=1, keepdims=True) / lead_totals
+    shared_weights = (lead_factors.mT / errors.shape[1]) @ weights
+    curvature = (features * shared_weights) @ features.mT
+    weights *= errors
+    return curvature, lead_factors * (weights @ features.mT)
+
+
+def solve_step(curvature: Floats, descent: Floats, damping: float) -> Floats:
+    """Return descent / curvature, with the diagonal of `curvature` raised by `damping` times."""
+    damped = curvature.astype(np.float64)
+    diagonal = np.einsum("...ii->...i", damped)
+    diagonal += damping * (diagonal + 0.01 * diagonal.mean(axis=-1, keepdims=True)) + 1e-12
+    return np.ascontiguousarray(np.linalg.solve(damped, descent.mT).mT, np.float32)
+
+
+def count_statistics(feature_count: int, lead_count: int) -> int:
+    return feature_count * (feature_count + 1) // 2 + feature_count * lead_count
+
+
+def pack_statistics(curvature: Floats, descent: Floats) -> Floats:
+    """Return [device, value]: the upper triangle of `curvature`, then `descent`."""
+    rows, columns = _get_triangle(curvature.shape[-1])
+    return np.concatenate([curvature[:, rows, columns], descent.reshape(len(descent), -1)], axis=1)
+
+
+def unpack_statistics(values: Floats, feature_count: int) -> tuple[Floats, Floats]:
+    rows, columns = _get_triangle(feature_count)
+    curvature = np.empty((feature_count, feature_count), np.float32)
+    curvature[rows, columns] = curvature[columns, rows] = values[: len(rows)]
+    return curvature, values[len(rows) :].reshape(-1, feature_count)
+
+
+def clip_rows(vectors: Floats, max_norm: float) -> Floats:
+    """Scale down each row whose Euclidean norm exceeds `max_norm`."""
+    norms = np.sqrt(np.vecdot(vectors, vectors))
+    return np.asarray(vectors * (max_norm / np.maximum(norms, max_norm))[:, None])
+
+
+@cache
+def _get_triangle(size: int) -> tuple[NDArray[np.intp], ...]:
+    return np.triu_indices(size)

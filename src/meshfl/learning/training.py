@@ -1,0 +1,43 @@
+"""Rules of training that hold for every model: windows, minimum history and validation loss."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.data.series import SeriesBatch
+from meshfl.learning.window import WINDOW_STEPS, Floats, LoadWindow, build_window, slice_batch
+
+# Two days with a quarter of the readings missing.
+MIN_HISTORY_DAYS = 1.5
+MAX_VALIDATION_LOSS = 4.0
+# Readings per window, over all its devices. Larger windows fall out of the processor's cache.
+_WINDOW_READING_COUNT = 8 * WINDOW_STEPS
+
+
+def split_training_windows(batch: SeriesBatch, horizon: int) -> Iterator[tuple[slice, LoadWindow]]:
+    """Yield the newest WINDOW_STEPS of `batch`, a few rows at a time."""
+    device_count, step_count = batch.values.shape
+    if step_count == 0:
+        return
+    row_count = _WINDOW_READING_COUNT // min(step_count, WINDOW_STEPS)
+    for start in range(0, device_count, row_count):
+        rows = slice(start, start + row_count)
+        recent = slice_batch(batch, rows, step_count - WINDOW_STEPS, step_count)
+        yield rows, build_window(recent, horizon, is_training=True)
+
+
+def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:
+    """Return, per device, whether it may contribute an update or a score."""
+    min_reading_count = MIN_HISTORY_DAYS * window.calendar.slot_count
+    return np.asarray(window.observed.sum(axis=1) >= min_reading_count)
+
+
+def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
+    """Return each device's mean absolute error on the validation origins, in units of its scale."""
+    origins = window.get_validation_origins()
+    targets, is_target = window.get_targets()
+    weights = is_target[:, :, origins] * window.observed[:, None, origins]
+    errors = np.abs(forecasts[:, :, origins] - targets[:, :, origins]) * weights
+    losses = errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
+    return np.asarray(np.fmin(losses, MAX_VALIDATION_LOSS))

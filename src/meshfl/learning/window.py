@@ -1,0 +1,149 @@
+"""Scale-free, bounded and gap-filled readings: the only input of a model."""
+
+import hashlib
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.data.series import SeriesBatch
+from meshfl.learning.calendar import Calendar, build_calendar
+
+Floats = NDArray[np.float32]
+
+# A model sees this many of the newest steps: 28 days at 15 minutes.
+WINDOW_STEPS = 2688
+# A reading of a larger magnitude is a sensor fault, and counts as a gap.
+MAX_LOAD_KW = 1e8
+# Loads are clipped to this multiple of the device's scale.
+MAX_SCALED_LOAD = 40.0
+# The scale of a device whose loads are all zero.
+MIN_SCALE_KW = 1e-9
+# One block of origins in every _VALIDATION_PERIOD is kept for validation. The period is coprime
+# to the lengths of a day and a week, so that the blocks cover all times of day.
+_VALIDATION_BLOCK_STEPS = 4
+_VALIDATION_PERIOD = 11
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class LoadWindow:
+    """Recent readings of a few devices. Every step is also a forecast origin."""
+
+    # [device, step]: load over the device's scale. A gap repeats the previous value.
+    loads: Floats
+    # [device, step]: 1 for a reading, 0 for a gap.
+    observed: Floats
+    # [device]: mean absolute load in kW, without outliers.
+    scales: Floats
+    # Covers the steps of `loads` and `horizon` more.
+    calendar: Calendar
+    horizon: int
+    # In training, inputs may draw on other days of the whole window; otherwise only on the past.
+    is_training: bool
+    # Flat indexes of the gaps, and of the reading before each of them.
+    gap_indexes: NDArray[np.intp]
+    gap_sources: NDArray[np.intp]
+
+    def fill_gaps(self, series: Floats) -> None:
+        """Overwrite the gaps of `series`, [device, step], with the value before each gap."""
+        series.put(self.gap_indexes, series.take(self.gap_sources))
+
+    def get_targets(self) -> tuple[Floats, Floats]:
+        """Return the future loads and their `observed` mask, as [device, horizon, origin]."""
+        return stack_leads(self.loads, self.horizon), stack_leads(self.observed, self.horizon)
+
+    def get_validation_origins(self) -> NDArray[np.bool_]:
+        """Return the [origin] mask of the origins on which candidates are scored."""
+        steps = self.calendar.first_step + np.arange(self.loads.shape[1])
+        return np.equal(steps // _VALIDATION_BLOCK_STEPS % _VALIDATION_PERIOD, 0)
+
+    def get_training_origins(self) -> Floats:
+        """Return [device, origin]: 1 where the origin has a reading and is not for validation."""
+        return self.observed * (~self.get_validation_origins()).astype(np.float32)
+
+    def draw_origin_weights(self) -> Floats:
+        """Return [device, origin] weights from 0.5 to 1.5 that only the device can reproduce."""
+        return 1 + np.float32(0.5) * draw_private_noise(self.loads, self.loads.shape[1])
+
+
+def find_readings(values: Floats) -> NDArray[np.bool_]:
+    """Return the mask of `values` that are neither gaps nor sensor faults."""
+    return np.abs(values) <= MAX_LOAD_KW
+
+
+def build_window(
+    batch: SeriesBatch, horizon: int, *, is_training: bool, scale_step_count: int | None = None
+) -> LoadWindow:
+    """Normalize `batch` by the scale of its first `scale_step_count` steps (default: all)."""
+    is_reading = find_readings(batch.values)
+    loads = np.where(is_reading, batch.values, np.float32(0))
+    loads = np.ascontiguousarray(loads, np.float32)
+    observed = is_reading.astype(np.float32)
+    scales = _compute_scales(loads[:, :scale_step_count], observed[:, :scale_step_count])
+    loads /= scales[:, None]
+    loads.clip(-MAX_SCALED_LOAD, MAX_SCALED_LOAD, out=loads)
+
+    is_reading[:, 0] = True
+    gap_indexes = np.flatnonzero(~is_reading)
+    follows_reading = is_reading.take(gap_indexes - 1)
+    gap_sources = np.maximum.accumulate((gap_indexes - 1) * follows_reading)
+    calendar = build_calendar(
+        batch.first_step, loads.shape[1] + horizon, batch.step_seconds, batch.time_zone
+    )
+    window = LoadWindow(
+        loads, observed, scales, calendar, horizon, is_training, gap_indexes, gap_sources
+    )
+    window.fill_gaps(loads)
+    return window
+
+
+def _compute_scales(loads: Floats, observed: Floats) -> Floats:
+    magnitudes = np.abs(loads)
+    reading_counts = np.maximum(observed.sum(axis=1), 1)
+    scales = magnitudes.sum(axis=1) / reading_counts
+    # Each pass shrinks the share of isolated spikes in the mean by a large factor.
+    for _ in range(3):
+        limits = scales * np.float32(MAX_SCALED_LOAD)
+        if (magnitudes.max(axis=1) <= limits).all():
+            break
+        np.minimum(magnitudes, limits[:, None], out=magnitudes)
+        scales = magnitudes.sum(axis=1) / reading_counts
+    return np.asarray(np.maximum(scales, MIN_SCALE_KW), np.float32)
+
+
+def slice_batch(batch: SeriesBatch, rows: slice, start: int, stop: int) -> SeriesBatch:
+    """Return the columns from `start` (at least 0) to `stop` of some rows, without a copy."""
+    start = max(start, 0)
+    values = batch.values[rows, start:stop]
+    return SeriesBatch(values, batch.first_step + start, batch.step_seconds, batch.time_zone)
+
+
+def stack_shifts(series: Floats, shift_count: int) -> Floats:
+    """Return a view with view[device, k, t] = series[device, t + k] for k < shift_count."""
+    series = np.ascontiguousarray(series)
+    shape = (len(series), shift_count, series.shape[1] - shift_count + 1)
+    return np.ndarray(shape, series.dtype, series.data, 0, (*series.strides, series.itemsize))
+
+
+def stack_leads(series: Floats, lead_count: int) -> Floats:
+    """Return [device, k, t] = series[device, t + 1 + k], or 0 beyond the end."""
+    padding = np.zeros((len(series), lead_count), np.float32)
+    return stack_shifts(np.concatenate([series[:, 1:], padding], axis=1), lead_count)
+
+
+def stack_lags(series: Floats, lag_count: int) -> Floats:
+    """Return [device, k, t] = series[device, t - k], or the first value before the start."""
+    padding = series[:, :1].repeat(lag_count - 1, axis=1)
+    return stack_shifts(np.concatenate([padding, series], axis=1), lag_count)[:, ::-1]
+
+
+def draw_private_noise(secrets: Floats, count: int) -> Floats:
+    """Return [device, count] uniform values in [-1, 1], keyed by each device's row of `secrets`.
+
+    Equal readings give equal noise, so that repeating a round reveals nothing new. Without all
+    the readings in `secrets`, the noise cannot be reproduced.
+    """
+    keys = [hashlib.sha256(row.tobytes()).digest() for row in secrets]
+    stream = b"".join([hashlib.shake_128(key).digest(count) for key in keys])
+    values = np.frombuffer(stream, np.uint8).reshape(len(keys), count).astype(np.float32)
+    return values * np.float32(2 / 255) - np.float32(1)

@@ -1,0 +1,151 @@
+"""Runs a model on the readings of one node: updates, validation scores and forecasts."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import compress
+from typing import Literal, TypeVar
+
+import numpy as np
+
+from meshfl.data.buffer import ReadingBuffer
+from meshfl.data.series import SeriesBatch
+from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.codec import decode_update
+from meshfl.learning.forecaster import Forecaster, forecast_fallback_loads
+from meshfl.learning.model import ForecastModel
+from meshfl.learning.registry import load_model
+from meshfl.learning.signature import compute_signatures
+from meshfl.learning.training import has_enough_history, measure_losses, split_training_windows
+from meshfl.learning.window import WINDOW_STEPS, Floats, LoadWindow, find_readings, slice_batch
+from meshfl.protocol.settings import FleetSettings
+
+# A correction is fitted at the first forecast with a model, and again after this many steps.
+CORRECTION_LIFETIME_STEPS = 24
+MAX_CACHED_CORRECTIONS = 1024
+
+_Result = TypeVar("_Result")
+
+
+@dataclass(frozen=True, slots=True)
+class Forecast:
+    # Unix time of the last reading used, and of the start of each forecast interval.
+    origin: int
+    timestamps: list[int]
+    load_kw: list[float]
+    source: Literal["cluster", "local"]
+
+
+class ForecastWorkload:
+    """Implements protocol.workload.Workload."""
+
+    def __init__(self, settings: FleetSettings, buffer: ReadingBuffer) -> None:
+        self._settings = settings
+        self._buffer = buffer
+        self._model = load_model(settings)
+        self.aggregation = ModelAggregation(self._model)
+        self.batch_size = self._model.batch_size
+        self._corrections: dict[tuple[int, bytes, int], Floats] = {}
+
+    def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
+        signatures: dict[int, bytes | None] = {}
+        for members, batch in self._buffer.get_batches(devices):
+            results = compute_signatures(batch, self._settings.seed)
+            signatures.update(zip(members, results, strict=True))
+        return [signatures.get(device) for device in devices]
+
+    def compute_updates(
+        self, devices: Sequence[int], model: bytes | None, round_number: int
+    ) -> list[bytes | None]:
+        parameters = self.aggregation.decode_model(model)
+
+        def compute_window(members: list[int], window: LoadWindow) -> list[bytes | None]:
+            vectors = self._model.compute_updates(parameters, window, round_number)
+            return self.aggregation.encode_updates(vectors)
+
+        return self._map_windows(devices, compute_window)
+
+    def refine_updates(
+        self,
+        devices: Sequence[int],
+        model: bytes | None,
+        round_number: int,
+        gossip_step: int,
+        updates: Sequence[bytes],
+    ) -> Sequence[bytes]:
+        if type(self._model).refine_updates is ForecastModel.refine_updates:
+            return updates
+        parameters = self.aggregation.decode_model(model)
+        vectors = dict(zip(devices, map(decode_update, updates), strict=True))
+
+        def refine_window(members: list[int], window: LoadWindow) -> list[bytes | None]:
+            mixed = np.stack([vectors[device][1:] for device in members])
+            return self.aggregation.encode_updates(
+                self._model.refine_updates(parameters, window, round_number, gossip_step, mixed)
+            )
+
+        refined = self._map_windows(devices, refine_window)
+        return [result or update for result, update in zip(refined, updates, strict=True)]
+
+    def score_models(
+        self, devices: Sequence[int], models: Sequence[bytes]
+    ) -> list[tuple[float, ...] | None]:
+        decoded_models = [self.aggregation.decode_model(model) for model in models]
+
+        def score_window(members: list[int], window: LoadWindow) -> Iterator[tuple[float, ...]]:
+            losses = np.empty((len(members), len(models)))
+            for column, parameters in enumerate(decoded_models):
+                forecasts = self._model.predict_loads(parameters, window)
+                losses[:, column] = measure_losses(forecasts, window)
+            return map(tuple, losses.tolist())
+
+        return self._map_windows(devices, score_window)
+
+    def take_changed_devices(self) -> Sequence[int]:
+        return self._buffer.take_changed_devices()
+
+    def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
+        """Forecast from the device's newest reading; without `model`, from its readings alone.
+
+        Return None if the device has no readings.
+        """
+        history = self._read_history(device)
+        if history is None:
+            return None
+        step_count = history.values.shape[1]
+        recent = slice_batch(history, slice(1), step_count - WINDOW_STEPS, step_count)
+        if model is None:
+            loads = forecast_fallback_loads(self._settings, recent)
+        else:
+            forecaster = Forecaster(self._model, self.aggregation.decode_model(model))
+            key = device, model, (history.first_step + step_count) // CORRECTION_LIFETIME_STEPS
+            if key not in self._corrections:
+                if len(self._corrections) >= MAX_CACHED_CORRECTIONS:
+                    del self._corrections[next(iter(self._corrections))]
+                self._corrections[key] = forecaster.fit_correction(history)
+            loads = forecaster.forecast_next_loads(recent, self._corrections[key])[0]
+        origin = (history.first_step + step_count - 1) * history.step_seconds
+        timestamps = [origin + (lead + 1) * history.step_seconds for lead in range(len(loads))]
+        return Forecast(origin, timestamps, loads.tolist(), "local" if model is None else "cluster")
+
+    def _read_history(self, device: int) -> SeriesBatch | None:
+        """Return the device's series up to its newest valid reading."""
+        for _, batch in self._buffer.get_batches([device]):
+            columns = np.flatnonzero(find_readings(batch.values[0]))
+            if len(columns):
+                return slice_batch(batch, slice(1), 0, int(columns[-1]) + 1)
+        return None
+
+    def _map_windows(
+        self,
+        devices: Sequence[int],
+        compute: Callable[[list[int], LoadWindow], Iterable[_Result]],
+    ) -> list[_Result | None]:
+        """Apply `compute` to training windows. Devices with too little history get None."""
+        results: dict[int, _Result] = {}
+        for members, batch in self._buffer.get_batches(devices):
+            for rows, window in split_training_windows(batch, self._settings.horizon):
+                is_eligible = has_enough_history(window)
+                if is_eligible.any():
+                    outputs = zip(members[rows], compute(members[rows], window), strict=True)
+                    results.update(compress(outputs, is_eligible))
+        return [results.get(device) for device in devices]

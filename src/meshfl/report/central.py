@@ -1,0 +1,47 @@
+"""Central training of the fleet's model, for baselines and for the time-to-model reference."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from meshfl.data.series import SeriesBatch
+from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.model import ForecastModel
+from meshfl.learning.training import has_enough_history, measure_losses, split_training_windows
+from meshfl.learning.window import LoadWindow
+
+MAX_ROUND_COUNT = 128
+# Training has converged when doubling the number of rounds gains less than this fraction.
+CONVERGENCE_TOLERANCE = 0.002
+
+
+def iterate_rounds(model: ForecastModel, windows: Sequence[LoadWindow]) -> Iterator[Forecaster]:
+    """Yield the model after each round in which every eligible device takes part."""
+    aggregation = ModelAggregation(model)
+    head = None
+    for round_number in range(1, MAX_ROUND_COUNT + 1):
+        updates: list[bytes] = []
+        for window in windows:
+            vectors = model.compute_updates(aggregation.decode_model(head), window, round_number)
+            updates += filter(None, aggregation.encode_updates(vectors[has_enough_history(window)]))
+        if updates:
+            head = aggregation.build_candidate(head, aggregation.merge_updates(updates)) or head
+        yield Forecaster(model, aggregation.decode_model(head))
+
+
+def build_windows(batches: Sequence[SeriesBatch], horizon: int) -> list[LoadWindow]:
+    return [window for batch in batches for _, window in split_training_windows(batch, horizon)]
+
+
+def train_to_convergence(model: ForecastModel, batches: Sequence[SeriesBatch]) -> Forecaster:
+    windows = build_windows(batches, model.settings.horizon)
+    previous_loss = np.inf
+    for round_number, forecaster in enumerate(iterate_rounds(model, windows), start=1):
+        if round_number > 1 and round_number.bit_count() == 1:
+            losses = [measure_losses(forecaster.predict_scaled_loads(w), w) for w in windows]
+            loss = float(np.concatenate(losses).mean())
+            if loss >= previous_loss * (1 - CONVERGENCE_TOLERANCE):
+                break
+            previous_loss = loss
+    return forecaster

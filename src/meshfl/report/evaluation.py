@@ -1,0 +1,246 @@
+"""Held-out error of served models, of baselines and of the time-to-model reference.
+
+Error is normalized MAE: a device's mean absolute error over all held-out origins and leads,
+divided by its mean absolute load in the training range, averaged over the devices where that is
+not zero. This is an offline tool for stand-in data: it reads every device's readings and labels.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import ExitStack, closing
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from meshfl.data.fleet import Fleet
+from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.correction import apply_correction
+from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.registry import load_model
+from meshfl.learning.window import Floats
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.central import train_to_convergence
+from meshfl.report.held_out import HeldOutBatch, count_training_steps, load_batches
+from meshfl.report.predictions import PredictionWriter
+from meshfl.report.ridge import Ridge, fit_local_ridge, fit_pooled_ridge
+
+# The global baselines train on a uniform sample of this size; more devices do not change them.
+GLOBAL_TRAINING_DEVICE_COUNT = 600
+
+# Error by row of the fleet. Rows whose error is undefined are absent.
+DeviceErrors = dict[int, float]
+
+
+@dataclass(frozen=True)
+class DeviceSample:
+    # Number of devices that each sampled row stands for, in row order.
+    weights: dict[int, float]
+    # Sampled rows by true group; "" holds the rows without a label.
+    groups: dict[str, list[int]]
+
+    def average_errors(self, errors: DeviceErrors, rows: Iterable[int]) -> float:
+        """Return the weighted mean over those `rows` that have an error, or NaN if none has."""
+        scored = [row for row in rows if row in errors]
+        total = sum(self.weights[row] * errors[row] for row in scored)
+        return total / sum(self.weights[row] for row in scored) if scored else math.nan
+
+    def average_methods(
+        self, errors: Mapping[str, DeviceErrors], rows: Sequence[int]
+    ) -> dict[str, float]:
+        means = {method: self.average_errors(values, rows) for method, values in errors.items()}
+        return {method: mean for method, mean in means.items() if not math.isnan(mean)}
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    """Errors by method. A method is absent where no device has a defined error.
+
+    "served" and "cluster" are the served model with and without the private correction. "local" is
+    a ridge model per device, "global" the fleet's model trained centrally without clusters, and
+    "global_ridge" one ridge model for all devices. "persistence" repeats the last reading.
+    """
+
+    error: dict[str, float]
+    error_by_cluster: dict[str, dict[str, float]]
+    error_by_group: dict[str, dict[str, float]]
+    device_errors: dict[str, DeviceErrors]
+
+
+@dataclass(frozen=True)
+class Reference:
+    """Per true group, the better of the fleet's model and ridge, both trained centrally."""
+
+    error: float
+    error_by_group: dict[str, float]
+    # "model" and "ridge" of each group.
+    candidates_by_group: dict[str, dict[str, float]]
+    device_errors: DeviceErrors
+    sample: DeviceSample
+
+    def compute_ratios(self, evaluation: Evaluation) -> tuple[float, dict[str, float]]:
+        """Return the uncorrected error over the reference, for the fleet and by true group.
+
+        Both sides average the same devices. A group without an evaluated device gives NaN.
+        """
+        errors = evaluation.device_errors.get("cluster", {})
+
+        def compute_ratio(rows: Iterable[int]) -> float:
+            shared = [row for row in rows if row in errors and row in self.device_errors]
+            actual = self.sample.average_errors(errors, shared)
+            expected = self.sample.average_errors(self.device_errors, shared)
+            # The offset keeps the ratio defined for constant loads.
+            return (actual + 1e-6) / (expected + 1e-6)
+
+        by_group = {name: compute_ratio(self.sample.groups[name]) for name in self.error_by_group}
+        return compute_ratio(self.sample.weights), by_group
+
+    def is_met_by(self, evaluation: Evaluation) -> bool:
+        """Return whether the fleet is within 3% of the reference, and every group within 10%."""
+        fleet_ratio, group_ratios = self.compute_ratios(evaluation)
+        return fleet_ratio <= 1.03 and all(ratio <= 1.10 for ratio in group_ratios.values())
+
+
+def sample_devices(fleet: Fleet, max_devices: int | None) -> DeviceSample:
+    """Return a fixed sample of about `max_devices` rows, in which small groups are oversampled."""
+    device_count = len(fleet.device_ids)
+    members: defaultdict[str, list[int]] = defaultdict(list)
+    for row, label in enumerate(fleet.load_labels() or [None] * device_count):
+        members[label or ""].append(row)
+    weights, groups = {}, {}
+    generator = np.random.default_rng(0)
+    for label, rows in sorted(members.items()):
+        size = len(rows)
+        if max_devices is not None and max_devices < device_count:
+            share = (len(rows) / device_count + 1 / len(members)) / 2
+            size = min(size, math.ceil(max_devices * share))
+        groups[label] = sorted(generator.choice(rows, size, replace=False).tolist())
+        weights.update(dict.fromkeys(groups[label], len(rows) / size))
+    return DeviceSample(dict(sorted(weights.items())), groups)
+
+
+def evaluate_models(
+    fleet: Fleet,
+    settings: FleetSettings,
+    served: Mapping[int, tuple[str, bytes]],
+    *,
+    predictions_path: Path | None = None,
+    baselines: bool = True,
+    correction: bool = True,
+    max_devices: int | None = None,
+) -> Evaluation:
+    """Evaluate `served`, which maps a row of the fleet to its cluster and model.
+
+    `baselines=False` omits "local", "global" and "global_ridge"; `correction=False` omits "served".
+    `predictions_path` overrides `correction` and `max_devices`: the file covers every served row.
+    """
+    count_training_steps(fleet, settings)
+    sample = sample_devices(fleet, None if predictions_path else max_devices)
+    rows = [row for row in sample.weights if row in served]
+    heads = {head: key for key, head in enumerate(dict.fromkeys(served[row] for row in rows))}
+    keys = [heads[served[row]] for row in rows]
+    model = load_model(settings)
+    aggregation = ModelAggregation(model)
+    errors: defaultdict[str, DeviceErrors] = defaultdict(dict)
+    clusters: defaultdict[str, list[int]] = defaultdict(list)
+    with threadpool_limits(1), ExitStack() as stack:
+        writer = predictions_path and stack.enter_context(
+            closing(PredictionWriter(predictions_path))
+        )
+        global_models = _train_global_models(fleet, settings) if baselines and rows else None
+        for positions, batch in load_batches(fleet, settings, rows, keys):
+            batch_rows = [rows[position] for position in positions]
+            cluster_id, encoded_model = served[batch_rows[0]]
+            clusters[cluster_id] += batch_rows
+            forecaster = Forecaster(model, aggregation.decode_model(encoded_model))
+            forecasts = _forecast_methods(
+                batch, forecaster, global_models, correction or writer is not None
+            )
+            for method, loads in forecasts.items():
+                errors[method] |= _measure_rows(batch, batch_rows, loads)
+            if writer:
+                device_ids = [fleet.device_ids[row] for row in batch_rows]
+                writer.add_forecasts(
+                    batch, device_ids, cluster_id, forecasts["cluster"], forecasts["served"]
+                )
+    return Evaluation(
+        sample.average_methods(errors, rows),
+        {name: sample.average_methods(errors, part) for name, part in sorted(clusters.items())},
+        {
+            name: sample.average_methods(errors, part)
+            for name, part in sample.groups.items()
+            if name
+        },
+        dict(errors),
+    )
+
+
+def compute_reference(
+    fleet: Fleet, settings: FleetSettings, *, max_devices: int | None = None
+) -> Reference:
+    """Train and evaluate the reference on the sample that evaluate_models uses."""
+    sample = sample_devices(fleet, max_devices)
+    best_errors: DeviceErrors = {}
+    candidates = {}
+    with threadpool_limits(1):
+        for name, rows in sample.groups.items():
+            batches = list(load_batches(fleet, settings, rows, [0] * len(rows)))
+            model, ridge = _train_centrally(settings, [batch for _, batch in batches])
+            predictors: dict[str, Forecaster | Ridge] = {"model": model, "ridge": ridge}
+            errors: dict[str, DeviceErrors] = {"model": {}, "ridge": {}}
+            while batches:
+                positions, batch = batches.pop()
+                for method, predictor in predictors.items():
+                    loads = batch.forecast_loads(predictor.predict_scaled_loads)
+                    errors[method] |= _measure_rows(batch, [rows[i] for i in positions], loads)
+            if means := sample.average_methods(errors, rows):
+                candidates[name] = means
+                best_errors |= errors[min(means, key=means.__getitem__)]
+    error_by_group = {name: min(means.values()) for name, means in candidates.items()}
+    error = sample.average_errors(best_errors, sample.weights)
+    return Reference(error, error_by_group, candidates, best_errors, sample)
+
+
+def _train_centrally(
+    settings: FleetSettings, batches: Sequence[HeldOutBatch]
+) -> tuple[Forecaster, Ridge]:
+    forecaster = train_to_convergence(load_model(settings), [batch.training for batch in batches])
+    return forecaster, fit_pooled_ridge(batch.build_training_window() for batch in batches)
+
+
+def _train_global_models(fleet: Fleet, settings: FleetSettings) -> tuple[Forecaster, Ridge]:
+    shuffled_rows = np.random.default_rng(0).permutation(len(fleet.device_ids))
+    rows = sorted(shuffled_rows[:GLOBAL_TRAINING_DEVICE_COUNT].tolist())
+    batches = [batch for _, batch in load_batches(fleet, settings, rows, [0] * len(rows))]
+    return _train_centrally(settings, batches)
+
+
+def forecast_served_loads(batch: HeldOutBatch, forecaster: Forecaster) -> Floats:
+    """Return held-out forecasts with a correction that has seen the training range only."""
+    weights = forecaster.fit_correction(batch.training)
+    return batch.forecast_loads(
+        lambda window: apply_correction(weights, window, forecaster.predict_scaled_loads(window))
+    )
+
+
+def _forecast_methods(
+    batch: HeldOutBatch,
+    forecaster: Forecaster,
+    global_models: tuple[Forecaster, Ridge] | None,
+    with_correction: bool,
+) -> dict[str, Floats]:
+    forecasts = {"served": forecast_served_loads(batch, forecaster)} if with_correction else {}
+    predictors: dict[str, Forecaster | Ridge] = {"cluster": forecaster}
+    if global_models:
+        predictors["local"] = fit_local_ridge(batch.build_training_window())
+        predictors["global"], predictors["global_ridge"] = global_models
+    for method, predictor in predictors.items():
+        forecasts[method] = batch.forecast_loads(predictor.predict_scaled_loads)
+    return forecasts | {"persistence": batch.forecast_persistence()}
+
+
+def _measure_rows(batch: HeldOutBatch, rows: Sequence[int], forecasts: Floats) -> DeviceErrors:
+    errors = zip(rows, batch.measure_errors(forecasts).tolist(), strict=True)
+    return {row: error for row, error in errors if not math.isnan(error)}

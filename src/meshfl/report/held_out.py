@@ -1,0 +1,113 @@
+"""Replays forecasts over the held-out range, as devices would have made them."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.data.fleet import Fleet
+from meshfl.data.series import SeriesBatch
+from meshfl.errors import InputError
+from meshfl.learning.forecaster import convert_to_kilowatts
+from meshfl.learning.window import (
+    WINDOW_STEPS,
+    Floats,
+    LoadWindow,
+    build_window,
+    find_readings,
+    slice_batch,
+    stack_shifts,
+)
+from meshfl.protocol.settings import FleetSettings
+
+# A live device recomputes its scale at every forecast; the replay does so after this many steps.
+_SEGMENT_STEPS = 1024
+# Readings per HeldOutBatch, and per call to Fleet.load_series.
+_BATCH_READING_COUNT = 16 * WINDOW_STEPS
+_LOAD_READING_COUNT = 1 << 25
+
+
+class HeldOutBatch:
+    """The readings of a few devices, split at the end of the training range.
+
+    Origins run from the last training step to the last step that has a full horizon after it.
+    """
+
+    def __init__(self, series: SeriesBatch, train_step_count: int, horizon: int) -> None:
+        self.training = slice_batch(series, slice(None), 0, train_step_count)
+        self._series = series
+        self._horizon = horizon
+        self._origins = range(train_step_count - 1, series.values.shape[1] - horizon)
+        self.origin_timestamps = (series.first_step + np.array(self._origins)) * series.step_seconds
+        self._readings = stack_shifts(series.values[:, train_step_count - 1 :], horizon + 1)
+        # [device, origin]
+        self.has_reading = find_readings(self._readings[:, 0])
+
+    def build_training_window(self) -> LoadWindow:
+        return build_window(self.training, self._horizon, is_training=True)
+
+    @cached_property
+    def _segments(self) -> list[tuple[SeriesBatch, LoadWindow, int]]:
+        """Series, window and first origin of each segment."""
+        segments = []
+        for start in self._origins[::_SEGMENT_STEPS]:
+            stop = min(start + _SEGMENT_STEPS, self._origins.stop)
+            series = slice_batch(self._series, slice(None), start + 1 - WINDOW_STEPS, stop)
+            past_step_count = min(start + 1, WINDOW_STEPS)
+            window = build_window(
+                series, self._horizon, is_training=False, scale_step_count=past_step_count
+            )
+            segments.append((series, window, past_step_count - 1))
+        return segments
+
+    def forecast_loads(self, predict_scaled_loads: Callable[[LoadWindow], Floats]) -> Floats:
+        """Return forecasts in kW, as [device, horizon, origin]."""
+        parts = [
+            convert_to_kilowatts(predict_scaled_loads(window), window, series)[:, :, first_origin:]
+            for series, window, first_origin in self._segments
+        ]
+        return np.concatenate(parts, axis=2)
+
+    def forecast_persistence(self) -> Floats:
+        return self._readings[:, :1]
+
+    def measure_errors(self, forecasts: Floats) -> NDArray[np.float64]:
+        """Return each device's normalized MAE, or NaN where it is undefined."""
+        targets = self._readings[:, 1:]
+        is_scored = find_readings(targets) & self.has_reading[:, None]
+        is_training = find_readings(self.training.values)
+        with np.errstate(all="ignore"):
+            errors = np.where(is_scored, np.abs(forecasts - targets), 0).sum((1, 2), np.float64)
+            loads = np.where(is_training, np.abs(self.training.values), 0).sum(1, np.float64)
+            normalized = errors / is_scored.sum(axis=(1, 2)) / (loads / is_training.sum(axis=1))
+        return np.where(loads > 0, normalized, np.nan)
+
+
+def count_training_steps(fleet: Fleet, settings: FleetSettings) -> int:
+    train_step_count = fleet.get_train_step_count(settings.train_fraction)
+    if not 0 < train_step_count <= fleet.step_count - settings.horizon:
+        raise InputError(
+            f"--train-fraction {settings.train_fraction} splits {fleet.step_count} steps into "
+            f"{train_step_count} for training and {fleet.step_count - train_step_count} held out; "
+            f"evaluation needs at least 1 and {settings.horizon}: use a fraction such as 0.8"
+        )
+    return train_step_count
+
+
+def load_batches(
+    fleet: Fleet, settings: FleetSettings, rows: Sequence[int], keys: Sequence[int]
+) -> Iterator[tuple[NDArray[np.intp], HeldOutBatch]]:
+    """Yield positions in `rows` with their readings. The rows of a batch have equal `keys`."""
+    train_step_count = count_training_steps(fleet, settings)
+    load_size = max(_LOAD_READING_COUNT // fleet.step_count, 1)
+    batch_size = max(_BATCH_READING_COUNT // fleet.step_count, 1)
+    for first in range(0, len(rows), load_size):
+        loaded = fleet.load_series(rows[first : first + load_size])
+        loaded_keys = np.array(keys[first : first + load_size])
+        for key in np.unique(loaded_keys):
+            members = np.flatnonzero(loaded_keys == key)
+            for positions in np.split(members, range(batch_size, len(members), batch_size)):
+                series = replace(loaded, values=loaded.values[positions])
+                yield first + positions, HeldOutBatch(series, train_step_count, settings.horizon)
