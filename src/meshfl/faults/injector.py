@@ -181,12 +181,14 @@ class FaultInjector:
         tracker, end = self._tracker, self._wait_for_end(fault)
         rate = fault.fraction_per_hour * tracker.device_count
         departures = DepartureProcess(rate, self._random, self._now)
-        while not end.is_over(self._now):
+        remaining_count = fault.max_replacements
+        while remaining_count and not end.is_over(self._now):
             next_round = tracker.round + 1
             yield self._wait_for_round(next_round, min(departures.next_deadline, end.deadline))
             if tracker.round >= next_round:
                 departures.start_round(self._now)
-            for _ in range(departures.take_due_count(self._now)):
+            for _ in range(min(departures.take_due_count(self._now), remaining_count)):
+                remaining_count -= 1
                 site = self._random.randrange(tracker.device_count)
                 self._replaced_sites.add(site)
                 tracker.cancel_recovery(site)

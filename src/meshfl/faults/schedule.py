@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from meshfl.errors import InputError
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 MAX_SECONDS = 1e9
 Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
@@ -127,6 +128,7 @@ class DeviceChurn(BaseFault, frozen=True, kw_only=True, tag="churn"):
 
     fraction_per_hour: Probability = 0.05
     permanent: bool = False
+    max_replacements: Count = MAX_DEVICE_COUNT
 
 
 Fault = (

@@ -1,0 +1,100 @@
+"""Run seeded fault schedules in the simulator, and check every promise and liveness in each.
+
+python benchmarks/fault_campaign.py --count 20000
+python benchmarks/fault_campaign.py --seed 17 --history case.jsonl
+"""
+
+import argparse
+import os
+import sys
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from msgspec import json
+from threadpoolctl import threadpool_limits
+
+from meshfl.faults.schedule import Outage, get_target_groups
+from meshfl.simulator.campaign import draw_case, run_case, run_seed
+from meshfl.simulator.light_fleet import compute_signature_pool, plan_light_fleet
+from meshfl.simulator.simulation import Simulation
+
+PROGRESS_INTERVAL = 1000
+
+
+def explain_seed(arguments):
+    case = draw_case(arguments.seed, beyond_model=arguments.beyond_model)
+    simulation = Simulation(plan_light_fleet(case.fleet, case.options))
+    result = run_case(simulation)
+    print(case.fleet, case.options.profile, sep="\n")
+    for start_time, fault in result.started_faults:
+        print(f"{start_time:9.3f} s  {fault}")
+    print(f"{result.faults_end_time:9.3f} s  faults end; the run ends at {simulation.time:.3f} s")
+    for rule, description in result.failures:
+        print(f"FAILED {rule}: {description}")
+    if arguments.history:
+        arguments.history.write_bytes(json.Encoder().encode_lines(simulation.entries))
+    return not result.failures
+
+
+def print_coverage(results):
+    counts = defaultdict(Counter)
+    for fault in (fault for result in results for _, fault in result.started_faults):
+        counts["kind"][fault.__struct_config__.tag] += 1
+        counts["phase"][fault.at_phase or "any"] += 1
+        targets = {target for group in get_target_groups(fault) for target in group}
+        counts["target"].update(target for target in targets if isinstance(target, str))
+        if isinstance(fault, Outage):
+            counts["disk"][fault.disk] += 1
+    for name, counter in counts.items():
+        print(f"Faults by {name}:", ", ".join(f"{key} {n:,}" for key, n in counter.most_common()))
+    recovery = np.percentile([result.recovery_seconds for result in results], [50, 99, 100])
+    print("Recovery (simulated): p50 {:.1f} s, p99 {:.1f} s, max {:.1f} s".format(*recovery))
+    slowest = sorted(results, key=lambda result: -result.recovery_seconds)[:5]
+    print("Slowest recoveries: seeds", *(result.seed for result in slowest))
+    print(f"Saved versions checked: {sum(result.saved_version_count for result in results):,}")
+
+
+def run_campaign(arguments):
+    start_time = time.monotonic()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    results, failed_seeds = [], defaultdict(list)
+    compute_signature_pool()
+    with ProcessPoolExecutor(arguments.workers) as executor:
+        for result in executor.map(partial(run_seed, beyond_model=arguments.beyond_model), seeds):
+            results.append(result)
+            for rule, description in result.failures:
+                if rule not in failed_seeds:
+                    print(f"seed {result.seed}: {rule}: {description}", flush=True)
+                failed_seeds[rule].append(result.seed)
+            if len(results) % PROGRESS_INTERVAL == 0:
+                print(f"{len(results):,} of {len(seeds):,} schedules", file=sys.stderr)
+    print_coverage(results)
+    for rule, rule_seeds in failed_seeds.items():
+        print(f"{rule}: {len(rule_seeds)} failed, seeds", *rule_seeds[:50])
+    failed_count = sum(bool(result.failures) for result in results)
+    print(
+        f"{len(results):,} schedules, {failed_count} failed, {time.monotonic() - start_time:.0f} s"
+    )
+    return not failed_count
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--count", type=int, default=200)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--workers", type=int, default=os.cpu_count())
+    parser.add_argument("--beyond-model", action="store_true", help="add mass disk loss")
+    parser.add_argument("--seed", type=int, help="run and describe only this seed")
+    parser.add_argument("--history", type=Path, help="with --seed: write the history here")
+    arguments = parser.parse_args()
+    threadpool_limits(1)
+    passed = run_campaign(arguments) if arguments.seed is None else explain_seed(arguments)
+    sys.exit(0 if passed else 1)
+
+
+if __name__ == "__main__":
+    main()

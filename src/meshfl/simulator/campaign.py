@@ -1,0 +1,149 @@
+"""One case of the fault campaign: a seeded fleet, a fault phase, a liveness phase and checks."""
+
+import traceback
+from collections import Counter
+from dataclasses import dataclass, field
+from random import Random
+
+from meshfl.checker.verify import verify_entries
+from meshfl.data.scenarios import Territory
+from meshfl.faults.random_schedule import draw_schedule
+from meshfl.faults.schedule import Fault
+from meshfl.protocol.history import Entry, Propose, Save
+from meshfl.simulator.durability import DurabilityCheck
+from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LinkProfile
+from meshfl.simulator.simulation import Simulation
+
+# Ranges of the device count, and the share of cases in each.
+SIZE_SHARES = {(20, 40): 0.80, (41, 120): 0.17, (121, 500): 0.025, (501, 2000): 0.005}
+TERRITORIES: tuple[Territory, ...] = ("square", "square", "line", "towns", "city")
+FAULT_START_ROUNDS = 8
+# Limits of the two phases, in round intervals.
+FAULT_PHASE_ROUNDS = 24
+LIVENESS_PHASE_ROUNDS = 120
+
+
+@dataclass(frozen=True)
+class Case:
+    fleet: LightFleet
+    options: SimulationOptions
+
+
+@dataclass
+class CaseResult:
+    seed: int
+    # (rule, description) of each failed check.
+    failures: list[tuple[str, str]] = field(default_factory=list)
+    started_faults: list[tuple[float, Fault]] = field(default_factory=list)
+    faults_end_time: float = 0.0
+    # From the end of the faults until the fleet is live.
+    recovery_seconds: float = 0.0
+    saved_version_count: int = 0
+
+
+def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
+    random = Random(f"{seed}/case")
+    [size_range] = random.choices(list(SIZE_SHARES), list(SIZE_SHARES.values()))
+    device_count, node_count = random.randint(*size_range), random.randint(3, 12)
+    round_seconds = random.choice([1.0, 2.0, 4.0])
+    faults = draw_schedule(
+        seed,
+        device_count,
+        node_count,
+        round_seconds=round_seconds,
+        round_count=FAULT_START_ROUNDS,
+        beyond_model=beyond_model,
+    )
+    has_drift = any(fault.at_phase == "repartition" for fault in faults.faults)
+    fleet = LightFleet(
+        device_count,
+        node_count,
+        group_count=random.randint(1, min(6, device_count // 10)),
+        territory=random.choice(TERRITORIES),
+        mean_degree=random.choice([4, 8, 20]),
+        nodes_per_domain=random.choice([1, 1, 1, 2]),
+        round_interval_seconds=round_seconds,
+        eviction_timeout_seconds=random.choice([1800.0, 1800.0, 4 * round_seconds]),
+        drift_epoch=random.randint(2, FAULT_START_ROUNDS) if has_drift else None,
+    )
+    hop_seconds = random.choice([0.0005, 0.002, 0.02])
+    profile = LinkProfile(
+        hop_seconds=hop_seconds,
+        jitter_seconds=hop_seconds * random.choice([0.2, 3]),
+        fsync_seconds=random.choice([0.0005, 0.005, 0.05]),
+        keepalive_timeout_seconds=random.choice([0.5, 3.0]),
+    )
+    return Case(fleet, SimulationOptions(seed, profile, faults))
+
+
+def run_seed(seed: int, *, beyond_model: bool = False) -> CaseResult:
+    case = draw_case(seed, beyond_model=beyond_model)
+    return run_case(Simulation(plan_light_fleet(case.fleet, case.options)))
+
+
+def run_case(simulation: Simulation) -> CaseResult:
+    """Run both phases on a new `simulation`. An exception in a host counts as a failure."""
+    injector, round_seconds = simulation.injector, simulation.plan.settings.round_interval_seconds
+    result = CaseResult(simulation.plan.options.seed, started_faults=injector.started_faults)
+    durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
+    try:
+        with simulation:
+            simulation.run_until(lambda: injector.is_finished, FAULT_PHASE_ROUNDS * round_seconds)
+            injector.end_faults()
+            result.faults_end_time = simulation.time
+            is_live = liveness.run_until_live(LIVENESS_PHASE_ROUNDS * round_seconds)
+            result.recovery_seconds = simulation.time - result.faults_end_time
+            states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
+    except Exception as error:
+        result.failures.append((type(error).__name__, traceback.format_exc()))
+        return result
+    verdict = verify_entries(
+        simulation.entries,
+        faults_end_time=result.faults_end_time if is_live else None,
+        assume_complete=True,
+    )
+    result.saved_version_count = verdict.saved_version_count
+    result.failures += [(violation.rule, violation.message) for violation in verdict.violations]
+    result.failures += [("lost_version", loss) for loss in durability.find_losses()][:1]
+    if not is_live:
+        result.failures.append(("stuck", f"devices by state and reason: {states.most_common(6)}"))
+    elif verdict.status == "incomplete":
+        result.failures.append(("incomplete_history", verdict.format_text()))
+    return result
+
+
+class LivenessCheck:
+    """A fleet is live once every cluster has saved, and every device serves, a new version."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self._proposed_epoch = 0
+        self._saved_versions: dict[str, int] = {}
+        self._has_progressed = False
+        simulation.entry_listeners.append(self._observe_entry)
+
+    def run_until_live(self, timeout_seconds: float) -> bool:
+        """Versions count as new if they are first proposed during this call."""
+        old_epoch = self._proposed_epoch
+        return self._simulation.run_until(lambda: self._is_live(old_epoch), timeout_seconds)
+
+    def _observe_entry(self, entry: Entry) -> None:
+        if isinstance(entry.event, Propose):
+            self._proposed_epoch = max(self._proposed_epoch, entry.event.epoch)
+        elif isinstance(entry.event, Save):
+            self._saved_versions[entry.event.cluster_id] = entry.event.version
+            self._has_progressed = True
+
+    def _is_live(self, old_epoch: int) -> bool:
+        if not self._has_progressed:
+            return False
+        self._has_progressed = False
+        statuses = self._simulation.get_statuses().values()
+        return len(statuses) == len(self._simulation.plan.placement.device_ids) and all(
+            status.serving is not None
+            and status.serving.version > old_epoch
+            and self._saved_versions.get(status.cluster_id or "", 0) > old_epoch
+            for status in statuses
+        )

@@ -1,0 +1,76 @@
+"""One node's ends of its connections. Like TCP, each delivers in order or closes."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from random import Random
+
+from meshfl.data.placement import Placement
+from meshfl.simulator.events import Frame
+from meshfl.simulator.plan import format_node_name
+from meshfl.simulator.profiles import LinkProfile
+
+
+@dataclass(slots=True)
+class Peer:
+    node: int
+    name: str
+    # The indexes that the peer may speak for.
+    devices: range | frozenset[int]
+    connection_id: int | None = None
+    last_arrival_time: float = 0.0
+    # None unless a cut blocks the way to the peer.
+    blocked_frames: list[Frame] | None = None
+    airtimes: list[tuple[int, float]] = field(default_factory=list)
+
+
+class Connections:
+    def __init__(
+        self,
+        node: int,
+        placement: Placement,
+        profile: LinkProfile,
+        random: Random,
+        send_event: Callable[[float, int, Frame], None],
+    ) -> None:
+        self.peers = {
+            peer: Peer(peer, format_node_name(peer), placement.node_ranges[peer])
+            for peer in placement.get_peer_nodes(node)
+        }
+        self._peers_by_name = {peer.name: peer for peer in self.peers.values()}
+        self._profile = profile
+        self._random = random
+        self._send_event = send_event
+
+    def add_airtimes(self, airtimes: list[tuple[int, float]]) -> None:
+        """Attach each (device, seconds) to the next frame for the device's node."""
+        for airtime in airtimes:
+            for peer in self.peers.values():
+                if airtime[0] in peer.devices:
+                    peer.airtimes.append(airtime)
+                    break
+
+    def send_frame(self, peer_name: str, data: bytes, time: float) -> None:
+        peer = self._peers_by_name[peer_name]
+        if peer.connection_id is None:
+            return
+        frame = Frame(peer.connection_id, data, peer.airtimes or None)
+        if peer.airtimes:
+            peer.airtimes = []
+        if peer.blocked_frames is None:
+            self._transmit_frame(peer, frame, time)
+        else:
+            peer.blocked_frames.append(frame)
+
+    def set_blocked_peers(self, nodes: frozenset[int], time: float) -> None:
+        for peer in self.peers.values():
+            frames, peer.blocked_frames = peer.blocked_frames or [], None
+            if peer.node in nodes:
+                peer.blocked_frames = frames
+            else:
+                for frame in frames:
+                    self._transmit_frame(peer, frame, time)
+
+    def _transmit_frame(self, peer: Peer, frame: Frame, time: float) -> None:
+        latency = self._profile.hop_seconds + self._profile.jitter_seconds * self._random.random()
+        peer.last_arrival_time = max(peer.last_arrival_time, time + latency)
+        self._send_event(peer.last_arrival_time, peer.node, frame)

@@ -1,0 +1,66 @@
+"""Checks on the simulated disks that the witnesses of each saved version still hold it."""
+
+from collections.abc import Iterator
+
+from meshfl.host.archive import list_versions, read_model
+from meshfl.protocol.history import Entry, Propose, Provision, Save
+from meshfl.protocol.records import compute_hash
+from meshfl.simulator.disk import DiskImage
+from meshfl.simulator.plan import format_node_name
+from meshfl.simulator.simulation import Simulation
+from meshfl.simulator.store import MemoryStore
+
+# Cluster identifier, version and model hash.
+VersionKey = tuple[str, int, str]
+
+
+class DurabilityCheck:
+    """Create it before `simulation` runs, and call `find_losses` after it has finished."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation = simulation
+        self._device_nodes: dict[str, str] = {}
+        self._proposal_times: dict[int, float] = {}
+        self._saves: list[tuple[float, Save]] = []
+        simulation.entry_listeners.append(self._observe_entry)
+
+    def find_losses(self) -> Iterator[str]:
+        """A disk must hold what its devices witnessed until it is replaced or the run ends."""
+        disks = {
+            format_node_name(node): [
+                (image.installed_time, _list_intact_versions(image))
+                for image in outcome.disk_images
+            ]
+            for node, outcome in self._simulation.outcomes.items()
+        }
+        for save_time, save in self._saves:
+            key = save.cluster_id, save.version, save.model_hash
+            for witness in save.witnesses:
+                node = self._device_nodes[witness]
+                # The witness acknowledged the version between its proposal and the save.
+                first = sum(time <= self._proposal_times[save.version] for time, _ in disks[node])
+                held = (
+                    versions for time, versions in disks[node][first - 1 :] if time <= save_time
+                )
+                if not any(key in versions for versions in held):
+                    yield (
+                        f"version {save.version} of {save.cluster_id} was saved at {save_time:.3f} "
+                        f"s, but the disk of its witness {witness} on {node} does not hold it"
+                    )
+
+    def _observe_entry(self, entry: Entry) -> None:
+        if isinstance(entry.event, Provision):
+            self._device_nodes |= dict.fromkeys(entry.event.device_ids, entry.node)
+        elif isinstance(entry.event, Propose):
+            self._proposal_times.setdefault(entry.event.epoch, entry.time)
+        elif isinstance(entry.event, Save):
+            self._saves.append((entry.time, entry.event))
+
+
+def _list_intact_versions(image: DiskImage) -> set[VersionKey]:
+    store = MemoryStore(image.rows)
+    return {
+        (version.cluster_id, version.version, version.model_hash.hex())
+        for version in (stored.version for stored in list_versions(store))
+        if compute_hash(read_model(store, version.model_hash) or b"") == version.model_hash
+    }

@@ -1,0 +1,54 @@
+"""The events that simulated nodes receive from each other and from the controller."""
+
+from msgspec import Struct
+
+from meshfl.faults.actions import NodeAction
+from meshfl.protocol.settings import DeviceSpec
+
+# The source of the events that no node sends.
+CONTROLLER = -1
+
+
+class Frame(Struct, frozen=True, tag=True):
+    connection_id: int
+    data: bytes
+    # Radio time to charge to devices of the receiving node.
+    airtimes: list[tuple[int, float]] | None = None
+
+
+class Connect(Struct, frozen=True, tag=True):
+    """A connection to `peer` opened. It replaces any earlier one."""
+
+    peer: int
+    connection_id: int
+
+
+class Disconnect(Struct, frozen=True, tag=True):
+    peer: int
+    connection_id: int
+
+
+class SetBlockedPeers(Struct, frozen=True, tag=True):
+    """Frames to `peers` wait, as for TCP retransmission, and are lost if the connection closes."""
+
+    peers: frozenset[int]
+
+
+class Enroll(Struct, frozen=True, tag=True):
+    """The device `spec` on `node` takes over the links and readings of `retired_index`."""
+
+    node: int
+    retired_index: int
+    spec: DeviceSpec
+
+
+class WriteDone(Struct, frozen=True, tag=True):
+    """The fsync that the node started during its boot number `boot_count` has completed."""
+
+    boot_count: int
+
+
+Event = Frame | Connect | Disconnect | SetBlockedPeers | Enroll | WriteDone | NodeAction
+# (time, source, sequence number of the source, target node, event). The first three fields order
+# all envelopes, whichever process created them.
+Envelope = tuple[float, int, int, int, Event]

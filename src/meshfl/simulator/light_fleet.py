@@ -1,0 +1,165 @@
+"""An in-memory fleet with real signatures and a trivial model, for testing the protocol.
+
+Training costs almost nothing. A model is a hash of its parent and of the set of contributors, so
+two sides that trained separately always hold different models.
+"""
+
+import hashlib
+import tempfile
+import zlib
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cache, partial
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from meshfl.data.geometry import generate_mesh
+from meshfl.data.placement import Coordinates, Integers, plan_placement
+from meshfl.data.scenarios import Territory
+from meshfl.data.synthetic import generate_fleet
+from meshfl.learning.signature import compute_signatures
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.settings import FleetSettings
+from meshfl.simulator.plan import SimulationOptions, SimulationPlan
+
+POOL_DEVICE_COUNT = 1000
+UPDATE_BYTES = 8
+
+
+@dataclass(frozen=True)
+class LightFleet:
+    device_count: int
+    node_count: int
+    # From 1 to 7.
+    group_count: int = 2
+    territory: Territory = "square"
+    mean_degree: float = 20
+    nodes_per_domain: int = 1
+    round_interval_seconds: float = 1.0
+    eviction_timeout_seconds: float = 1800.0
+    # At this epoch, a third of the devices change to a new group, which causes a repartition.
+    drift_epoch: int | None = None
+
+
+@dataclass(frozen=True)
+class Mesh:
+    device_ids: list[str]
+    positions: Coordinates
+    links: Integers
+
+
+def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None) -> SimulationPlan:
+    options = options or SimulationOptions()
+    positions, links = generate_mesh(
+        fleet.device_count, fleet.territory, np.random.default_rng(options.seed), fleet.mean_degree
+    )
+    mesh = Mesh([f"d{row}" for row in range(fleet.device_count)], positions, links)
+    domains = [node // fleet.nodes_per_domain for node in range(fleet.node_count)]
+    settings = FleetSettings(
+        fleet_id="light",
+        round_interval_seconds=fleet.round_interval_seconds,
+        eviction_timeout_seconds=fleet.eviction_timeout_seconds,
+    )
+    load_node_data = partial(LightWorkload, fleet, compute_signature_pool(), options.seed)
+    return SimulationPlan(plan_placement(mesh, domains), settings, load_node_data, options)
+
+
+@cache
+def compute_signature_pool() -> list[list[bytes | None]]:
+    """Return the signatures of each group of a generated fleet, the largest group first."""
+    with tempfile.TemporaryDirectory() as directory:
+        fleet = generate_fleet(Path(directory, "fleet"), POOL_DEVICE_COUNT, days=14)
+        signatures = compute_signatures(fleet.load_series(range(POOL_DEVICE_COUNT)), 0)
+        groups = defaultdict(list)
+        for label, signature in zip(fleet.load_labels() or (), signatures, strict=True):
+            groups[label].append(signature)
+    return sorted(groups.values(), key=len, reverse=True)
+
+
+class LightAggregation:
+    """Implements Aggregation on integers, for which gossip preserves the sum exactly."""
+
+    def merge_updates(self, updates: Sequence[bytes]) -> bytes:
+        return _encode_update(sum(map(_decode_update, updates)))
+
+    def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
+        change = _decode_update(received) // 2 - _decode_update(sent) // 2
+        return _encode_update(_decode_update(current) + change)
+
+    def build_candidate(self, model: bytes | None, update: bytes) -> bytes:
+        return hashlib.sha256((model or b"") + update).digest()
+
+    def build_blends(self, candidate: bytes, update: bytes, donors: Sequence[bytes]) -> list[bytes]:
+        return [self.build_candidate(candidate, donor) for donor in donors[:2]]
+
+
+class LightWorkload:
+    """Implements both NodeData and Workload."""
+
+    aggregation = LightAggregation()
+    batch_size = 64
+
+    def __init__(
+        self,
+        fleet: LightFleet,
+        pool: list[list[bytes | None]],
+        seed: int,
+        device_ids: Mapping[int, str],
+    ) -> None:
+        self.workload = self
+        self._drift_epoch = fleet.drift_epoch
+        self._drift_signatures = pool[fleet.group_count]
+        self._random = random = Random(f"{seed}/readings/{min(device_ids)}")
+        groups = pool[: fleet.group_count]
+        drawn_groups = random.choices(groups, [len(group) for group in groups], k=len(device_ids))
+        self._signatures = dict(zip(device_ids, map(random.choice, drawn_groups), strict=True))
+        self._changed_devices: list[int] = []
+
+    def reveal_readings(self, newest_epoch: Epoch) -> None:
+        if self._drift_epoch is not None and newest_epoch.number >= self._drift_epoch:
+            self._drift_epoch = None
+            self._changed_devices = list(self._signatures)
+            for device in self._changed_devices:
+                if device % 3 == 0:
+                    self._signatures[device] = self._random.choice(self._drift_signatures)
+
+    def transfer_readings(self, retired_index: int, new_index: int) -> None:
+        self._signatures[new_index] = self._signatures[retired_index]
+
+    def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
+        return [self._signatures[device] for device in devices]
+
+    def compute_updates(
+        self, devices: Sequence[int], model: bytes | None, round_number: int
+    ) -> list[bytes]:
+        return [_encode_update(zlib.crc32(device.to_bytes(4), round_number)) for device in devices]
+
+    def refine_updates(
+        self,
+        devices: Sequence[int],
+        model: bytes | None,
+        round_number: int,
+        gossip_step: int,
+        updates: Sequence[bytes],
+    ) -> Sequence[bytes]:
+        return updates
+
+    def score_models(
+        self, devices: Sequence[int], models: Sequence[bytes]
+    ) -> list[tuple[float, ...]]:
+        return [tuple(0.1 + model[0] * 1e-6 for model in models)] * len(devices)
+
+    def take_changed_devices(self) -> list[int]:
+        changed_devices, self._changed_devices = self._changed_devices, []
+        return changed_devices
+
+
+def _encode_update(value: int) -> bytes:
+    return value.to_bytes(UPDATE_BYTES, signed=True)
+
+
+def _decode_update(update: bytes) -> int:
+    return int.from_bytes(update, signed=True)

@@ -1,0 +1,193 @@
+"""A simulated machine: its event queue, its disk and the process that runs on it.
+
+A node draws only from its own random generator and reads no other node's state, so it behaves the
+same in any worker process.
+"""
+
+import math
+from functools import partial
+from heapq import heappop, heappush
+from itertools import count
+from random import Random
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from meshfl.checker.capture import CaptureWriter
+from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
+from meshfl.host.archive import format_store
+from meshfl.host.host import Host
+from meshfl.protocol import history
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.workload import Workload
+from meshfl.simulator.connections import Connections
+from meshfl.simulator.disk import Disk, DiskImage
+from meshfl.simulator.events import Enroll, Envelope, Event, Frame, SetBlockedPeers, WriteDone
+from meshfl.simulator.plan import SimulationPlan, format_node_name
+from meshfl.simulator.process import NodeProcess
+
+
+class NodeOutcome(Struct, frozen=True):
+    disk_images: list[DiskImage]
+    longest_queue_seconds: float
+    message_count: int
+
+
+class SimulatedNode:
+    """Appends its history to `entries`, and the events for other nodes to `outbox`."""
+
+    def __init__(
+        self,
+        number: int,
+        plan: SimulationPlan,
+        first_epoch: Epoch,
+        entries: list[history.Entry],
+        outbox: list[Envelope],
+        capture: CaptureWriter | None,
+    ) -> None:
+        self.number, self.name = number, format_node_name(number)
+        # The time of the next event or slice.
+        self.next_time = math.inf
+        self.disk = Disk()
+        self.process: NodeProcess | None = None
+        self._plan, self._entries, self._outbox, self._capture = plan, entries, outbox, capture
+        self._time = 0.0
+        self._events: list[Envelope] = []
+        self._sequence_numbers = count()
+        self._random = Random(f"{plan.options.seed}/{self.name}")
+        self._specs = {spec.index: spec for spec in plan.placement.build_specs(number)}
+        self._data = plan.load_node_data({i: spec.device_id for i, spec in self._specs.items()})
+        self._connections = Connections(
+            number, plan.placement, plan.options.profile, self._random, self._send_event
+        )
+        self._boot_count = self._message_count = 0
+        self._longest_queue_seconds = 0.0
+        format_store(self.disk.store, self._specs, first_epoch)
+
+    def add_event(self, envelope: Envelope) -> None:
+        heappush(self._events, envelope)
+        if envelope[0] < self.next_time:
+            assert envelope[0] >= self._time, "an event violates the lookahead"
+            self.next_time = envelope[0]
+
+    def run_until(self, end_time: float) -> None:
+        """Process everything that happens before `end_time`."""
+        events = self._events
+        while True:
+            process = self.process
+            slice_time = max(self._time, process.get_slice_time()) if process else math.inf
+            is_event_next = bool(events) and events[0][0] <= slice_time
+            self.next_time = events[0][0] if is_event_next else slice_time
+            if self.next_time >= end_time:
+                return
+            self._time = self.next_time
+            if is_event_next:
+                _, source, _, _, event = heappop(events)
+                self._handle_event(source, event)
+            elif process and (sync_time := process.run_slice(slice_time)) is not None:
+                envelope = self._build_envelope(sync_time, self.number, WriteDone(self._boot_count))
+                heappush(events, envelope)
+
+    def record_traffic(self, time: float) -> None:
+        self._time = time
+        if self.process:
+            self.process.host.record_traffic()
+
+    def finish_run(self, time: float) -> NodeOutcome:
+        self._time = time
+        self._stop_process("shutdown")
+        images = self.disk.list_images()
+        return NodeOutcome(images, self._longest_queue_seconds, self._message_count)
+
+    def _handle_event(self, source: int, event: Event) -> None:
+        match event:
+            case Frame():
+                self._queue_input(source, event)
+            case WriteDone():
+                if self.process and event.boot_count == self._boot_count:
+                    self.process.sync_write()
+                    self._queue_input(source, event)
+            case StartNode():
+                self._start_process(event)
+            case StopNode():
+                self._stop_process(event.mode)
+            case SetPaused() if self.process:
+                self.process.is_paused = event.is_paused
+            case SnapshotDisk():
+                self.disk.take_snapshot(event.snapshot_id)
+            case SetBlockedPeers():
+                self._connections.set_blocked_peers(event.peers, self._time)
+            case Enroll():
+                self._provision_device(event)
+                self._queue_input(source, event)
+            case _:
+                self._queue_input(source, event)
+
+    def _queue_input(self, source: int, event: Event) -> None:
+        if self.process:
+            self.process.inputs.append((source, event))
+
+    def _start_process(self, start: StartNode) -> None:
+        self.disk.prepare_start(start, self._time)
+        self._boot_count += 1
+        for peer in self._connections.peers.values():
+            peer.connection_id = None
+        self.process = NodeProcess(
+            partial(self._create_host, self._random.getrandbits(64)),
+            self._data,
+            self.disk.store,
+            self._connections,
+            self._plan.options,
+            self._random,
+            self._time,
+        )
+
+    def _create_host(self, seed: int, workload: Workload) -> Host:
+        return Host(
+            self._plan.settings,
+            list(self._specs.values()),
+            failure_domain=self._plan.placement.failure_domains[self.number],
+            store=self.disk.store,
+            workload=workload,
+            seed=seed,
+            hop_seconds=self._plan.options.profile.estimated_hop_seconds,
+            record=self._record_event,
+            capture=self._capture.write_message if self._capture else None,
+        )
+
+    def _stop_process(self, mode: StopMode) -> None:
+        process, self.process = self.process, None
+        if process is None:
+            return
+        if mode == "shutdown":
+            process.host.close()
+        if mode != "power_loss" and self._random.random() < 0.5:
+            # The write in flight had reached the kernel.
+            process.sync_write()
+        self._message_count += process.host.counters.messages_sent
+        if process.radios:
+            queue_seconds = process.radios.longest_queue_seconds
+            self._longest_queue_seconds = max(self._longest_queue_seconds, queue_seconds)
+
+    def _provision_device(self, enrollment: Enroll) -> None:
+        """Update what the next boot is told. A running process gets the event as an input."""
+        spec, retired_index = enrollment.spec, enrollment.retired_index
+        for neighbor in (self._specs[index] for index in spec.neighbors if index in self._specs):
+            kept = (index for index in neighbor.neighbors if index != retired_index)
+            self._specs[neighbor.index] = replace(neighbor, neighbors=(*kept, spec.index))
+        if enrollment.node == self.number:
+            del self._specs[retired_index]
+            self._specs[spec.index] = spec
+            self._data.transfer_readings(retired_index, spec.index)
+        else:
+            peer = self._connections.peers[enrollment.node]
+            peer.devices = frozenset([*peer.devices, spec.index])
+
+    def _record_event(self, devices: list[int], event: history.Event) -> None:
+        self._entries.append(history.Entry(self._time, self.name, devices.copy(), event))
+
+    def _build_envelope(self, time: float, target: int, event: Event) -> Envelope:
+        return time, self.number, next(self._sequence_numbers), target, event
+
+    def _send_event(self, time: float, target: int, event: Event) -> None:
+        self._outbox.append(self._build_envelope(time, target, event))

@@ -1,0 +1,178 @@
+"""One boot of a simulated node: a host, its clock, its link model and its processor time."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from random import Random
+
+from meshfl.errors import StorageError
+from meshfl.faults.actions import NodeConditions, SetConditions, SetDeviceRunning
+from meshfl.faults.churn import Churn
+from meshfl.faults.clock import SkewedClock
+from meshfl.faults.links import FaultyLinks
+from meshfl.host.host import Host
+from meshfl.host.store import WriteBatch
+from meshfl.protocol.workload import Workload
+from meshfl.simulator.connections import Connections, Peer
+from meshfl.simulator.costs import MESSAGE_SECONDS, SLICE_SECONDS, MeteredWorkload
+from meshfl.simulator.events import Connect, Disconnect, Enroll, Event, Frame, WriteDone
+from meshfl.simulator.node_data import NodeData
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.radio import Radios
+from meshfl.simulator.store import MemoryStore
+
+# Monotonic clocks have no common origin, neither between nodes nor between boots.
+MAX_CLOCK_OFFSET_SECONDS = 10_000.0
+# Exceeds the rounding error of a clock conversion, so that a host never wakes before its deadline.
+TIMER_SLACK_SECONDS = 1e-6
+
+
+class NodeProcess:
+    """Arguments named `time` are virtual time. `now` is the host's own clock."""
+
+    def __init__(
+        self,
+        create_host: Callable[[Workload], Host],
+        data: NodeData,
+        store: MemoryStore,
+        connections: Connections,
+        options: SimulationOptions,
+        random: Random,
+        time: float,
+    ) -> None:
+        self.is_paused = False
+        # (source node, event) pairs that wait for the next slice.
+        self.inputs: deque[tuple[int, Event]] = deque()
+        self._data, self._store, self._connections = data, store, connections
+        self._profile = profile = options.profile
+        self._random = random
+        self._clock = SkewedClock(random.random() * MAX_CLOCK_OFFSET_SECONDS)
+        self._base_churn_per_hour = options.churn_per_hour
+        self._idle_time = time
+        self._write_delay_seconds = 0.0
+        self._write_batch: WriteBatch | None = None
+        self._has_write_succeeded = False
+        self.radios: Radios | None = None
+        if profile.radio:
+            self.radios = Radios(profile.radio, profile.hop_seconds, random.getrandbits(64))
+        self.host = create_host(MeteredWorkload(data.workload, self._charge_devices))
+        self.host.link_model = self.radios
+        self._now = self._clock.get_local_time(time)
+        self.host.start(self._now)
+        self._churn = Churn(self.host, options.churn_per_hour, random.getrandbits(64), self._now)
+        self._wake_time = time
+
+    def get_slice_time(self) -> float:
+        """Return when the next slice runs. Inputs must be consumed before time passes."""
+        if self.is_paused:
+            return math.inf
+        return self._idle_time if self.inputs else self._wake_time
+
+    def run_slice(self, time: float) -> float | None:
+        """Run the host once. If it starts a write, return when that becomes durable."""
+        host = self.host
+        now = self._now = max(self._now, self._clock.get_local_time(time))
+        message_count = host.counters.messages_sent
+        self._idle_time = time + SLICE_SECONDS
+        while self.inputs:
+            self._apply_input(*self.inputs.popleft(), time)
+        self._churn.advance(now)
+        host.advance(now)
+        self._churn.advance(now)
+        self._data.reveal_readings(host.newest_epoch)
+        if self.radios is None:
+            seconds = (host.counters.messages_sent - message_count) * MESSAGE_SECONDS
+            self._idle_time += seconds * self._profile.processor_slowdown
+        elif self.radios.remote_airtimes:
+            self._connections.add_airtimes(self.radios.remote_airtimes)
+            self.radios.remote_airtimes.clear()
+        for peer_name, frame in host.take_frames():
+            self._connections.send_frame(peer_name, frame, self._idle_time)
+        batch = host.take_write_batch()
+        self._wake_time = self._idle_time if host.has_work else self._get_timer_time()
+        if batch is None:
+            return None
+        self._write_batch = batch
+        fsync_seconds = self._profile.fsync_seconds * (0.5 + self._random.random())
+        return self._idle_time + fsync_seconds + self._write_delay_seconds
+
+    def sync_write(self) -> None:
+        """Make the write in flight durable. The host learns of it from a WriteDone input."""
+        batch, self._write_batch = self._write_batch, None
+        try:
+            self._store.write_batch(batch or {})
+            self._has_write_succeeded = True
+        except StorageError:
+            self._has_write_succeeded = False
+
+    def _get_timer_time(self) -> float:
+        host_deadline, churn_deadline = self.host.next_deadline, self._churn.next_deadline
+        deadline = math.inf if host_deadline is None else host_deadline
+        if churn_deadline is not None and churn_deadline < deadline:
+            deadline = churn_deadline
+        return max(self._idle_time, self._clock.get_reference_time(deadline) + TIMER_SLACK_SECONDS)
+
+    def _charge_devices(self, devices: Sequence[int], seconds: float) -> None:
+        seconds *= self._profile.processor_slowdown
+        if self.radios is None:
+            self._idle_time += seconds * len(devices)
+        else:
+            self.radios.charge_computation(devices, seconds, self._now)
+
+    def _apply_input(self, source: int, event: Event, time: float) -> None:
+        peers = self._connections.peers
+        match event:
+            case Frame() if event.connection_id == peers[source].connection_id:
+                if event.airtimes and self.radios:
+                    self.radios.charge_airtimes(event.airtimes, self._now)
+                self.host.receive_frame(peers[source].name, event.data, self._now)
+            case WriteDone():
+                self.host.complete_write(self._has_write_succeeded, self._now)
+            case Connect():
+                self._set_connection(peers[event.peer], event.connection_id)
+            case Disconnect() if event.connection_id == peers[event.peer].connection_id:
+                self._set_connection(peers[event.peer], None)
+            case SetConditions():
+                self._set_conditions(event.conditions, time)
+            case SetDeviceRunning() if event.device in self.host.specs:
+                self._set_device_running(event)
+            case Enroll():
+                self._enroll_device(event)
+
+    def _set_connection(self, peer: Peer, connection_id: int | None) -> None:
+        if peer.connection_id is not None:
+            self.host.disconnect_peer(peer.name, self._now)
+        peer.connection_id = connection_id
+        if connection_id is not None:
+            self.host.connect_peer(peer.name, peer.devices, self._now)
+
+    def _set_conditions(self, conditions: NodeConditions, time: float) -> None:
+        self._store.is_full = conditions.is_disk_full
+        self._write_delay_seconds = conditions.write_delay_seconds
+        self._clock.set_skew(conditions, time)
+        self._churn.set_rate(self._base_churn_per_hour + conditions.churn_per_hour, self._now)
+        self.host.link_model = self.radios
+        if conditions.links.is_faulty:
+            get_base_delays = self.radios.get_delays if self.radios else None
+            seed = self._random.getrandbits(64)
+            self.host.link_model = FaultyLinks(conditions.links, seed, get_base_delays)
+
+    def _set_device_running(self, action: SetDeviceRunning) -> None:
+        is_running = self.host.get_status(action.device) is not None
+        if action.is_running and not is_running:
+            self.host.start_device(action.device, self._now, wipe=action.wipe)
+        elif is_running and not action.is_running:
+            self.host.stop_device(action.device, self._now)
+
+    def _enroll_device(self, enrollment: Enroll) -> None:
+        host, spec = self.host, enrollment.spec
+        host.remove_device(enrollment.retired_index, self._now)
+        peer = self._connections.peers.get(enrollment.node)
+        if peer is None:
+            host.add_device(spec, self._now)
+            return
+        for neighbor in spec.neighbors:
+            if neighbor in host.specs:
+                host.add_link(neighbor, spec.index, self._now)
+        if peer.connection_id is not None:
+            host.connect_peer(peer.name, peer.devices, self._now)

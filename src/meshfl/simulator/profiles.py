@@ -1,0 +1,62 @@
+"""The timing parameters of the simulated links, disks and processors."""
+
+from dataclasses import dataclass, replace
+
+from meshfl.errors import InputError
+
+
+@dataclass(frozen=True)
+class RadioProfile:
+    bits_per_second: float
+    frame_loss: float = 0.0
+    frame_bytes: int = 1576
+    # Part of each frame: preamble, MAC and security headers, compressed UDP/IPv6, acknowledgment.
+    header_bytes: int = 80
+    # Acknowledgment timeout and backoff before each link-layer retry.
+    retry_seconds: float = 0.02
+    # Receiving occupies a radio as sending does.
+    is_half_duplex: bool = True
+
+
+@dataclass(frozen=True)
+class LinkProfile:
+    # Least one-way latency between nodes, which is the lookahead of the simulation.
+    hop_seconds: float = 0.0005
+    # What hosts assume for one hop until they have measured a wave.
+    estimated_hop_seconds: float = 0.002
+    # Each frame between nodes takes a uniform extra time of up to this much.
+    jitter_seconds: float = 0.0002
+    # Mean; each write takes between 0.5 and 1.5 times as long.
+    fsync_seconds: float = 0.002
+    # Silence after which a connection between nodes closes.
+    keepalive_timeout_seconds: float = 3.0
+    # A closed connection reopens within this time once both nodes can communicate.
+    redial_seconds: float = 0.25
+    # Multiplies the costs in simulator.costs.
+    processor_slowdown: float = 1.0
+    # With a radio, every device has its own radio and processor, and `hop_seconds` applies to
+    # every device link. Without, a node has one core and links inside it take no time.
+    radio: RadioProfile | None = None
+
+
+_WISUN_150 = LinkProfile(
+    hop_seconds=0.065,
+    estimated_hop_seconds=0.065,
+    jitter_seconds=0.0,
+    fsync_seconds=0.02,
+    keepalive_timeout_seconds=30.0,
+    redial_seconds=5.0,
+    processor_slowdown=50.0,
+    radio=RadioProfile(150_000),
+)
+LINK_PROFILES = {
+    "lan": LinkProfile(),
+    "wisun-150": _WISUN_150,
+    "wisun-50": replace(_WISUN_150, radio=RadioProfile(50_000, frame_loss=0.1)),
+}
+
+
+def get_link_profile(name: str) -> LinkProfile:
+    if name not in LINK_PROFILES:
+        raise InputError(f"unknown link profile {name!r}; choose one of {', '.join(LINK_PROFILES)}")
+    return LINK_PROFILES[name]

@@ -1,0 +1,149 @@
+"""Runs hosts on a seeded virtual clock. It contains no protocol logic.
+
+Time advances in conservative windows. No frame arrives sooner than one hop latency after it is
+sent, so within a window of that length every node runs independently of the others. Faults are
+injected between windows. Window boundaries depend only on event times, so the trace is the same
+for any number of worker processes.
+"""
+
+import math
+from collections.abc import Callable
+from itertools import count
+from operator import attrgetter
+from typing import Self
+
+from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, StartNode, StopNode
+from meshfl.faults.injector import FaultInjector
+from meshfl.host.archive import read_model
+from meshfl.host.host import Host
+from meshfl.protocol.history import Entry
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.status import DeviceStatus
+from meshfl.simulator.events import CONTROLLER, Enroll, Event
+from meshfl.simulator.network import Network
+from meshfl.simulator.node import NodeOutcome
+from meshfl.simulator.plan import SimulationPlan
+from meshfl.simulator.shard import Shard
+from meshfl.simulator.store import MemoryStore
+from meshfl.simulator.workers import WorkerPool
+
+
+class Simulation:
+    """A context manager. Leaving it shuts the nodes down and fills `outcomes`."""
+
+    def __init__(self, plan: SimulationPlan, *, keep_history: bool = True) -> None:
+        placement, options = plan.placement, plan.options
+        self.plan = plan
+        # Everything before this virtual time has happened.
+        self.time = 0.0
+        # The history of all nodes in time order; empty unless `keep_history`.
+        self.entries: list[Entry] = []
+        self.outcomes: dict[int, NodeOutcome] = {}
+        self.injector = FaultInjector(options.faults, placement, options.seed)
+        self.entry_listeners: list[Callable[[Entry], None]] = [self.injector.observe_entry]
+        self.action_listeners: list[Callable[[Action], None]] = []
+        if keep_history:
+            self.entry_listeners.append(self.entries.append)
+        self._network = Network(placement, options.profile, options.seed, self._send_event)
+        self._sequence_numbers = count()
+        self._new_indexes = count(len(placement.device_ids))
+        # The current device at each site whose first device was replaced.
+        self._site_devices: dict[int, int] = {}
+        nodes = range(len(placement.node_ranges))
+        worker_count = min(options.worker_count, len(nodes))
+        self._shard = WorkerPool(plan, worker_count) if worker_count > 1 else Shard(plan, nodes)
+        for node in nodes:
+            self.apply_action(StartNode(node))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: object, *_: object) -> None:
+        try:
+            if exception_type is None:
+                self.outcomes = self._shard.finish_run(self.time)
+                self._publish_entries()
+        finally:
+            self._shard.close()
+
+    def get_hosts(self) -> dict[int, Host]:
+        """Return the host of each running node, for inspection. Needs a `worker_count` of 1."""
+        if not isinstance(self._shard, Shard):
+            raise ValueError("the hosts run in worker processes; set worker_count to 1")
+        return {n: node.process.host for n, node in self._shard.nodes.items() if node.process}
+
+    def get_statuses(self) -> dict[int, DeviceStatus]:
+        """Return the status of each running device. Needs a `worker_count` of 1."""
+        return {
+            index: status
+            for host in self.get_hosts().values()
+            for index in host.specs
+            if (status := host.get_status(index)) is not None
+        }
+
+    def read_model(self, model_hash: str) -> bytes | None:
+        """Return the model with a hexadecimal hash from the disks of a finished simulation."""
+        stores = (MemoryStore(outcome.disk_images[-1].rows) for outcome in self.outcomes.values())
+        models = (read_model(store, bytes.fromhex(model_hash)) for store in stores)
+        return next(filter(None, models), None)
+
+    def run_for(self, seconds: float) -> None:
+        self.run_until(lambda: False, seconds)
+
+    def run_until(self, condition: Callable[[], bool], timeout_seconds: float = math.inf) -> bool:
+        """Return whether `condition`, tested after each window, held within the virtual timeout."""
+        end_time = self.time + timeout_seconds
+        while not condition():
+            if self.time >= end_time or not self._run_window(end_time):
+                return False
+        return True
+
+    def apply_action(self, action: Action) -> None:
+        """Perform `action` at the current virtual time."""
+        if isinstance(action, SetCuts):
+            self._network.set_cuts(action.blocked_pairs, self.time)
+        elif isinstance(action, ReplaceDevice):
+            self._replace_device(action.site)
+        else:
+            self._send_event(self.time, action.node, action)
+            if isinstance(action, StartNode | StopNode | SetPaused):
+                self._network.update_node(action, self.time)
+        for listener in self.action_listeners:
+            listener(action)
+
+    def _run_window(self, end_time: float) -> bool:
+        """Return False if nothing can happen any more."""
+        for action in self.injector.take_actions(self.time):
+            self.apply_action(action)
+        self._network.advance(self.time)
+        end_time = min(
+            end_time,
+            self._shard.next_time + self.plan.options.profile.hop_seconds,
+            self._network.next_deadline,
+            self.injector.next_deadline,
+        )
+        if end_time == math.inf:
+            return False
+        self._shard.run_window(end_time)
+        self.time = end_time
+        self._publish_entries()
+        return True
+
+    def _publish_entries(self) -> None:
+        for entry in sorted(self._shard.take_entries(), key=attrgetter("time", "node")):
+            for listener in self.entry_listeners:
+                listener(entry)
+
+    def _send_event(self, time: float, node: int, event: Event) -> None:
+        self._shard.add_event((time, CONTROLLER, next(self._sequence_numbers), node, event))
+
+    def _replace_device(self, site: int) -> None:
+        placement, devices = self.plan.placement, self._site_devices
+        index, neighbor_sites = next(self._new_indexes), placement.get_neighbors(site)
+        neighbors = tuple(devices.get(neighbor, neighbor) for neighbor in neighbor_sites)
+        # An enrolled device is ranked after all others, as on a real fleet.
+        spec = DeviceSpec(index, f"{placement.device_ids[site]}+{index}", neighbors, index)
+        nodes = placement.get_nodes([site, *neighbor_sites]).tolist()
+        for node in sorted(set(nodes)):
+            self._send_event(self.time, node, Enroll(nodes[0], devices.get(site, site), spec))
+        devices[site] = index

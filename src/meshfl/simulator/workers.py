@@ -1,0 +1,173 @@
+"""Runs shards in worker processes, in lockstep, behind the interface of a single shard."""
+
+import gc
+import math
+import multiprocessing
+import signal
+from collections import defaultdict
+from contextlib import closing, suppress
+from multiprocessing.connection import Connection
+from random import Random
+from typing import Literal
+
+from msgspec import Struct, msgpack
+
+from meshfl.errors import MeshflError
+from meshfl.protocol.history import Entry
+from meshfl.simulator.events import Envelope
+from meshfl.simulator.node import NodeOutcome
+from meshfl.simulator.plan import SimulationPlan
+from meshfl.simulator.shard import Shard
+
+Operation = Literal["run_window", "record_traffic", "finish_run"]
+# Allocations between garbage collections. The default of 700 rescans long-lived devices often.
+COLLECTION_THRESHOLD = 200_000
+
+
+class Request(Struct, array_like=True):
+    operation: Operation
+    time: float
+    # Encoded lists of envelopes, which the controller forwards without decoding.
+    batches: list[bytes]
+
+
+class Response(Struct, array_like=True):
+    next_time: float = math.inf
+    entries: list[Entry] = []
+    # (target worker, time of the earliest envelope, encoded envelopes)
+    batches: list[tuple[int, float, bytes]] = []
+    outcomes: dict[int, NodeOutcome] = {}
+    error: str | None = None
+
+
+_decode_request = msgpack.Decoder(Request).decode
+_decode_response = msgpack.Decoder(Response).decode
+_decode_envelopes = msgpack.Decoder(list[Envelope]).decode
+
+
+class WorkerPool:
+    def __init__(self, plan: SimulationPlan, worker_count: int) -> None:
+        self.next_time = math.inf
+        self._node_workers = _assign_workers(len(plan.placement.node_ranges), worker_count)
+        self._next_times = [math.inf] * worker_count
+        self._batches: dict[int, list[bytes]] = defaultdict(list)
+        self._entries: list[Entry] = []
+        self._pipes: list[Connection] = []
+        self._processes = []
+        # Forked workers share the plan's arrays with the controller.
+        context = multiprocessing.get_context("fork")
+        for worker in range(worker_count):
+            pipe, worker_pipe = context.Pipe()
+            self._pipes.append(pipe)
+            arguments = plan, self._node_workers, worker, worker_pipe, self._pipes
+            self._processes.append(context.Process(target=_run_worker, args=arguments, daemon=True))
+            self._processes[-1].start()
+            worker_pipe.close()
+
+    def add_event(self, envelope: Envelope) -> None:
+        self._add_batch(self._node_workers[envelope[3]], envelope[0], msgpack.encode([envelope]))
+        self.next_time = min(self.next_time, envelope[0])
+
+    def run_window(self, end_time: float) -> None:
+        self._call_workers("run_window", end_time)
+
+    def take_entries(self) -> list[Entry]:
+        entries, self._entries = self._entries, []
+        return entries
+
+    def record_traffic(self, time: float) -> None:
+        self._call_workers("record_traffic", time)
+
+    def finish_run(self, time: float) -> dict[int, NodeOutcome]:
+        return self._call_workers("finish_run", time)
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+        for process, pipe in zip(self._processes, self._pipes, strict=True):
+            process.join()
+            pipe.close()
+
+    def _add_batch(self, worker: int, time: float, batch: bytes) -> None:
+        self._batches[worker].append(batch)
+        if time < self._next_times[worker]:
+            self._next_times[worker] = time
+
+    def _call_workers(self, operation: Operation, time: float) -> dict[int, NodeOutcome]:
+        workers = [
+            worker
+            for worker, next_time in enumerate(self._next_times)
+            if next_time < time or operation != "run_window"
+        ]
+        try:
+            for worker in workers:
+                request = Request(operation, time, self._batches.pop(worker, []))
+                self._pipes[worker].send_bytes(msgpack.encode(request))
+            responses = [_decode_response(self._pipes[worker].recv_bytes()) for worker in workers]
+        except (EOFError, ConnectionError) as error:
+            raise MeshflError(
+                "a simulator worker exited; if it printed no error, it may have run out of memory"
+            ) from error
+        outcomes: dict[int, NodeOutcome] = {}
+        for worker, response in zip(workers, responses, strict=True):
+            if response.error is not None:
+                raise MeshflError(response.error)
+            self._next_times[worker] = response.next_time
+            self._entries += response.entries
+            outcomes |= response.outcomes
+        for response in responses:
+            for batch in response.batches:
+                self._add_batch(*batch)
+        self.next_time = min(self._next_times)
+        return outcomes
+
+
+def _assign_workers(node_count: int, worker_count: int) -> list[int]:
+    """Spread adjacent nodes over all workers, since a wave occupies only a band of the mesh."""
+    random, workers = Random(0), range(worker_count)
+    groups = (random.sample(workers, worker_count) for _ in range(0, node_count, worker_count))
+    return [worker for group in groups for worker in group][:node_count]
+
+
+def _run_worker(
+    plan: SimulationPlan,
+    node_workers: list[int],
+    worker: int,
+    pipe: Connection,
+    controller_pipes: list[Connection],
+) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    gc.freeze()
+    gc.set_threshold(COLLECTION_THRESHOLD)
+    # Without these inherited copies, `pipe` reports the end of file when the controller dies.
+    for controller_pipe in controller_pipes:
+        controller_pipe.close()
+    nodes = [node for node, owner in enumerate(node_workers) if owner == worker]
+    with suppress(EOFError, ConnectionError):
+        request = _decode_request(pipe.recv_bytes())
+        try:
+            with closing(Shard(plan, nodes)) as shard:
+                while request.operation != "finish_run":
+                    pipe.send_bytes(msgpack.encode(_serve_request(shard, request, node_workers)))
+                    request = _decode_request(pipe.recv_bytes())
+                outcomes = shard.finish_run(request.time)
+                response = Response(entries=shard.take_entries(), outcomes=outcomes)
+        except (MeshflError, OSError) as error:
+            response = Response(error=str(error))
+        pipe.send_bytes(msgpack.encode(response))
+
+
+def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> Response:
+    for batch in request.batches:
+        for envelope in _decode_envelopes(batch):
+            shard.add_event(envelope)
+    if request.operation == "run_window":
+        shard.run_window(request.time)
+    else:
+        shard.record_traffic(request.time)
+    outgoing: dict[int, list[Envelope]] = defaultdict(list)
+    for envelope in shard.remote_envelopes:
+        outgoing[node_workers[envelope[3]]].append(envelope)
+    shard.remote_envelopes.clear()
+    batches = [(worker, min(sent)[0], msgpack.encode(sent)) for worker, sent in outgoing.items()]
+    return Response(shard.next_time, shard.take_entries(), batches)
