@@ -1,0 +1,111 @@
+"""Infers the step, zone and time range of reading files from small samples of them."""
+
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from meshfl.data.cells import (
+    NO_TIMESTAMP,
+    check_instants,
+    encode_text,
+    parse_instant,
+    parse_instants,
+)
+from meshfl.data.reading_files import group_indexes, read_statistics
+from meshfl.data.series import choose_step, measure_interval
+from meshfl.data.tables import TableFile, open_named_columns
+from meshfl.data.time_zones import infer_zone
+
+SAMPLE_FILE_COUNT = 15
+SAMPLES_PER_FILE = 9
+CSV_SAMPLE_BYTES = 4096
+
+
+def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
+    intervals: list[int | None] = []
+    instants: list[datetime] = []
+    declared_zone = None
+    for index in _spread_indexes(len(paths), SAMPLE_FILE_COUNT):
+        table, columns = open_named_columns(paths[index], "timestamp")
+        if (device_column := table.find_column("device_id")) is not None:
+            columns.append(device_column)
+        for column, *identifiers in _read_samples(table, columns, SAMPLES_PER_FILE):
+            seconds = parse_instants(table, column)
+            codes = encode_text(identifiers[0])[1] if identifiers else np.zeros(len(column), int)
+            rows = np.flatnonzero(seconds != NO_TIMESTAMP)
+            intervals += [measure_interval(seconds[rows[i]]) for _, i in group_indexes(codes[rows])]
+            zone = (column.type.tz or "UTC") if pa.types.is_timestamp(column.type) else ""
+            if zone[:1].isalpha():
+                declared_zone = zone
+            else:
+                texts, _ = encode_text(column.take(rows[_spread_indexes(len(rows), 200)]))
+                instants += [parse_instant(table, text) for text in texts]
+    return choose_step(intervals), declared_zone or infer_zone(instants)
+
+
+def find_time_range(paths: Sequence[Path]) -> tuple[int, int] | None:
+    """Return the first and the last timestamp in Unix seconds, or None if there is no row."""
+    bounds = [
+        int(bound)
+        for path in paths
+        for seconds in _read_extremes(path)
+        if len(seconds)
+        for bound in (seconds.min(), seconds.max())
+    ]
+    return (min(bounds), max(bounds)) if bounds else None
+
+
+def _read_extremes(path: Path) -> Iterator[NDArray[np.int64]]:
+    """Yield timestamps that include the file's first and last, scanning it only if necessary."""
+    table, columns = open_named_columns(path, "timestamp")
+
+    def parse_chunks(chunks: Iterator[list[pa.Array]]) -> Iterator[NDArray[np.int64]]:
+        for (column,) in chunks:
+            seconds = parse_instants(table, column)
+            yield seconds[seconds != NO_TIMESTAMP]
+
+    if table.delimiter is None:
+        groups = read_statistics(table, columns[0])
+        if all(group is not None and group.logical_type.type == "TIMESTAMP" for group in groups):
+            for group in groups:
+                unit = str(group.logical_type)
+                divisor = 10**3 if "milli" in unit else 10**6 if "micro" in unit else 10**9
+                bounds = np.array([group.min_raw, group.max_raw]) // divisor
+                check_instants(table, bounds)
+                yield bounds
+            return
+    else:
+        samples = list(parse_chunks(_read_samples(table, columns, 3)))
+        differences = np.diff(np.concatenate(samples)) if samples else np.empty(0)
+        if len(differences) and ((differences >= 0).all() or (differences <= 0).all()):
+            yield from samples
+            return
+    yield from parse_chunks(table.read_chunks(columns))
+
+
+def _read_samples(table: TableFile, columns: list[int], count: int) -> Iterator[list[pa.Array]]:
+    """Yield up to `count` runs of consecutive rows; for CSV they include the first and last row."""
+    if table.delimiter is None:
+        for group in _spread_indexes(len(read_statistics(table, columns[0])), count):
+            if chunk := next(table.read_row_groups(columns, [group]), None):
+                yield chunk
+        return
+    size = table.path.stat().st_size - table.data_offset
+    if size <= count * CSV_SAMPLE_BYTES:
+        yield from table.read_chunks(columns)
+        return
+    last_offset = size - CSV_SAMPLE_BYTES
+    with table.path.open("rb") as file:
+        for offset in _spread_indexes(last_offset + 1, count):
+            file.seek(table.data_offset + offset)
+            lines = file.read(CSV_SAMPLE_BYTES).splitlines()
+            whole_lines = lines[1 if offset else 0 : None if offset == last_offset else -1]
+            yield table.parse_block(b"\n".join(whole_lines), columns)
+
+
+def _spread_indexes(length: int, count: int) -> list[int]:
+    return [round(index) for index in np.linspace(0, length - 1, min(length, count))]
