@@ -122,3 +122,21 @@ class NodeSummary(Struct, frozen=True):
     proposer_ids: list[str]
     groups: list[DeviceGroup]
     devices: DeviceColumns | None = None
+
+
+class ReadingReceipt(Struct, frozen=True):
+    """All `reading_count` posted readings are durable."""
+
+    reading_count: int
+
+
+class ChangeReceipt(Struct, frozen=True):
+    """The node holds the operator's first `change_count` signed changes durably."""
+
+    change_count: int
+
+
+class Health(Struct, frozen=True):
+    """A passed liveness or readiness check."""
+
+    status: Literal["ok"]

@@ -1,0 +1,55 @@
+"""`meshfl node`."""
+
+import gc
+import logging
+import signal
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from meshfl.cli.options import ChurnOption, ReplayOption
+
+
+def run_node(
+    config: Annotated[Path, typer.Argument(help="The node's node.toml.")],
+    data_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--data-dir", metavar="DIR", help="All mutable state. Default: data/ beside CONFIG."
+        ),
+    ] = None,
+    fleet: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="The fleet directory, if it has moved since init."),
+    ] = None,
+    history: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Append events for `meshfl verify`.")
+    ] = None,
+    capture: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Record all messages for `meshfl audit`.")
+    ] = None,
+    churn: ChurnOption = 0.0,
+    replay: ReplayOption = 0,
+    fault_control: Annotated[
+        bool, typer.Option("--fault-control", help="For tests: read fault commands from stdin.")
+    ] = False,
+) -> None:
+    """Run one node in the foreground.
+
+    Exit codes: 0 stopped by SIGTERM or SIGINT; 1 crashed; 2 invalid configuration, or a port or
+    data directory that is in use or another node's; 3 storage unavailable; 4 store corrupted
+    while running (restart the node); 5 revoked.
+    """
+    # Until the event loop takes over these signals, nothing has been written that needs closing.
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: sys.exit(0))
+    gc.disable()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    from meshfl.runtime import node
+
+    options = node.NodeOptions(
+        config, data_directory, fleet, history, capture, churn, replay, fault_control
+    )
+    raise typer.Exit(node.run_node(options))

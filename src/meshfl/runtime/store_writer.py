@@ -1,0 +1,72 @@
+"""Group commit in a thread, so that an fsync never blocks the event loop."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from meshfl.errors import StorageError
+from meshfl.host.store import Store, WriteBatch
+from meshfl.runtime.store import CorruptStoreError
+
+logger = logging.getLogger(__name__)
+
+
+class StoreWriter:
+    """Merges the batches that arrive during one commit into the next commit."""
+
+    def __init__(self, store: Store, fail_node: Callable[[BaseException], None]) -> None:
+        self.store = store
+        self.commit_seconds = 0.0
+        self.is_failing = False
+        self._fail_node = fail_node
+        self._loop = asyncio.get_running_loop()
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="store-writer")
+        self._queued_rows: dict[bytes, bytes | None] = {}
+        self._queued_results: list[asyncio.Future[bool]] = []
+        self._is_busy = self._is_closed = False
+
+    def submit_batch(self, batch: WriteBatch) -> asyncio.Future[bool]:
+        """Return a future that tells whether `batch` became durable. Futures complete in order."""
+        result: asyncio.Future[bool] = self._loop.create_future()
+        if not batch:
+            result.set_result(True)
+            return result
+        self._queued_rows.update(batch)
+        self._queued_results.append(result)
+        self._start_commit()
+        return result
+
+    def close(self) -> None:
+        """Wait for the commit in progress. Queued batches are never written nor acknowledged."""
+        self._is_closed = True
+        self._executor.shutdown()
+
+    def _start_commit(self) -> None:
+        if self._queued_results and not self._is_busy and not self._is_closed:
+            commit = self._loop.run_in_executor(self._executor, self._write_rows, self._queued_rows)
+            commit.add_done_callback(partial(self._finish_commit, self._queued_results))
+            self._queued_rows, self._queued_results, self._is_busy = {}, [], True
+
+    def _write_rows(self, rows: WriteBatch) -> None:
+        start_time = time.monotonic()
+        self.store.write_batch(rows)
+        self.commit_seconds += time.monotonic() - start_time
+
+    def _finish_commit(
+        self, results: list[asyncio.Future[bool]], commit: asyncio.Future[None]
+    ) -> None:
+        error = commit.exception()
+        if isinstance(error, CorruptStoreError) or (error and not isinstance(error, StorageError)):
+            self._fail_node(error)
+        elif error and not self.is_failing:
+            logger.error("a write failed: %s", error)
+        elif not error and self.is_failing:
+            logger.info("writes succeed again")
+        self._is_busy, self.is_failing = False, error is not None
+        for result in results:
+            if not result.cancelled():
+                result.set_result(error is None)
+        self._start_commit()
