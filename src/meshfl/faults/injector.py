@@ -37,6 +37,11 @@ class Wait:
 
     deadline: float = math.inf
     condition: Callable[[], bool] | None = None
+    # For one step of a repeating fault, the end of the whole fault.
+    fault_end: "Wait | None" = None
+
+    def limit_to(self, deadline: float) -> "Wait":
+        return Wait(min(deadline, self.deadline), self.condition, self)
 
     def is_over(self, now: float) -> bool:
         return now >= self.deadline or (self.condition is not None and self.condition())
@@ -90,6 +95,12 @@ class FaultInjector:
     @property
     def is_finished(self) -> bool:
         return not self._tasks
+
+    @property
+    def has_timed_faults(self) -> bool:
+        """Whether a fault will start or end without any further progress of the fleet."""
+        waits = self._tasks.values()
+        return any((wait.fault_end or wait).deadline < math.inf for wait in waits)
 
     def observe_entry(self, entry: Entry) -> None:
         if self._tasks:
@@ -184,7 +195,7 @@ class FaultInjector:
         remaining_count = fault.max_replacements
         while remaining_count and not end.is_over(self._now):
             next_round = tracker.round + 1
-            yield self._wait_for_round(next_round, min(departures.next_deadline, end.deadline))
+            yield self._wait_for_round(next_round, end.deadline).limit_to(departures.next_deadline)
             if tracker.round >= next_round:
                 departures.start_round(self._now)
             for _ in range(min(departures.take_due_count(self._now), remaining_count)):
@@ -206,10 +217,10 @@ class FaultInjector:
         while not end.is_over(self._now):
             self._set_cuts(self._cut_counts + Counter(pairs))
             try:
-                yield Wait(min(end.deadline, self._now + period), end.condition)
+                yield end.limit_to(self._now + period)
             finally:
                 self._set_cuts(self._cut_counts - Counter(pairs))
-            yield Wait(min(end.deadline, self._now + period), end.condition)
+            yield end.limit_to(self._now + period)
 
     def _set_cuts(self, cut_counts: Counter[tuple[int, int]]) -> None:
         self._cut_counts = cut_counts

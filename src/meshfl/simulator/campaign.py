@@ -107,6 +107,8 @@ def run_case(simulation: Simulation) -> CaseResult:
     result.saved_version_count = verdict.saved_version_count
     result.failures += [(violation.rule, violation.message) for violation in verdict.violations]
     result.failures += [("lost_version", loss) for loss in durability.find_losses()][:1]
+    if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
+        result.failures.append(("device_error", "a device raised an error; see the log"))
     if not is_live:
         result.failures.append(("stuck", f"devices by state and reason: {states.most_common(6)}"))
     elif verdict.status == "incomplete":

@@ -31,6 +31,8 @@ class NodeOutcome(Struct, frozen=True):
     disk_images: list[DiskImage]
     longest_queue_seconds: float
     message_count: int
+    # Errors that a host attributed to a malformed message. No simulated fault produces one.
+    device_error_count: int
 
 
 class SimulatedNode:
@@ -60,7 +62,7 @@ class SimulatedNode:
         self._connections = Connections(
             number, plan.placement, plan.options.profile, self._random, self._send_event
         )
-        self._boot_count = self._message_count = 0
+        self._boot_count = self._message_count = self._device_error_count = 0
         self._longest_queue_seconds = 0.0
         format_store(self.disk.store, self._specs, first_epoch)
 
@@ -97,7 +99,9 @@ class SimulatedNode:
         self._time = time
         self._stop_process("shutdown")
         images = self.disk.list_images()
-        return NodeOutcome(images, self._longest_queue_seconds, self._message_count)
+        return NodeOutcome(
+            images, self._longest_queue_seconds, self._message_count, self._device_error_count
+        )
 
     def _handle_event(self, source: int, event: Event) -> None:
         match event:
@@ -165,6 +169,7 @@ class SimulatedNode:
             # The write in flight had reached the kernel.
             process.sync_write()
         self._message_count += process.host.counters.messages_sent
+        self._device_error_count += process.host.counters.invalid_messages
         if process.radios:
             queue_seconds = process.radios.longest_queue_seconds
             self._longest_queue_seconds = max(self._longest_queue_seconds, queue_seconds)

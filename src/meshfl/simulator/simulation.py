@@ -40,7 +40,7 @@ class Simulation:
         self.entries: list[Entry] = []
         self.outcomes: dict[int, NodeOutcome] = {}
         self.injector = FaultInjector(options.faults, placement, options.seed)
-        self.entry_listeners: list[Callable[[Entry], None]] = [self.injector.observe_entry]
+        self.entry_listeners: list[Callable[[Entry], object]] = [self.injector.observe_entry]
         self.action_listeners: list[Callable[[Action], None]] = []
         if keep_history:
             self.entry_listeners.append(self.entries.append)
@@ -97,6 +97,11 @@ class Simulation:
             if self.time >= end_time or not self._run_window(end_time):
                 return False
         return True
+
+    def record_traffic(self) -> None:
+        """Have every running host add a Traffic entry to the history."""
+        self._shard.record_traffic(self.time)
+        self._publish_entries()
 
     def apply_action(self, action: Action) -> None:
         """Perform `action` at the current virtual time."""

@@ -1,0 +1,118 @@
+"""meshfl simulate"""
+
+import signal
+import threading
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec import json
+
+from meshfl.cli import options
+
+EXIT_INTERRUPTED = 130
+
+
+def run_simulate(
+    fleet_path: options.FleetArgument,
+    seed: options.SeedOption = 0,
+    link_profile: Annotated[
+        str, typer.Option(metavar="NAME", help="lan, wisun-150 or wisun-50.")
+    ] = "lan",
+    nodes: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="N", help="Default: one per 400 devices, and at least 5."),
+    ] = None,
+    rounds: options.RoundsOption = None,
+    round_interval: options.RoundIntervalOption = None,
+    train_fraction: options.TrainFractionOption = None,
+    horizon: options.HorizonOption = None,
+    model: options.ModelOption = None,
+    assignments: options.SetOption = None,
+    churn: options.ChurnOption = 0.0,
+    faults: options.FaultsOption = None,
+    replay: options.ReplayOption = 0,
+    report: options.ReportOption = None,
+    predictions: options.PredictionsOption = None,
+    html: options.HtmlOption = None,
+    history: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Write the history of all nodes, for `meshfl verify`."),
+    ] = None,
+    capture: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Record every message, for `meshfl audit`.")
+    ] = None,
+    workers: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            metavar="N",
+            help="Worker processes; the result does not depend on it. "
+            "Default: one per 1,000 devices, at most one per core.",
+        ),
+    ] = None,
+) -> None:
+    """Run the protocol on a seeded virtual clock, until --rounds or Ctrl-C."""
+    from meshfl.data.fleet import open_fleet
+    from meshfl.faults.schedule import FaultSchedule, load_schedule
+    from meshfl.report.progress import ProgressDisplay
+    from meshfl.report.summary import format_summary, write_outputs
+    from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
+    from meshfl.simulator.plan import SimulationOptions
+    from meshfl.simulator.profiles import get_link_profile
+
+    fleet = open_fleet(fleet_path)
+    defaults = options.get_run_defaults(
+        rounds, needs_held_out_range=bool(report or predictions or html or replay)
+    )
+    settings = options.SettingsOptions(
+        round_interval, train_fraction, horizon, model, assignments
+    ).build_settings(
+        f"simulation-{seed}", fleet.step_seconds, fleet.time_zone, seed=seed, **defaults
+    )
+    options.check_outputs(settings, report, predictions, html)
+    simulation_options = SimulationOptions(
+        seed,
+        get_link_profile(link_profile),
+        load_schedule(faults) if faults else FaultSchedule(),
+        churn,
+        workers or choose_worker_count(len(fleet.device_ids)),
+        capture,
+    )
+    simulation = FleetSimulation(
+        fleet,
+        settings,
+        simulation_options,
+        node_count=nodes,
+        replay_steps=replay,
+        keep_history=False,
+    )
+    interrupted = threading.Event()
+    with ExitStack() as stack, simulation:
+        if history is not None:
+            history.parent.mkdir(parents=True, exist_ok=True)
+            file = stack.enter_context(history.open("wb"))
+            simulation.entry_listeners.append(lambda entry: file.write(json.encode(entry) + b"\n"))
+        previous_handler = signal.signal(signal.SIGINT, lambda *_: interrupted.set())
+        stack.callback(signal.signal, signal.SIGINT, previous_handler)
+        display = stack.enter_context(ProgressDisplay(simulation.observer, rounds))
+
+        def should_stop() -> bool:
+            display.refresh(simulation.time)
+            return interrupted.is_set()
+
+        simulation.run_rounds(rounds, should_stop)
+    summary = write_outputs(
+        simulation.observer,
+        fleet,
+        settings,
+        simulation.read_model,
+        report_path=report,
+        predictions_path=predictions,
+        html_path=html,
+        extra_fields={"link_profile": link_profile} | simulation.get_report_fields(),
+    )
+    print(format_summary(summary))
+    if rounds and interrupted.is_set():
+        raise typer.Exit(EXIT_INTERRUPTED)

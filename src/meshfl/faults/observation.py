@@ -1,0 +1,50 @@
+"""Tells a run's observer about injected faults, which leave no history entries."""
+
+import numpy as np
+
+from meshfl.data.placement import Placement
+from meshfl.faults import actions
+from meshfl.report.observer import RunObserver
+
+
+def report_action(
+    observer: RunObserver, placement: Placement, action: actions.Action, time: float
+) -> None:
+    """Record that `action` was performed at `time`, on the clock of the history entries."""
+    match action:
+        case actions.StopNode():
+            observer.stop_node(f"node-{action.node}")
+        case actions.SetPaused():
+            observer.set_node_paused(f"node-{action.node}", action.is_paused)
+        case actions.SetConditions():
+            # Devices serve only what they have written.
+            observer.set_node_paused(f"node-{action.node}", action.conditions.is_disk_full)
+        case actions.SetCuts():
+            is_cut = np.zeros((len(placement.node_ranges),) * 2, np.bool_)
+            for pair in action.blocked_pairs:
+                is_cut[pair] = is_cut[pair[::-1]] = True
+            get_nodes = placement.get_nodes
+            observer.set_cut(
+                lambda sources, targets: is_cut[get_nodes(sources), get_nodes(targets)]
+            )
+    if text := describe_action(action):
+        observer.add_annotation(text, time)
+
+
+def describe_action(action: actions.Action) -> str | None:
+    match action:
+        case actions.StopNode():
+            return f"node-{action.node}: {action.mode.replace('_', ' ')}"
+        case actions.StartNode():
+            return f"node-{action.node}: restart, {action.disk} disk"
+        case actions.SetPaused():
+            return f"node-{action.node}: {'paused' if action.is_paused else 'resumed'}"
+        case actions.SetConditions() if action.conditions == actions.NodeConditions():
+            return f"node-{action.node}: normal conditions"
+        case actions.SetConditions():
+            return f"node-{action.node}: {action.conditions}"
+        case actions.SetDeviceRunning():
+            return f"device index {action.device}: {'restart' if action.is_running else 'crash'}"
+        case actions.SetCuts():
+            return "mesh cut" if action.blocked_pairs else "mesh healed"
+    return None

@@ -1,0 +1,104 @@
+"""Simulates a fleet directory with its readings and the real models, and observes the run."""
+
+import math
+import os
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from meshfl.data.fleet import Fleet
+from meshfl.data.placement import plan_placement
+from meshfl.errors import MeshflError
+from meshfl.faults.observation import report_action
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.observer import RunObserver
+from meshfl.simulator.node_data import FleetData
+from meshfl.simulator.plan import SimulationOptions, SimulationPlan
+from meshfl.simulator.simulation import Simulation
+
+DEVICES_PER_NODE = 400
+MIN_DEFAULT_NODE_COUNT = 5
+# Below this, a worker's share of a window takes less time than the exchange with the controller.
+DEVICES_PER_WORKER = 1000
+# A run is stalled if no round completes within the sum of these three times.
+STALL_HOP_COUNT = 120_000
+STALL_INTERVAL_COUNT = 8
+STALL_SECONDS_PER_HOSTED_DEVICE = 0.01
+
+
+def choose_node_count(device_count: int) -> int:
+    return min(device_count, max(MIN_DEFAULT_NODE_COUNT, device_count // DEVICES_PER_NODE))
+
+
+def choose_worker_count(device_count: int) -> int:
+    return max(1, min(device_count // DEVICES_PER_WORKER, os.cpu_count() or 1))
+
+
+class FleetSimulation(Simulation):
+    """Each node is its own failure domain."""
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        settings: FleetSettings,
+        options: SimulationOptions,
+        *,
+        node_count: int | None = None,
+        replay_steps: int = 0,
+        keep_history: bool = True,
+    ) -> None:
+        node_count = node_count or choose_node_count(len(fleet.device_ids))
+        placement = plan_placement(fleet, range(node_count))
+        load_node_data = partial(FleetData, fleet.path, settings, replay_steps)
+        plan = SimulationPlan(placement, settings, load_node_data, options)
+        super().__init__(plan, keep_history=keep_history)
+        self.observer = RunObserver(fleet.device_ids, fleet.links, start_time=0.0)
+        self.entry_listeners.append(self.observer.add_entry)
+        self.action_listeners.append(
+            lambda action: report_action(self.observer, placement, action, self.time)
+        )
+
+    def run_rounds(
+        self, round_number: int | None, should_stop: Callable[[], bool] = lambda: False
+    ) -> None:
+        """Run until `round_number` is served and saved, or until `should_stop` returns True.
+
+        Raise MeshflError if the fleet stalls and no scheduled fault is left to end.
+        """
+        observer, plan = self.observer, self.plan
+        stall_seconds = (
+            STALL_HOP_COUNT * plan.options.profile.hop_seconds
+            + STALL_INTERVAL_COUNT * plan.settings.round_interval_seconds
+            + STALL_SECONDS_PER_HOSTED_DEVICE * len(plan.placement.node_ranges[0])
+        )
+
+        def is_finished() -> bool:
+            return should_stop() or bool(round_number and observer.has_finished_round(round_number))
+
+        while True:
+            completed_round = min(observer.completed_round, round_number or math.inf)
+            may_recover = self.injector.has_timed_faults
+            if self.run_until(is_finished, stall_seconds):
+                return
+            if min(observer.completed_round, round_number or math.inf) == completed_round:
+                if may_recover:
+                    continue
+                raise MeshflError(
+                    f"the fleet stalled after round {observer.completed_round}, with "
+                    f"{observer.connected_count:,} of {observer.device_count:,} devices connected. "
+                    "It needs three quarters of its devices to start, a majority to continue, and "
+                    "3 devices with two days of readings; check links.csv, --faults and "
+                    "--train-fraction"
+                )
+
+    def get_report_fields(self) -> dict[str, Any]:
+        """Return the simulator's additions to the report of a finished run."""
+        outcomes = self.outcomes.values()
+        fields: dict[str, Any] = {
+            "seed": self.plan.options.seed,
+            "message_count": sum(outcome.message_count for outcome in outcomes),
+        }
+        if self.plan.options.profile.radio:
+            queue_seconds = max(outcome.longest_queue_seconds for outcome in outcomes)
+            fields["longest_radio_queue_seconds"] = queue_seconds
+        return fields
