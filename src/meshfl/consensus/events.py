@@ -4,7 +4,7 @@ import numpy as np
 from pyroaring import AbstractBitMap
 
 from meshfl.protocol.history import Decide, HeadSummary, Propose
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.records import Ballot, Epoch
 
 
 def describe_proposal(epoch: Epoch) -> Propose:
@@ -31,8 +31,8 @@ def describe_proposal(epoch: Epoch) -> Propose:
     )
 
 
-def describe_decision(epoch: Epoch, previous: Epoch) -> Decide:
-    return Decide(epoch.number, epoch.hex_hash, _list_ranges(previous.roster))
+def describe_decision(epoch: Epoch, previous: Epoch, ballot: Ballot) -> Decide:
+    return Decide(epoch.number, epoch.hex_hash, _list_ranges(previous.roster), ballot)
 
 
 def _list_ranges(roster: AbstractBitMap) -> tuple[tuple[int, int], ...]:

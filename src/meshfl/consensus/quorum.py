@@ -48,7 +48,7 @@ class Tally:
         return 2 * self.confirmed_count > self.roster_size
 
     def has_supermajority(self) -> bool:
-        """Return whether all voters exceed three quarters of the roster, empty ones counting half."""
+        """Return whether the voters exceed 3/4 of the roster, empty ones counting half."""
         return 4 * self.voter_count - 2 * self.empty_count > 3 * self.roster_size
 
     def has_quorum(self) -> bool:

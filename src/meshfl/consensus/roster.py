@@ -62,8 +62,9 @@ class RosterPlanner:
         return max(answered_count, member_count - allowance)
 
     def _restart_timers(self, now: float) -> None:
-        self._window_start = self._eviction_time = now
+        self._window_start: float = now
+        self._eviction_time: float = now
         # Devices that answered in the current window, and voters that missed the previous one.
-        self._seen = BitMap()
-        self._absent = BitMap()
+        self._seen: BitMap = BitMap()
+        self._absent: BitMap = BitMap()
         self._shrink_times: dict[str, float] = {}

@@ -308,7 +308,7 @@ class Proposer:
             self.has_quorum = False
             self._retry_later()
             return
-        self._device.port.record(describe_decision(epoch, head))
+        self._device.port.record(describe_decision(epoch, head, self._ballot))
         self._device.replica.commit_epoch(epoch)
         self._last_attempt = attempt
         delay_seconds = self._pacer.finish_epoch(epoch, is_recovered=attempt is None)

@@ -278,7 +278,9 @@ class Responder:
                 self._add_collect_answer(request, head)
             elif type(request) is Propose and (accepted := acceptor.accepted) is not None:
                 standing = STANDING_NAMES[acceptor.standing]
-                device.port.record(history.Vote(accepted.number, accepted.hex_hash, standing))
+                device.port.record(
+                    history.Vote(accepted.number, accepted.hex_hash, standing, request.ballot)
+                )
 
     def may_vote(self, request: Request) -> bool:
         replica = self._device.replica

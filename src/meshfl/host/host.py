@@ -13,7 +13,7 @@ import msgspec
 from meshfl.consensus.acceptor import ConflictError
 from meshfl.device.device import Device, Platform
 from meshfl.device.reporting import build_status
-from meshfl.host.group_commit import GroupCommit, Write
+from meshfl.host.group_commit import GroupCommit, Write, group_devices
 from meshfl.host.jobs import Callback, JobQueue
 from meshfl.host.port import DevicePort, HostQueues
 from meshfl.host.recorder import RecordCallback, Recorder
@@ -297,28 +297,30 @@ class Host:
             self.start_device(index, now)
 
     def _start_devices(self, indexes: list[int]) -> None:
+        states = {index: self._storage.get_durable_state(index) for index in indexes}
+        for state, group in group_devices(states).items():
+            self._recorder.write_entry(group, history.Start(state.head.number))
+            self._record_durable(state, group)
         for index, routes in self._router.start_devices(indexes).items():
-            state = self._storage.get_durable_state(index)
             port = DevicePort(index, routes, self._queues, self.get_sent_bytes(index))
             boot_nonce = self._random.getrandbits(_BOOT_NONCE_BITS)
-            device = Device(self.specs[index], self._platform, port, state, boot_nonce)
+            device = Device(self.specs[index], self._platform, port, states[index], boot_nonce)
             self._ports[index], self._devices[index] = port, device
             self._halt_reasons.pop(index, None)
-            if state.head.partition:
-                self._reported_bytes.setdefault(index, 0)
-            port.record(history.Start(state.head.number))
             device.start(routes)
-        self._recorder.flush_entries()
+
+    def _record_durable(self, state: DurableState, indexes: list[int]) -> None:
+        accepted_hash = None if state.accepted is None else state.accepted.hex_hash
+        model_hashes = tuple(sorted(model.hash.hex() for model in state.models))
+        event = history.Persist(state.head.number, accepted_hash, model_hashes)
+        self._recorder.write_entry(sorted(indexes), event)
+        if state.head.partition and len(self._reported_bytes) != len(self.specs):
+            for index in indexes:
+                self._reported_bytes.setdefault(index, self.get_sent_bytes(index))
 
     def _announce_write(self, write: Write) -> None:
         for state, indexes in write.groups.items():
-            accepted_hash = None if state.accepted is None else state.accepted.hex_hash
-            model_hashes = tuple(sorted(model.hash.hex() for model in state.models))
-            event = history.Persist(state.head.number, accepted_hash, model_hashes)
-            self._recorder.write_entry(sorted(indexes), event)
-            if state.head.partition and len(self._reported_bytes) < len(self._ports):
-                for index in indexes:
-                    self._reported_bytes.setdefault(index, self.get_sent_bytes(index))
+            self._record_durable(state, indexes)
         devices = self._devices
         self._completions.extend(
             (device, device.handle_durable, state)

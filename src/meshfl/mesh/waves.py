@@ -94,7 +94,7 @@ class Waves:
     def open_wave(
         self, request: Request, routes: Iterable[tuple[int, Request]] | None = None
     ) -> None:
-        """Forward `request` to all children, or only the given request to each child in `routes`."""
+        """Forward `request` to all children, or to each child in `routes` its own request."""
         header = request.header
         self.wave_id = header.wave_id
         self.hop_seconds = header.hop_microseconds * 1e-6

@@ -39,7 +39,7 @@ class Stop(BaseEvent, frozen=True, tag="stop"):
 
 
 class Persist(BaseEvent, frozen=True, tag="persist"):
-    """A write of the devices became durable. Recorded by the storage layer, after the fsync."""
+    """What the devices have on disk. The host records it after each fsync and each start."""
 
     epoch: int
     accepted_hash: str | None
@@ -52,6 +52,7 @@ class Vote(BaseEvent, frozen=True, tag="vote"):
     epoch: int
     epoch_hash: str
     standing: str
+    ballot: tuple[int, int] = (0, 0)
 
 
 class HeadSummary(Struct, frozen=True):
@@ -81,6 +82,7 @@ class Decide(BaseEvent, frozen=True, tag="decide"):
     epoch: int
     epoch_hash: str
     previous_roster: tuple[tuple[int, int], ...]
+    ballot: tuple[int, int] = (0, 0)
 
 
 class Commit(BaseEvent, frozen=True, tag="commit"):
