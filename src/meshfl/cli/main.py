@@ -22,6 +22,7 @@ COMMAND_NAMES = (
     "forecast",
     "export",
     "dashboard",
+    "collect",
     "report",
     "verify",
     "audit",
