@@ -84,11 +84,11 @@ async def iterate_version_pages(
     while limit and (versions := list_versions(page)):
         oldest = versions[0].version
         page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
-        selected = [stored for stored in versions if stored.witnesses or include_unsaved][:limit]
+        selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
         limit -= len(selected)
         yield [
             schema.SavedVersion(**_describe_version(stored.version), witnesses=[*stored.witnesses])
-            for stored in reversed(selected)
+            for stored in selected
         ]
         await asyncio.sleep(0)
 
