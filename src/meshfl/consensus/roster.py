@@ -44,6 +44,9 @@ class RosterPlanner:
             len(roster) - WITNESS_COUNT,
         )
         evicted = BitMap((self._absent & roster).to_array()[: max(0, allowance)])
+        if not self._absent.intersect(roster):
+            # An unused allowance does not accumulate.
+            self._eviction_time = now
         admitted = tally.confirmed - roster
         is_large = len(head.encoded_roster) > SMALL_ROSTER_BYTES
         if is_large and len(evicted) + len(admitted) < BATCH_FRACTION * len(roster):

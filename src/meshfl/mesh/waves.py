@@ -172,7 +172,8 @@ class Waves:
         if child not in pending:
             return
         pending.remove(child)
-        if subtree is not None and subtree.device_count > 1 and not self._is_flushed:
+        is_relay = subtree is not None and subtree.device_count > 1
+        if is_relay and not self._is_flushed and child not in self._shed_children:
             pending.add(_REPAIR_HOLD)
             self._port.call_later(self.get_repair_seconds(), partial(self._end_hold, self.wave_id))
         elif not pending:

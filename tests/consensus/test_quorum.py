@@ -1,0 +1,54 @@
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from pyroaring import BitMap
+
+from meshfl.consensus.quorum import (
+    CONFIRMED,
+    EMPTY,
+    UNCONFIRMED,
+    build_vote,
+    count_votes,
+    merge_votes,
+)
+
+
+def encode_votes(standings):
+    return merge_votes(merge_votes([], build_vote(i, standing)) for i, standing in standings)
+
+
+@pytest.mark.parametrize(
+    ("confirmed", "unconfirmed", "empty", "expected"),
+    [
+        (7, 0, 0, True),
+        (6, 0, 0, False),
+        (6, 3, 0, False),
+        (6, 3, 1, True),
+        (0, 10, 0, True),
+        (0, 9, 0, False),
+        (0, 7, 5, True),
+        (0, 6, 6, False),
+    ],
+)
+def test_quorum_in_a_roster_of_twelve(confirmed, unconfirmed, empty, expected):
+    standings = [CONFIRMED] * confirmed + [UNCONFIRMED] * unconfirmed + [EMPTY] * empty
+    tally = count_votes(encode_votes(enumerate(standings)), BitMap(range(12)))
+    assert tally.has_quorum() is expected
+    if not expected:
+        present_count, required_count = tally.get_shortfall()
+        assert present_count < required_count
+
+
+def test_devices_outside_the_roster_are_present_but_do_not_vote():
+    tally = count_votes(encode_votes((i, CONFIRMED) for i in range(3, 20)), BitMap(range(5)))
+    assert (tally.voter_count, len(tally.present), tally.has_quorum()) == (2, 17, False)
+
+
+@settings(derandomize=True, max_examples=50, deadline=None)
+@given(st.lists(st.tuples(st.integers(0, 9), st.sampled_from([CONFIRMED, UNCONFIRMED, EMPTY]))))
+def test_a_device_counts_once_at_its_lowest_standing(votes):
+    encoded = encode_votes(votes)
+    tally = count_votes(merge_votes([encoded, encoded]), BitMap(range(10)))
+    lowest = list(dict(sorted(votes)).values())
+    expected = tuple(map(lowest.count, (CONFIRMED, UNCONFIRMED, EMPTY)))
+    assert (tally.confirmed_count, tally.unconfirmed_count, tally.empty_count) == expected

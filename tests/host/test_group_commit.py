@@ -1,0 +1,56 @@
+from meshfl.host import archive
+from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
+from meshfl.protocol.effects import DurableState
+from meshfl.protocol.messages import SavedHeads
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
+from meshfl.simulator.store import MemoryStore
+
+
+def build_state(number):
+    model = open_model(b"model %d" % number)
+    entry = ClusterEntry(Version("c1", number, number, model.hash), 3)
+    return DurableState(build_epoch(number, range(3), b"rule", (entry,)), models=frozenset({model}))
+
+
+def open_storage():
+    store = MemoryStore()
+    archive.format_store(store, range(3), build_epoch(0, range(3)))
+    return store, GroupCommit(store)
+
+
+def write_queued_states(store, storage, now=0.0):
+    store.write_batch(storage.take_batch(now))
+    storage.complete_write(True, now)
+
+
+def test_snapshots_bound_the_log_and_keep_every_version_and_state():
+    store, storage = open_storage()
+    count = 3 * SNAPSHOT_INTERVAL + 5
+    for number in range(1, count + 1):
+        storage.queue_state(0, build_state(number))
+        write_queued_states(store, storage)
+    for prefix in (archive.STATE_PREFIX, archive.PART_PREFIX):
+        assert len(list(store.scan_prefix(prefix))) <= SNAPSHOT_INTERVAL
+    models = [archive.read_model(store, v.version.model_hash) for v in archive.list_versions(store)]
+    assert models == [b"model %d" % number for number in range(1, count + 1)]
+    reopened = GroupCommit(store)
+    assert [reopened.get_durable_state(i).head.number for i in range(4)] == [count, 0, 0, -1]
+
+
+def test_a_replaced_state_still_archives_its_saved_version():
+    store, storage = open_storage()
+    storage.queue_state(0, build_state(1)._replace(saved=SavedHeads(((0, ("a", "b", "c")),))))
+    storage.queue_state(0, build_state(2))
+    write_queued_states(store, storage)
+    assert [v.witnesses for v in archive.list_versions(store)] == [("a", "b", "c"), ()]
+
+
+def test_a_failed_write_is_not_durable_and_is_retried():
+    store, storage = open_storage()
+    storage.queue_state(0, build_state(1))
+    storage.take_batch(0.0)
+    storage.complete_write(False, 0.0)
+    assert storage.get_durable_state(0).head.number == 0
+    assert storage.take_batch(0.0) is None
+    write_queued_states(store, storage, RETRY_SECONDS)
+    assert archive.read_newest_epoch(store).number == 1
