@@ -1,0 +1,91 @@
+"""`meshfl recover`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from rich.console import Console
+
+from meshfl.cli.client_options import JsonOption, print_json, print_table
+from meshfl.errors import InputError
+
+if TYPE_CHECKING:
+    from meshfl.runtime.recovery import RecoveryResult
+
+
+def run_recover(
+    state_directory: Annotated[
+        Path, typer.Option("--state", metavar="DIR", help="State directory that `init` wrote.")
+    ],
+    data_directories: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--data-dir",
+            metavar="DIR",
+            help="Data directory of a node that will run the new generation. Repeatable. "
+            "Default: those in the state directory.",
+        ),
+    ] = None,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Print the result and change nothing.")
+    ] = False,
+    rejoin: Annotated[
+        bool,
+        typer.Option(
+            "--rejoin",
+            help="Start no generation; convert each --data-dir that missed the last recovery.",
+        ),
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Start a new fleet generation from surviving data directories. Stop their nodes first."""
+    from meshfl.runtime.recovery import recover_fleet, rejoin_directories
+
+    if rejoin:
+        if dry_run or not data_directories:
+            raise InputError("--rejoin needs at least one --data-dir, and excludes --dry-run")
+        names = rejoin_directories(state_directory, data_directories)
+        if as_json:
+            print_json({"rejoining_nodes": names})
+        else:
+            print(f"Start {', '.join(names)} with the node.toml from {state_directory}.")
+        return
+    with Console(stderr=True).status("Reading data directories") as progress:
+        result = recover_fleet(
+            state_directory,
+            data_directories or (),
+            dry_run=dry_run,
+            report_progress=progress.update,
+        )
+    if as_json:
+        print_json(result)
+        return
+    print_result(result)
+    if dry_run:
+        print("Dry run: nothing was changed.")
+    else:
+        print(f"Every node needs its updated node.toml from {state_directory}.")
+
+
+def print_result(result: "RecoveryResult") -> None:
+    print(f"Generation {result.fleet_id}: epoch {result.epoch}, {result.roster_size:,} voters")
+    print_table(
+        ("Cluster", "Previously", "Trains from version", "Newest known version"),
+        [
+            (
+                cluster.cluster_id,
+                cluster.previous_cluster_id,
+                "none survived" if cluster.source_version is None else cluster.source_version,
+                cluster.newest_known_version,
+            )
+            for cluster in result.clusters
+        ],
+    )
+    print()
+    for label, names in (
+        ("Start these nodes, which form the quorum", result.voting_nodes),
+        ("These rejoin on their data directories", result.rejoining_nodes),
+        ("These rejoin on empty data directories", result.lost_nodes),
+    ):
+        if names:
+            print(f"{label}: {', '.join(names)}")

@@ -1,0 +1,101 @@
+"""`meshfl status`."""
+
+from collections.abc import Mapping, Sequence
+
+from meshfl.cli import client_options as options
+from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
+from meshfl.client.schema import FleetInfo
+from meshfl.client.status import FleetStatus
+from meshfl.errors import MeshflError
+
+MAX_ROW_COUNT = 16
+MAX_NAME_COUNT = 3
+
+
+def run_status(
+    state_directory: options.StateOption = None,
+    urls: options.UrlOption = None,
+    as_json: options.JsonOption = False,
+    token: options.TokenOption = None,
+    token_file: options.TokenFileOption = None,
+    ca_file: options.CaFileOption = None,
+    timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Show the clusters and nodes of a running fleet, and what its devices wait for."""
+    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    status = client.get_status()
+    if as_json:
+        options.print_json(status)
+    if status.fleet is None:
+        node = status.nodes[0]
+        raise MeshflError(f"0 of {len(status.nodes)} nodes responded; {node.url}: {node.error}")
+    if not as_json:
+        print_clusters(status, status.fleet)
+        print_waiting(status)
+        print_nodes(status)
+
+
+def format_counts(state_counts: Mapping[str, int]) -> str:
+    return ", ".join(f"{count:,} {state}" for state, count in state_counts.items()) or "none"
+
+
+def format_names(names: Sequence[str]) -> str | None:
+    omitted_count = len(names) - MAX_NAME_COUNT
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(names[:MAX_NAME_COUNT]) + suffix or None
+
+
+def print_first_rows(headers: Sequence[str], rows: Sequence[Sequence[object]]) -> None:
+    options.print_table(headers, rows[:MAX_ROW_COUNT])
+    if len(rows) > MAX_ROW_COUNT:
+        print(f"{len(rows) - MAX_ROW_COUNT} more rows are in the output of --json.")
+
+
+def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
+    available_count = sum(node.error is None for node in status.nodes)
+    print(f"Fleet {fleet.fleet_id}: epoch {fleet.epoch}, {fleet.roster_size:,} voters")
+    print(f"Nodes: {available_count} of {len(status.nodes)} available")
+    print(f"Devices on these nodes: {format_counts(status.state_counts)}")
+    options.print_table(
+        ("Cluster", "Members", "Round", "Version", "Validation loss", "Serving head", "Devices"),
+        [
+            (
+                cluster.cluster_id,
+                f"{cluster.member_count:,}",
+                cluster.round,
+                cluster.version if cluster.round else None,
+                None if cluster.validation_loss is None else f"{cluster.validation_loss:.4f}",
+                f"{status.activity[cluster.cluster_id].serving_head_count:,}",
+                format_counts(status.activity[cluster.cluster_id].state_counts),
+            )
+            for cluster in fleet.clusters
+        ],
+    )
+
+
+def print_waiting(status: FleetStatus) -> None:
+    print_first_rows(
+        ("State", "Devices", "Nodes", "Reason"),
+        [
+            (entry.state, f"{entry.device_count:,}", format_names(entry.node_names), entry.reason)
+            for entry in status.waiting
+        ],
+    )
+
+
+def print_nodes(status: FleetStatus) -> None:
+    nodes = sorted(
+        status.nodes, key=lambda node: (not node.error, "paused" not in node.state_counts)
+    )
+    print_first_rows(
+        ("Node", "URL", "Epoch", "Devices"),
+        [
+            (
+                node.name + (" (proposer)" if node.proposer_ids else ""),
+                node.url,
+                node.epoch,
+                f"unavailable: {node.error}" if node.error else format_counts(node.state_counts),
+            )
+            for node in nodes
+        ],
+    )

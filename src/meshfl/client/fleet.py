@@ -1,0 +1,108 @@
+"""Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
+
+from collections.abc import Callable, Iterator, Sequence
+from http import HTTPStatus
+from multiprocessing.pool import ThreadPool
+from typing import TypeVar
+
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import FleetInfo, Forecast, NodeSummary, SavedVersion
+from meshfl.client.status import FleetStatus, build_status
+from meshfl.errors import InputError, MeshflError
+
+# Each request holds a file descriptor, and the usual limit per process is 1,024.
+MAX_CONCURRENT_REQUESTS = 512
+
+Result = TypeVar("Result")
+Summaries = dict[NodeClient, NodeSummary | NodeError]
+
+
+def sort_by_epoch(summaries: Summaries) -> list[NodeClient]:
+    """Return the nodes that responded: newest epoch first, and among those the proposer's."""
+    keys = {
+        node: (-summary.epoch, not summary.proposer_ids)
+        for node, summary in summaries.items()
+        if isinstance(summary, NodeSummary)
+    }
+    return sorted(keys, key=keys.__getitem__)
+
+
+class FleetClient:
+    def __init__(self, nodes: Sequence[NodeClient]) -> None:
+        if not nodes:
+            raise InputError("nodes is empty; give at least one node")
+        self.nodes = list(nodes)
+
+    def query_nodes(
+        self, request: Callable[[NodeClient], Result]
+    ) -> Iterator[tuple[NodeClient, Result | NodeError]]:
+        """Yield each node with the result or error of `request`, in order of completion."""
+
+        def run_request(node: NodeClient) -> tuple[NodeClient, Result | NodeError]:
+            try:
+                return node, request(node)
+            except NodeError as error:
+                return node, error
+
+        # Unlike ThreadPoolExecutor, this pool does not wait for pending requests on exit.
+        with ThreadPool(min(len(self.nodes), MAX_CONCURRENT_REQUESTS)) as pool:
+            yield from pool.imap_unordered(run_request, self.nodes)
+
+    def get_summaries(self, *, with_devices: bool = False) -> Summaries:
+        results = dict(self.query_nodes(lambda node: node.get_summary(with_devices=with_devices)))
+        return {node: results[node] for node in self.nodes}
+
+    def get_status(self, summaries: Summaries | None = None) -> FleetStatus:
+        """Merge the views of all nodes. Nodes that fail are listed, and raise no error."""
+        summaries = summaries or self.get_summaries()
+        fleet: FleetInfo | None = None
+        for node in sort_by_epoch(summaries)[:3]:
+            try:
+                fleet = node.get_fleet()
+                break
+            except NodeError:
+                continue
+        return build_status(summaries, fleet)
+
+    def find_node(self, device_id: str) -> NodeClient:
+        """Return the node that hosts the device."""
+        return self._find_first(f"device {device_id!r}", lambda node: node.get_device(device_id))[0]
+
+    def get_forecast(self, device_id: str) -> Forecast:
+        subject = f"device {device_id!r}"
+        return self._find_first(subject, lambda node: node.get_forecast(device_id))[1]
+
+    def get_model(self, model_hash: str) -> bytes:
+        return self._find_first(f"model {model_hash}", lambda node: node.get_model(model_hash))[1]
+
+    def list_versions(self) -> list[SavedVersion]:
+        """Return the versions saved on any node that responds, by cluster and version."""
+        versions = {}
+        errors = []
+        for _, result in self.query_nodes(NodeClient.list_versions):
+            if isinstance(result, NodeError):
+                errors.append(result)
+            else:
+                versions.update({(saved.cluster_id, saved.version): saved for saved in result})
+        if len(errors) == len(self.nodes):
+            raise errors[0]
+        return [versions[key] for key in sorted(versions)]
+
+    def _find_first(
+        self, subject: str, request: Callable[[NodeClient], Result]
+    ) -> tuple[NodeClient, Result]:
+        errors = []
+        for node, result in self.query_nodes(request):
+            if not isinstance(result, NodeError):
+                return node, result
+            if result.status != HTTPStatus.NOT_FOUND:
+                errors.append(result)
+        if not errors:
+            raise InputError(f"{subject} is on none of the {len(self.nodes)} queried nodes")
+        error = min(errors, key=lambda error: error.status is None)
+        if error.status is not None or len(self.nodes) == 1:
+            raise error
+        raise MeshflError(
+            f"{subject} is on no node that responded; {len(errors)} of {len(self.nodes)} nodes "
+            f"are unreachable, such as {error}"
+        )

@@ -1,0 +1,180 @@
+"""The OpenAPI document of a node. Its schemas are generated from meshfl.client.schema."""
+
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cache
+from typing import Any
+
+import msgspec
+
+from meshfl.client import schema
+
+API_VERSION = "1"
+BINARY = "application/octet-stream"
+TEXT = "text/plain"
+
+
+@dataclass(frozen=True)
+class Operation:
+    operation_id: str
+    path: str
+    summary: str
+    # The type of a JSON body, or the media type of another body.
+    response: object
+    errors: Mapping[int, str] = field(default_factory=dict)
+    query: tuple[str, ...] = ()
+    # An operation with a request body is a POST.
+    request: object = None
+
+
+PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
+    "id": ("Device identifier, percent-encoded", {"type": "string", "minLength": 1}),
+    "model_hash": ("SHA-256 of the model", {"type": "string", "pattern": "^[0-9a-fA-F]{64}$"}),
+    "devices": ("Add the per-device columns", {"type": "boolean", "default": False}),
+    "limit": ("Return only this many of the newest versions", {"type": "integer", "minimum": 0}),
+    "include_unsaved": (
+        "Add committed versions that this node does not know to be saved",
+        {"type": "boolean", "default": False},
+    ),
+}
+UNKNOWN_DEVICE = {404: "The device is not on this node"}
+INVALID_QUERY = {400: "A query parameter is invalid"}
+COMMON_ERRORS = {401: "The API does not listen on loopback, and the token is missing or wrong"}
+POST_ERRORS = {
+    400: "The body is invalid",
+    403: "The request has an Origin header",
+    413: "The body is too large",
+    503: "The disk is full or failing; repeat the request later",
+}
+OPERATIONS = (
+    Operation("getFleet", "/v1/fleet", "The newest epoch known here", schema.FleetInfo),
+    Operation(
+        "getSummary",
+        "/v1/summary",
+        "This node's devices, grouped by status",
+        schema.NodeSummary,
+        INVALID_QUERY,
+        query=("devices",),
+    ),
+    Operation("listDevices", "/v1/devices", "This node's devices", list[schema.DeviceInfo]),
+    Operation("getDevice", "/v1/devices/{id}", "One device", schema.DeviceInfo, UNKNOWN_DEVICE),
+    Operation(
+        "getForecast",
+        "/v1/devices/{id}/forecast",
+        "A device's forecast, with or without a mesh",
+        schema.Forecast,
+        UNKNOWN_DEVICE | {503: "The device has too few readings"},
+    ),
+    Operation(
+        "postReadings",
+        "/v1/devices/{id}/readings",
+        "Store readings durably on their device; idempotent",
+        schema.ReadingReceipt,
+        UNKNOWN_DEVICE | {409: "A timestamp already has another load_kw; nothing was stored"},
+        request=list[schema.Reading],
+    ),
+    Operation(
+        "getServedModel",
+        "/v1/devices/{id}/model",
+        "The served model as safetensors",
+        BINARY,
+        UNKNOWN_DEVICE | {503: "The device serves no version"},
+    ),
+    Operation(
+        "listVersions",
+        "/v1/versions",
+        "Saved versions on this node, oldest first",
+        list[schema.SavedVersion],
+        INVALID_QUERY,
+        query=("limit", "include_unsaved"),
+    ),
+    Operation(
+        "getModel",
+        "/v1/models/{model_hash}",
+        "A saved model as safetensors, also without a quorum",
+        BINARY,
+        {404: "The model is not on this node"},
+    ),
+    Operation(
+        "postChanges",
+        "/v1/changes",
+        "Deliver changes that `meshfl device` signed",
+        schema.ChangeReceipt,
+        request=list[bytes],
+    ),
+    Operation("getMetrics", "/metrics", "Prometheus metrics", TEXT),
+    Operation("getHealth", "/healthz", "Liveness", schema.Health),
+    Operation(
+        "getReadiness",
+        "/readyz",
+        "Readiness: all running devices are confirmed and can vote",
+        schema.Health,
+        {503: "The node is not ready"},
+    ),
+    Operation("getOpenApiDocument", "/openapi.json", "This document", dict[str, Any]),
+)
+
+
+def build_content(body: object, components: dict[str, Any]) -> dict[str, Any]:
+    """Describe a body, and add the schemas that it refers to to `components`."""
+    if isinstance(body, str):
+        return {body: {}}
+    (body_schema,), definitions = msgspec.json.schema_components(
+        [body], ref_template="#/components/schemas/{name}"
+    )
+    components.update(definitions)
+    return {"application/json": {"schema": body_schema}}
+
+
+def build_parameter(name: str, location: str) -> dict[str, Any]:
+    description, value_schema = PARAMETERS[name]
+    return {
+        "name": name,
+        "in": location,
+        "required": location == "path",
+        "description": description,
+        "schema": value_schema,
+    }
+
+
+def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[str, Any]:
+    errors = {**COMMON_ERRORS, **(POST_ERRORS if operation.request else {}), **operation.errors}
+    responses = {
+        "200": {"description": "Success", "content": build_content(operation.response, components)}
+    }
+    error_content = build_content(schema.ErrorBody, components)
+    for status, description in sorted(errors.items()):
+        responses[str(status)] = {"description": description, "content": error_content}
+    parameters = [build_parameter(name, "path") for name in re.findall(r"{(\w+)}", operation.path)]
+    item = {
+        "operationId": operation.operation_id,
+        "summary": operation.summary,
+        "parameters": parameters + [build_parameter(name, "query") for name in operation.query],
+        "responses": responses,
+    }
+    if operation.request is None:
+        return {"get": item}
+    request_body = {"required": True, "content": build_content(operation.request, components)}
+    return {"post": item | {"requestBody": request_body}}
+
+
+@cache
+def build_openapi_document() -> dict[str, Any]:
+    components: dict[str, Any] = {}
+    paths = {operation.path: build_path_item(operation, components) for operation in OPERATIONS}
+    return {
+        "openapi": "3.1.0",
+        "info": {
+            "title": "meshfl node API",
+            "version": API_VERSION,
+            "description": "A node answers only for its own devices. On loopback it needs no "
+            "token; on any other address it needs TLS and the fleet's token.",
+        },
+        "security": [{}, {"token": []}],
+        "paths": paths,
+        "components": {
+            "schemas": components,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }

@@ -1,0 +1,112 @@
+"""The status of a fleet, merged from the summaries of its nodes."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+
+from msgspec import Struct
+
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import DeviceGroup, FleetInfo, NodeSummary
+
+
+class NodeStatus(Struct, frozen=True):
+    name: str
+    url: str
+    # Set if the node did not respond, or belongs to another generation.
+    error: str | None = None
+    epoch: int | None = None
+    state_counts: dict[str, int] = {}
+    proposer_ids: list[str] = []
+
+
+class WaitingDevices(Struct):
+    """Devices that report the same state and reason."""
+
+    state: str
+    reason: str
+    device_count: int
+    cluster_ids: list[str]
+    node_names: list[str]
+
+
+class ClusterActivity(Struct, frozen=True):
+    """Counts of a cluster's members on the nodes that responded."""
+
+    state_counts: dict[str, int]
+    serving_head_count: int
+
+
+class FleetStatus(Struct, frozen=True):
+    # The newest epoch on any node that responded; None if none did.
+    fleet: FleetInfo | None
+    state_counts: dict[str, int]
+    # By cluster identifier, for each cluster of `fleet`.
+    activity: dict[str, ClusterActivity]
+    waiting: list[WaitingDevices]
+    nodes: list[NodeStatus]
+
+
+def count_states(groups: Iterable[DeviceGroup]) -> dict[str, int]:
+    counts: Counter[str] = Counter()
+    for group in groups:
+        counts[group.state] += group.device_count
+    return dict(counts.most_common())
+
+
+def count_activity(fleet: FleetInfo, groups: list[DeviceGroup]) -> dict[str, ClusterActivity]:
+    activity = {}
+    for cluster in fleet.clusters:
+        members = [group for group in groups if group.cluster_id == cluster.cluster_id]
+        serving_head_count = sum(
+            group.device_count
+            for group in members
+            if group.serving
+            and group.serving.cluster_id == cluster.cluster_id
+            and group.serving.version >= cluster.version
+        )
+        activity[cluster.cluster_id] = ClusterActivity(count_states(members), serving_head_count)
+    return activity
+
+
+def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[WaitingDevices]:
+    """Return paused devices first, then the largest sets."""
+    by_reason = defaultdict(list)
+    for name, groups in groups_by_node.items():
+        for group in groups:
+            if group.reason:
+                by_reason[group.state, group.reason].append((name, group))
+    waiting = [
+        WaitingDevices(
+            state,
+            reason,
+            device_count=sum(group.device_count for _, group in pairs),
+            cluster_ids=sorted({group.cluster_id for _, group in pairs if group.cluster_id}),
+            node_names=list(dict.fromkeys(name for name, _ in pairs)),
+        )
+        for (state, reason), pairs in by_reason.items()
+    ]
+    return sorted(waiting, key=lambda entry: (entry.state != "paused", -entry.device_count))
+
+
+def build_status(
+    summaries: Mapping[NodeClient, NodeSummary | NodeError], fleet: FleetInfo | None
+) -> FleetStatus:
+    nodes = []
+    groups_by_node = {}
+    for node, summary in summaries.items():
+        if isinstance(summary, NodeError):
+            nodes.append(NodeStatus(node.name, node.url, summary.cause))
+        elif fleet and summary.fleet_id != fleet.fleet_id:
+            error = f"fleet_id is {summary.fleet_id}: another fleet, or a previous generation"
+            nodes.append(NodeStatus(summary.name, node.url, error, summary.epoch))
+        else:
+            groups_by_node[summary.name] = summary.groups
+            counts = count_states(summary.groups)
+            nodes.append(
+                NodeStatus(
+                    summary.name, node.url, None, summary.epoch, counts, summary.proposer_ids
+                )
+            )
+    groups = [group for node_groups in groups_by_node.values() for group in node_groups]
+    activity = count_activity(fleet, groups) if fleet else {}
+    return FleetStatus(fleet, count_states(groups), activity, list_waiting(groups_by_node), nodes)

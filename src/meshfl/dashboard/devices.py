@@ -1,0 +1,124 @@
+"""Per-device columns behind the map: position, state, cluster and bytes sent."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import ArrayLike, NDArray
+
+from meshfl.client.schema import NodeSummary
+
+# The browser receives indexes into this tuple.
+STATES = (
+    "unreachable",
+    "training",
+    "paused",
+    "recovering",
+    "bootstrapping",
+    "insufficient_history",
+    "stopped",
+)
+ROW_TYPE = np.dtype(
+    [("state", "u1"), ("cluster", "<u2"), ("node", "<u4"), ("counter", "i8"), ("sent", "i8")]
+)
+
+
+class DeviceView(Struct, frozen=True):
+    row: int
+    device_id: str
+    node: str | None
+    state: str
+    cluster_id: str | None
+    sent_bytes: int
+    load_ratio: float
+
+
+def intern_name(indexes: dict[str | None, int], name: str | None) -> int:
+    return indexes.setdefault(name, len(indexes))
+
+
+class DeviceTable:
+    """One row per device. Rows are only appended, so that a row number stays valid."""
+
+    def __init__(self, device_ids: Sequence[str], positions: ArrayLike | None) -> None:
+        self.device_ids = list(device_ids)
+        self.rows = {device_id: row for row, device_id in enumerate(self.device_ids)}
+        self.cluster_indexes: dict[str | None, int] = {None: 0}
+        self.mean_sent_bytes = 0.0
+        self._node_indexes: dict[str | None, int] = {None: 0}
+        self._positions = np.asarray([] if positions is None else positions, float).reshape(-1, 2)
+        self._table = np.zeros(len(self.device_ids), ROW_TYPE)
+
+    def update_rows(self, summaries: Sequence[NodeSummary]) -> None:
+        """Devices absent from `summaries` become unreachable and keep their last cluster."""
+        self._table["state"] = STATES.index("unreachable")
+        for summary in summaries:
+            self._update_node(summary)
+        sent_bytes = self._table["sent"][self._table["node"] > 0]
+        self.mean_sent_bytes = float(sent_bytes.mean()) if len(sent_bytes) else 0.0
+
+    def get_view(self, row: int) -> DeviceView:
+        state, cluster, node, _, sent_bytes = self._table[row].item()
+        return DeviceView(
+            row=row,
+            device_id=self.device_ids[row],
+            node=list(self._node_indexes)[node],
+            state=STATES[state],
+            cluster_id=list(self.cluster_indexes)[cluster],
+            sent_bytes=sent_bytes,
+            load_ratio=sent_bytes / max(self.mean_sent_bytes, 1),
+        )
+
+    def list_busiest(self, count: int) -> list[DeviceView]:
+        sent_bytes = self._table["sent"]
+        rows = np.argsort(-sent_bytes)[:count]
+        return [self.get_view(int(row)) for row in rows if sent_bytes[row]]
+
+    def encode_columns(self) -> bytes:
+        """Return three arrays: uint16 cluster, uint8 state, uint8 load in tenths of the mean."""
+        load = np.rint(10 * self._table["sent"] / max(self.mean_sent_bytes, 1)).clip(0, 255)
+        columns = self._table["cluster"], self._table["state"], load.astype("u1")
+        return b"".join(column.tobytes() for column in columns)
+
+    def encode_positions(self) -> bytes:
+        """Return float32 (x, y) pairs, y down. Devices without a position form a grid below."""
+        points = np.full((len(self.device_ids), 2), np.nan)
+        points[: len(self._positions)] = self._positions * (1, -1)
+        is_known = np.isfinite(points).all(axis=1)
+        grid_top = 0.0
+        if is_known.any():
+            points -= points[is_known].min(axis=0)
+            points /= points[is_known].max() or 1
+            grid_top = points[is_known, 1].max() + 0.05
+        column_count = math.isqrt(len(points)) + 1
+        grid_rows, grid_columns = np.divmod(np.arange(np.sum(~is_known)), column_count)
+        grid = np.column_stack([grid_columns, grid_rows]) / column_count
+        points[~is_known] = grid + np.array([0, grid_top])
+        return points.astype("<f4").tobytes()
+
+    def _update_node(self, summary: NodeSummary) -> None:
+        if summary.devices is None:
+            return
+        rows = self._get_rows(summary.devices.device_ids)
+        group_indexes = np.array(summary.devices.group_indexes, np.intp)
+        states = [STATES.index(group.state) for group in summary.groups]
+        clusters = [intern_name(self.cluster_indexes, group.cluster_id) for group in summary.groups]
+        table = self._table
+        table["state"][rows] = np.array(states)[group_indexes]
+        table["cluster"][rows] = np.array(clusters)[group_indexes]
+        table["node"][rows] = intern_name(self._node_indexes, summary.name)
+        counters = np.array(summary.devices.sent_bytes, np.int64)
+        increments = counters - table["counter"][rows]
+        # A counter that decreased was reset by a restart.
+        table["sent"][rows] += np.where(increments < 0, counters, increments)
+        table["counter"][rows] = counters
+
+    def _get_rows(self, device_ids: Sequence[str]) -> NDArray[np.intp]:
+        rows = np.array([self.rows.get(device_id, -1) for device_id in device_ids], np.intp)
+        for index in np.flatnonzero(rows < 0).tolist():
+            rows[index] = self.rows[device_ids[index]] = len(self.device_ids)
+            self.device_ids.append(device_ids[index])
+        if added_count := len(self.device_ids) - len(self._table):
+            self._table = np.concatenate([self._table, np.zeros(added_count, ROW_TYPE)])
+        return rows

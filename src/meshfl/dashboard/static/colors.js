@@ -1,0 +1,63 @@
+// Colors as 0xRRGGBB, and the map's color modes.
+
+const CLUSTER_COLORS = [
+  0x4269d0, 0xefb118, 0x3ca951, 0xa463f2, 0x6cc5b0, 0xff8ab7, 0x9c6b4e, 0x97bbf5, 0xf28e2b,
+  0x17708a, 0xb5cf3b, 0x7b3294, 0x1b5e20, 0xd9b99b, 0x1a237e, 0x00bcd4, 0x827717, 0xd5b3ff,
+  0xc837ab, 0x9be39b, 0x5d4037, 0xffd97a, 0x5c7f99, 0x00a383,
+];
+const NO_CLUSTER_COLOR = 0x8b949e;
+const STATE_COLORS = {
+  training: 0x6cc5b0,
+  paused: 0xd7191c,
+  recovering: 0xefb118,
+  bootstrapping: 0x4269d0,
+  insufficient_history: 0xa463f2,
+  stopped: 0x24292f,
+  unreachable: 0xd0d5db,
+};
+// These states replace the cluster's color, so that an outage shows in the default mode.
+const OUTAGE_STATES = ["paused", "stopped", "unreachable"];
+const LOAD_BINS = [
+  { maxTenths: 10, label: "up to the mean", color: 0xc6dbef },
+  { maxTenths: 20, label: "up to 2×", color: 0x6baed6 },
+  { maxTenths: 50, label: "up to 5×", color: 0xefb118 },
+  { maxTenths: 255, label: "over 5×", color: 0xd7191c },
+];
+
+export function getClusterColor(snapshot, clusterId) {
+  const index = (snapshot.status.fleet?.clusters ?? []).findIndex(
+    (cluster) => cluster.cluster_id === clusterId,
+  );
+  return index < 0 ? NO_CLUSTER_COLOR : CLUSTER_COLORS[index % CLUSTER_COLORS.length];
+}
+
+const describeState = (state) => ({ label: state, color: STATE_COLORS[state] });
+
+// Each mode returns its legend and every device's index into it. With `isRanked`, the highest
+// index wins where devices overlap, so that one overloaded bridge is not hidden by its neighbors.
+export const COLOR_MODES = {
+  cluster(snapshot, { clusters, states }) {
+    const current = (snapshot.status.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id);
+    const legend = [
+      ...current.map((id) => ({ label: id, color: getClusterColor(snapshot, id) })),
+      { label: "no current cluster", color: NO_CLUSTER_COLOR },
+      ...OUTAGE_STATES.map(describeState),
+    ];
+    const byCluster = snapshot.cluster_ids.map((id) =>
+      current.includes(id) ? current.indexOf(id) : undefined,
+    );
+    const byState = snapshot.states.map((state) =>
+      OUTAGE_STATES.includes(state) ? current.length + 1 + OUTAGE_STATES.indexOf(state) : undefined,
+    );
+    const indexes = clusters.map(
+      (cluster, row) => byState[states[row]] ?? byCluster[cluster] ?? current.length,
+    );
+    return { legend, indexes };
+  },
+  state: (snapshot, { states }) => ({ legend: snapshot.states.map(describeState), indexes: states }),
+  load: (snapshot, { loads }) => ({
+    legend: LOAD_BINS,
+    indexes: loads.map((tenths) => LOAD_BINS.findIndex((bin) => tenths <= bin.maxTenths)),
+    isRanked: true,
+  }),
+};
