@@ -16,8 +16,8 @@ from meshfl.data.posted import (
     MAX_WINDOW_STEPS,
     PostedReadings,
     ReadingConflictError,
-    format_timestamp,
 )
+from meshfl.data.reader_process import SubprocessFileSource
 from meshfl.data.series import (
     DAY_SECONDS,
     EMPTY_SERIES,
@@ -28,17 +28,20 @@ from meshfl.data.series import (
 )
 from meshfl.data.sources import (
     FileSource,
+    FileVersion,
     ReadingSource,
     count_train_steps,
     find_step_range,
     open_source,
 )
-from meshfl.data.time_zones import load_zone
+from meshfl.data.time_zones import format_timestamp, load_zone
 from meshfl.errors import InputError
 
 __all__ = ["MAX_WINDOW_STEPS", "ReadingBuffer", "ReadingConflictError", "load_buffer"]
 
 MAX_CLOCK_SKEW_SECONDS = 3600
+# Larger nodes parse files in their own process: they start sooner, and amortize PyArrow's memory.
+MAX_SUBPROCESS_DEVICES = 256
 # The window of a device without readings: one gap, so that no batch has zero columns.
 _EMPTY_WINDOW = EMPTY_SERIES.copy_range(0, 1)
 
@@ -64,6 +67,7 @@ class ReadingBuffer:
             steps = find_step_range(source, step_seconds)
             self._visible_end = steps.start + count_train_steps(len(steps), train_fraction)
         self._histories: dict[int, Series] = {}
+        self._file_versions: dict[str, FileVersion] = {}
         self._posted: dict[int, PostedReadings] = {}
         # Cached windows of the devices in `_posted`.
         self._merged_windows: dict[int, Series] = {}
@@ -92,9 +96,27 @@ class ReadingBuffer:
         missing = [device for device in devices if device not in self._histories]
         if missing:
             device_ids = [self._device_ids[device] for device in missing]
+            self._find_changed_files(device_ids)
             histories = self._source.load_series(device_ids, self.step_seconds)
             for device in reversed(missing):
                 self._histories[device] = self._trim_history(histories.pop())
+
+    def read_changed_files(self) -> dict[str, Series]:
+        """Return, by device_id, the histories whose files changed since they were last read.
+
+        This call blocks. It may run in another thread; pass its result to replace_histories.
+        """
+        device_ids = self._find_changed_files(list(self._device_ids.values()))
+        histories = self._source.load_series(device_ids, self.step_seconds) if device_ids else []
+        return dict(zip(device_ids, histories, strict=True))
+
+    def replace_histories(self, histories: Mapping[str, Series]) -> None:
+        for device, old in self._histories.items() if histories else ():
+            if (new := histories.get(self._device_ids[device])) is not None:
+                self._histories[device] = self._trim_history(new)
+                self._merged_windows.pop(device, None)
+                gain = _count_readings(new.clip_range(old.end_step, self._visible_end))
+                self._record_gain(device, _count_readings(old), gain)
 
     def check_readings(
         self, device: int, timestamps: ArrayLike, loads: ArrayLike, now: float | None = None
@@ -110,8 +132,12 @@ class ReadingBuffer:
                 f"clock reads {format_timestamp(int(now))}; check the sender's clock and offset"
             )
         posted = self._posted.get(device) or PostedReadings(self.step_seconds)
-        if conflict := posted.merge_readings(seconds, values)[2]:
-            raise ReadingConflictError(conflict)
+        if len(conflicts := posted.merge_readings(seconds, values)[2]):
+            # The message omits the stored load, because no request may read a reading back.
+            raise ReadingConflictError(
+                f"timestamp {format_timestamp(conflicts[0])} already has a different load_kw; "
+                "a reading cannot be changed"
+            )
 
     def add_readings(self, device: int, timestamps: ArrayLike, loads: ArrayLike) -> None:
         """Add readings at Unix seconds. A timestamp keeps its first load; a NaN load is a gap."""
@@ -160,6 +186,17 @@ class ReadingBuffer:
             del self._gained_steps[device]
         return changed
 
+    def _find_changed_files(self, device_ids: list[str]) -> list[str]:
+        """Return those of `device_ids` whose file exists and changed since the previous call."""
+        if not isinstance(self._source, FileSource):
+            return []
+        versions = zip(device_ids, self._source.read_file_versions(device_ids), strict=True)
+        changed = {
+            name: new for name, new in versions if new and new != self._file_versions.get(name)
+        }
+        self._file_versions.update(changed)
+        return list(changed)
+
     def _record_gain(self, device: int, previous_count: int, gain: int) -> None:
         day_steps = DAY_SECONDS // self.step_seconds
         total_gain = self._gained_steps[device] = self._gained_steps.get(device, 0) + gain
@@ -207,6 +244,9 @@ def load_buffer(
     Files are read now, so that their errors surface at startup. A recipe is expanded on demand.
     """
     source = open_source(Path(fleet_path))
+    if isinstance(source, FileSource) and cache_directory is not None:
+        source_type = SubprocessFileSource if len(devices) <= MAX_SUBPROCESS_DEVICES else FileSource
+        source = source_type(source.fleet_path, cache_directory)
     buffer = ReadingBuffer(
         source,
         devices,

@@ -35,24 +35,24 @@ def clean_numbers(column: pa.Array) -> pa.Array:
     return compute.if_else(compute.is_in(text, pa.array(NULL_WORDS)), None, text)
 
 
-def find_mismatch(text: pa.Array, pattern: str) -> str | None:
-    """Return the first cell that is neither null nor matched by `pattern`."""
-    index = compute.index(compute.match_substring_regex(text, pattern), False).as_py()
-    return None if index < 0 else str(text[index].as_py())
+def find_mismatch(text: pa.Array, pattern: str) -> int | None:
+    """Return the index of the first cell that is neither null nor matched by `pattern`."""
+    index: int = compute.index(compute.match_substring_regex(text, pattern), False).as_py()
+    return None if index < 0 else index
 
 
 def parse_numbers(table: TableFile, column: pa.Array) -> NDArray[np.float64]:
-    """Parse numbers that have a decimal point. An empty cell becomes NaN."""
+    """Parse ungrouped numbers; semicolon files may use decimal commas. Empty cells become NaN."""
     with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
         return cast_numbers(column)
     text = clean_numbers(column)
-    try:
-        return cast_numbers(text)
-    except pa.ArrowInvalid:
+    if table.delimiter == ";" and not compute.match_substring(text, ".").true_count:
+        text = compute.replace_substring(text, ",", ".")
+    if (invalid := find_mismatch(text, NUMBER_PATTERN)) is not None:
         raise table.build_value_error(
-            find_mismatch(text, NUMBER_PATTERN),
-            "is not a number like 1234.5; correct it, or convert the file with `meshfl import`",
-        ) from None
+            parse_text(column)[invalid].as_py(), "is not a number; write it like 1234.5"
+        )
+    return cast_numbers(text)
 
 
 def cast_numbers(column: pa.Array) -> NDArray[np.float64]:
@@ -73,12 +73,15 @@ def parse_instant(table: TableFile, text: str) -> datetime:
     )
 
 
-def cast_instants(column: pa.Array) -> NDArray[np.int64]:
-    """Return Unix seconds of timestamps or ISO 8601 text, or raise pyarrow.ArrowInvalid."""
+def cast_instants(column: pa.Array, zone: str | None = "UTC") -> NDArray[np.int64]:
+    """Return Unix seconds of timestamps or ISO 8601 text, or raise pyarrow.ArrowInvalid.
+
+    Text must have offsets, unless `zone` is None: then it must have none.
+    """
     if not pa.types.is_timestamp(column.type):
         # A failing cast formats an error for every cell, so try one cell first.
         for part in (column[:1], column):
-            column = part.cast(pa.string()).cast(pa.timestamp("us", "UTC"))
+            column = part.cast(pa.string()).cast(pa.timestamp("us", zone))
     ticks = np.asarray(column.cast(pa.int64()).fill_null(NO_TIMESTAMP))
     return np.where(ticks == NO_TIMESTAMP, ticks, ticks // _UNITS_PER_SECOND[column.type.unit])
 

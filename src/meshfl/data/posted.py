@@ -1,6 +1,5 @@
 """One device's posted readings, and their combination with its history."""
 
-from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -20,10 +19,6 @@ class ReadingConflictError(InputError):
     """A timestamp was already posted with another load."""
 
 
-def format_timestamp(timestamp: float) -> str:
-    return datetime.fromtimestamp(timestamp, UTC).isoformat()
-
-
 class PostedReadings:
     """The newest raw readings, sorted by timestamp, and the means of closed older steps."""
 
@@ -36,8 +31,8 @@ class PostedReadings:
 
     def merge_readings(
         self, timestamps: NDArray[np.float64], loads: NDArray[np.float32]
-    ) -> tuple[NDArray[np.float64], NDArray[np.float32], str | None]:
-        """Return the union, in which a timestamp keeps its first load, and the first conflict."""
+    ) -> tuple[NDArray[np.float64], NDArray[np.float32], NDArray[np.float64]]:
+        """Return the union, where a timestamp keeps its first load, and conflicting timestamps."""
         if len(self._closed_steps):
             is_open = timestamps // self._step_seconds > self._closed_steps[-1]
             timestamps, loads = timestamps[is_open], loads[is_open]
@@ -45,13 +40,8 @@ class PostedReadings:
         order = np.argsort(timestamps, kind="stable")
         timestamps, loads = timestamps[order], np.concatenate([self._loads, loads])[order]
         is_first = np.diff(timestamps, prepend=-1) != 0
-        conflict = None
-        for index in np.flatnonzero(~is_first[1:] & (loads[1:] != loads[:-1]))[:1]:
-            conflict = (
-                f"timestamp {format_timestamp(timestamps[index])} already has load_kw "
-                f"{loads[index]!s}, which {loads[index + 1]!s} cannot replace"
-            )
-        return timestamps[is_first], loads[is_first], conflict
+        conflicts = timestamps[1:][~is_first[1:] & (loads[1:] != loads[:-1])]
+        return timestamps[is_first], loads[is_first], conflicts
 
     def add_readings(self, timestamps: NDArray[np.float64], loads: NDArray[np.float32]) -> None:
         self._timestamps, self._loads, _ = self.merge_readings(timestamps, loads)

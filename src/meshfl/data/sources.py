@@ -1,7 +1,7 @@
 """Locates a fleet's metadata and readings. PyArrow is loaded only when a file must be parsed."""
 
+import os
 from collections.abc import Sequence
-from functools import cached_property
 from pathlib import Path
 from typing import Protocol
 
@@ -14,6 +14,9 @@ from meshfl.errors import InputError
 
 METADATA_FILE_NAME = "fleet.json"
 FLEET_FORMAT_VERSION = 1
+
+# Size in bytes and modification time in nanoseconds; None without a file.
+FileVersion = tuple[int, int] | None
 
 
 class FleetMetadata(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -38,25 +41,28 @@ class ReadingSource(Protocol):
 class FileSource:
     """readings.parquet if it exists, otherwise the files under readings/."""
 
-    def __init__(self, fleet_path: Path) -> None:
-        self.fleet_file = fleet_path / "readings.parquet"
+    def __init__(self, fleet_path: Path, cache_directory: Path | None = None) -> None:
+        self.fleet_path = fleet_path
+        self.cache_directory = cache_directory
+        self._fleet_file = fleet_path / "readings.parquet"
         self._directory = fleet_path / "readings"
 
-    @cached_property
-    def device_files(self) -> dict[str, Path]:
-        """Files by device_id. An identifier is matched against names, never used as a path."""
-        if self.fleet_file.exists() or not self._directory.is_dir():
-            return {}
-        files: dict[str, Path] = {}
-        for path in sorted(self._directory.iterdir(), key=str):
-            if path.suffix.lower() in (".csv", ".parquet") and not path.name.startswith("._"):
-                if path.stem in files:
-                    raise InputError(f"{files[path.stem]} and {path} name one device; remove one")
-                files[path.stem] = path
-        return files
-
     def list_paths(self) -> list[Path]:
-        return [self.fleet_file] if self.fleet_file.exists() else list(self.device_files.values())
+        if self._fleet_file.exists():
+            return [self._fleet_file]
+        return [self._directory / name for name in sorted(self._list_file_names().values())]
+
+    def find_paths(self, device_ids: Sequence[str]) -> list[Path | None]:
+        """Return each device's file. Identifiers are matched against names, never made paths."""
+        if self._fleet_file.exists():
+            return [self._fleet_file] * len(device_ids)
+        names = map(self._list_file_names().get, device_ids)
+        return [self._directory / name if name else None for name in names]
+
+    def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:
+        paths = self.find_paths(device_ids)
+        statuses = {path: path.stat() for path in set(paths) if path}
+        return [(statuses[p].st_size, statuses[p].st_mtime_ns) if p else None for p in paths]
 
     def infer_step_and_zone(self) -> tuple[int, str]:
         from meshfl.data.time_survey import infer_step_and_zone
@@ -69,12 +75,28 @@ class FileSource:
         return find_time_range(self.list_paths())
 
     def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
-        from meshfl.data.reading_files import read_device_file, read_fleet_file
+        from meshfl.data.reading_files import read_series
 
-        if self.fleet_file.exists():
-            return read_fleet_file(self.fleet_file, device_ids, step_seconds)
-        paths = map(self.device_files.get, device_ids)
-        return [read_device_file(path, step_seconds) if path else EMPTY_SERIES for path in paths]
+        if self._fleet_file.exists():
+            return read_series(self._fleet_file, device_ids, step_seconds, self.cache_directory)
+        return [
+            read_series(path, None, step_seconds, self.cache_directory)[0] if path else EMPTY_SERIES
+            for path in self.find_paths(device_ids)
+        ]
+
+    def _list_file_names(self) -> dict[str, str]:
+        """Return the names of the files under readings/ by device_id."""
+        names: dict[str, str] = {}
+        for name in os.listdir(self._directory) if self._directory.is_dir() else ():
+            device_id, _, extension = name.rpartition(".")
+            # macOS stores a file's attributes beside it under the prefix "._".
+            if extension.lower() in ("csv", "parquet") and not name.startswith("._"):
+                if device_id in names:
+                    raise InputError(
+                        f"{self._directory} has both {names[device_id]} and {name}; remove one"
+                    )
+                names[device_id] = name
+        return names
 
 
 def read_metadata(fleet_path: Path) -> FleetMetadata:

@@ -16,6 +16,8 @@ from meshfl.errors import InputError
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 100
+# Bounds the search for an invalid value's line number to a fraction of a second.
+MAX_SEARCHED_LINES = 1_000_000
 CSV_BLOCK_BYTES = 2 << 20
 MAX_LINE_BYTES = 16 << 20
 PARQUET_BATCH_ROWS = 1 << 17
@@ -39,6 +41,10 @@ class TableFile:
     delimiter: str | None = None
     # Byte offset of the first line after the CSV header.
     data_offset: int = 0
+    # Byte offset at which the CSV rows end. Rows appended after opening are not read.
+    end_offset: int = 0
+    # The Parquet footer, parsed once.
+    metadata: Any = None
 
     def find_column(self, name: str) -> int | None:
         key = normalize_name(name)
@@ -70,7 +76,9 @@ class TableFile:
     ) -> Iterator[list[pa.Array]]:
         names = [self.names[index] for index in columns]
         try:
-            with parquet.ParquetFile(self.path, buffer_size=1 << 20, pre_buffer=False) as file:
+            with parquet.ParquetFile(
+                self.path, metadata=self.metadata, buffer_size=1 << 20, pre_buffer=False
+            ) as file:
                 for batch in file.iter_batches(
                     PARQUET_BATCH_ROWS, row_groups, names, use_threads=False
                 ):
@@ -83,7 +91,7 @@ class TableFile:
         with self.path.open("rb") as file:
             file.seek(offset)
             remainder = b""
-            while data := file.read(CSV_BLOCK_BYTES):
+            while data := file.read(max(0, min(CSV_BLOCK_BYTES, self.end_offset - file.tell()))):
                 data = remainder + data
                 length = (data.rfind(b"\n") + 1) or (data.rfind(b"\r") + 1)
                 remainder = data[length:]
@@ -122,7 +130,7 @@ class TableFile:
         location = str(self.path)
         if self.delimiter is not None and value:
             with self.path.open(encoding="utf-8", errors="replace") as file:
-                for number, line in enumerate(file, 1):
+                for number, line in enumerate(islice(file, MAX_SEARCHED_LINES), 1):
                     if str(value) in line and value in _split_line(line, self.delimiter):
                         location += f", line {number}"
                         break
@@ -135,7 +143,8 @@ def open_table(path: Path, is_header: HeaderPredicate, expected: str) -> TableFi
         raise InputError(f"{path} does not exist or is not a file")
     try:
         if path.suffix.lower() in (".parquet", ".pq"):
-            return TableFile(path, parquet.read_schema(path).names)
+            with parquet.ParquetFile(path) as file:
+                return TableFile(path, file.schema_arrow.names, metadata=file.metadata)
         table = _find_csv_header(path, is_header)
     except UnicodeDecodeError:
         raise InputError(f"{path} is not UTF-8 text; save it as CSV in UTF-8") from None
@@ -185,7 +194,7 @@ def _find_csv_header(path: Path, is_header: HeaderPredicate) -> TableFile | None
             for delimiter in sorted(DELIMITERS, key=previous.count, reverse=True):
                 cells = _split_line(previous, delimiter)
                 if cells and is_header(cells, _split_line(line, delimiter)):
-                    return TableFile(path, cells, delimiter, previous_end)
+                    return TableFile(path, cells, delimiter, previous_end, path.stat().st_size)
             previous, previous_end = line.removeprefix("\ufeff"), offset
     return None
 

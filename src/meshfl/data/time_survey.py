@@ -1,8 +1,10 @@
 """Infers the step, zone and time range of reading files from small samples of them."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -15,9 +17,9 @@ from meshfl.data.cells import (
     parse_instant,
     parse_instants,
 )
-from meshfl.data.reading_files import group_indexes, read_statistics
+from meshfl.data.reading_files import group_indexes, open_reading_file, read_statistics
 from meshfl.data.series import choose_step, measure_interval
-from meshfl.data.tables import TableFile, open_named_columns
+from meshfl.data.tables import TableFile
 from meshfl.data.time_zones import infer_zone
 
 SAMPLE_FILE_COUNT = 15
@@ -30,7 +32,8 @@ def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
     instants: list[datetime] = []
     declared_zone = None
     for index in _spread_indexes(len(paths), SAMPLE_FILE_COUNT):
-        table, columns = open_named_columns(paths[index], "timestamp")
+        table, columns = open_reading_file(paths[index])
+        del columns[1:]
         if (device_column := table.find_column("device_id")) is not None:
             columns.append(device_column)
         for column, *identifiers in _read_samples(table, columns, SAMPLES_PER_FILE):
@@ -61,40 +64,53 @@ def find_time_range(paths: Sequence[Path]) -> tuple[int, int] | None:
 
 def _read_extremes(path: Path) -> Iterator[NDArray[np.int64]]:
     """Yield timestamps that include the file's first and last, scanning it only if necessary."""
-    table, columns = open_named_columns(path, "timestamp")
-
-    def parse_chunks(chunks: Iterator[list[pa.Array]]) -> Iterator[NDArray[np.int64]]:
-        for (column,) in chunks:
-            seconds = parse_instants(table, column)
-            yield seconds[seconds != NO_TIMESTAMP]
-
+    table, (column, _) = open_reading_file(path)
     if table.delimiter is None:
-        groups = read_statistics(table, columns[0])
-        if all(group is not None and group.logical_type.type == "TIMESTAMP" for group in groups):
-            for group in groups:
-                unit = str(group.logical_type)
-                divisor = 10**3 if "milli" in unit else 10**6 if "micro" in unit else 10**9
-                bounds = np.array([group.min_raw, group.max_raw]) // divisor
+        for group, statistics in enumerate(read_statistics(table, column)):
+            if (bounds := _convert_bounds(statistics)) is None:
+                yield from _parse_chunks(table, table.read_row_groups([column], [group]))
+            else:
                 check_instants(table, bounds)
                 yield bounds
-            return
-    else:
-        samples = list(parse_chunks(_read_samples(table, columns, 3)))
-        differences = np.diff(np.concatenate(samples)) if samples else np.empty(0)
-        if len(differences) and ((differences >= 0).all() or (differences <= 0).all()):
-            yield from samples
-            return
-    yield from parse_chunks(table.read_chunks(columns))
+        return
+    samples = list(_parse_chunks(table, _read_samples(table, [column], 3)))
+    differences = np.diff(np.concatenate(samples)) if samples else np.empty(0)
+    is_sorted = len(differences) and ((differences >= 0).all() or (differences <= 0).all())
+    yield from samples if is_sorted else _parse_chunks(table, table.read_chunks([column]))
+
+
+def _convert_bounds(statistics: Any) -> NDArray[np.int64] | None:
+    """Return a row group's first and last Unix second, if its statistics determine them."""
+    if statistics is None:
+        return None
+    if statistics.logical_type.type == "TIMESTAMP":
+        unit = str(statistics.logical_type)
+        divisor = 10**3 if "milli" in unit else 10**6 if "micro" in unit else 10**9
+        return np.array([statistics.min_raw // divisor, statistics.max_raw // divisor])
+    with suppress(TypeError, ValueError):
+        first, last = map(datetime.fromisoformat, (statistics.min, statistics.max))
+        # ISO 8601 text with one offset sorts in the order of time.
+        if first.tzinfo is not None and first.tzinfo == last.tzinfo:
+            return np.array([first.timestamp(), last.timestamp()]).astype(np.int64)
+    return None
+
+
+def _parse_chunks(
+    table: TableFile, chunks: Iterator[list[pa.Array]]
+) -> Iterator[NDArray[np.int64]]:
+    for (column,) in chunks:
+        seconds = parse_instants(table, column)
+        yield seconds[seconds != NO_TIMESTAMP]
 
 
 def _read_samples(table: TableFile, columns: list[int], count: int) -> Iterator[list[pa.Array]]:
     """Yield up to `count` runs of consecutive rows; for CSV they include the first and last row."""
     if table.delimiter is None:
-        for group in _spread_indexes(len(read_statistics(table, columns[0])), count):
+        for group in _spread_indexes(table.metadata.num_row_groups, count):
             if chunk := next(table.read_row_groups(columns, [group]), None):
                 yield chunk
         return
-    size = table.path.stat().st_size - table.data_offset
+    size = table.end_offset - table.data_offset
     if size <= count * CSV_SAMPLE_BYTES:
         yield from table.read_chunks(columns)
         return

@@ -1,7 +1,7 @@
 """Time zone lookup, and inference of a zone from the offsets of timestamps."""
 
 from collections.abc import Iterable, Iterator
-from datetime import datetime
+from datetime import UTC, datetime
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
 from meshfl.errors import InputError
@@ -23,6 +23,10 @@ def load_zone(name: str) -> ZoneInfo:
         raise InputError(
             f"unknown time zone {name!r}; use an IANA name such as Europe/Zurich or UTC"
         ) from None
+
+
+def format_timestamp(timestamp: float) -> str:
+    return datetime.fromtimestamp(timestamp, UTC).isoformat()
 
 
 def get_offset_seconds(zone: ZoneInfo, timestamp: float) -> int:

@@ -1,0 +1,86 @@
+"""`meshfl import`."""
+
+from pathlib import Path
+from typing import Annotated
+
+from rich.console import Console
+from typer import Argument, Option
+
+from meshfl.data.importing.options import (
+    DecimalMark,
+    DuplicatePolicy,
+    ImportOptions,
+    IntervalLabel,
+    Unit,
+)
+
+
+def run_import(
+    files: Annotated[list[Path], Argument(help="CSV, Parquet or NEM12 meter exports.")],
+    output: Annotated[Path, Option("--output", "-o", help="Fleet directory to write.")],
+    device_column: Annotated[str | None, Option(help="Column that names the meter.")] = None,
+    timestamp_column: Annotated[str | None, Option(help="Column of timestamps or dates.")] = None,
+    time_column: Annotated[str | None, Option(help="Column of times of day, beside dates.")] = None,
+    value_column: Annotated[str | None, Option(help="Column of readings in a long table.")] = None,
+    channel_column: Annotated[
+        str | None, Option(help="Column of channels to sum per meter.")
+    ] = None,
+    subtract_channel: Annotated[
+        list[str] | None, Option(help="Channel that measures generation. Repeatable.")
+    ] = None,
+    ignore_column: Annotated[list[str] | None, Option(help="Column to skip. Repeatable.")] = None,
+    unit: Annotated[
+        Unit | None, Option(case_sensitive=False, help="Mean power, or energy per interval.")
+    ] = None,
+    time_zone: Annotated[
+        str | None,
+        Option(
+            "--time-zone", "--timezone", help="IANA zone of the fleet and of times without offset."
+        ),
+    ] = None,
+    day_first: Annotated[
+        bool | None, Option("--day-first/--month-first", help="How to read 01/02/2025.")
+    ] = None,
+    decimal: Annotated[DecimalMark | None, Option(help="Decimal mark of the readings.")] = None,
+    interval_label: Annotated[
+        IntervalLabel | None, Option(help="Which end of its interval a time labels.")
+    ] = None,
+    interval_minutes: Annotated[
+        int | None, Option(min=1, max=1440, help="Length of a reading's interval.")
+    ] = None,
+    duplicates: Annotated[
+        DuplicatePolicy, Option(help="Policy for different values at one timestamp.")
+    ] = DuplicatePolicy.ERROR,
+    devices: Annotated[Path | None, Option(help="Table of device_id, x and y in meters.")] = None,
+    links: Annotated[Path | None, Option(help="Table of mesh links: source, target.")] = None,
+    labels: Annotated[Path | None, Option(help="Table of device_id, label for evaluation.")] = None,
+    seed: Annotated[int, Option(min=0, help="Seed of the synthesized mesh.")] = 0,
+    overwrite: Annotated[bool, Option("--overwrite", help="Replace an existing fleet.")] = False,
+) -> None:
+    """Convert meter exports to a fleet. Columns and formats are detected where unambiguous."""
+    from meshfl.data.importing.importer import import_fleet
+
+    options = ImportOptions(
+        device_column=device_column,
+        timestamp_column=timestamp_column,
+        time_column=time_column,
+        value_column=value_column,
+        channel_column=channel_column,
+        subtract_channels=tuple(subtract_channel or ()),
+        ignore_columns=tuple(ignore_column or ()),
+        unit=unit,
+        time_zone=time_zone,
+        day_first=day_first,
+        decimal_mark=decimal,
+        interval_label=interval_label,
+        interval_minutes=interval_minutes,
+        duplicates=duplicates,
+        devices_path=devices,
+        links_path=links,
+        labels_path=labels,
+        seed=seed,
+        overwrite=overwrite,
+    )
+    with Console(stderr=True).status("Importing") as status:
+        summary = import_fleet(files, output, options, status.update)
+    print(f"Wrote {output}\n{summary.format_text()}")

@@ -1,0 +1,1 @@
+"""Converts meter exports to a fleet directory."""
