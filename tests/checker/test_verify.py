@@ -83,6 +83,7 @@ UNLINKED_HEAD = events.HeadSummary("c1", 5, 4, 3, "r4", "other", "m4")
 DEFECTS = {
     "vote_before_fsync": build_entries(events.Vote(4, "e4", "confirmed"), [1]) + build_epoch(4),
     "no_quorum": remove_events(build_epoch(4), events.Vote, [2, 3, 4]),
+    "undecided_commit": remove_events(build_epoch(4), events.Decide),
     "overstated_standing": build_boot(1, 3) + build_epoch(4),
     "stale_confirmation": build_boot(1, 1) + build_entries(events.Commit(2, "e2", "c1"), [1]),
     "epoch_decreased": build_entries(events.Commit(2, "e2", "c1"), [1]),
@@ -116,6 +117,11 @@ def test_defect_is_found_without_clocks_or_order_between_nodes(rule):
     verdict = verify_entries(replace(entry, time=-entry.time) for entry in entries)
     assert rule in get_rules(verdict)
     assert all(1 <= len(violation.counterexample) <= 2 for violation in verdict.violations)
+
+
+def test_votes_of_another_ballot_do_not_count():
+    entries = change_events(build_history(), events.Vote, ballot=(1, 1))
+    assert get_rules(verify_entries(entries, assume_complete=True)) == {"no_quorum"}
 
 
 def test_named_witness_must_have_stored_the_model():

@@ -20,10 +20,10 @@ class EpochLog:
         self._entries: dict[tuple[int, str], Entry] = {}
         for commit in evidence.commits.devices:
             self._entries[commit.epoch, commit.epoch_hash] = evidence.commits.get_entry(commit)
-        self._decisions: dict[str, Decide] = {}
+        self._decisions: dict[str, list[Decide]] = defaultdict(list)
         for decide in evidence.decisions.devices:
             self._entries[decide.epoch, decide.epoch_hash] = evidence.decisions.get_entry(decide)
-            self._decisions[decide.epoch_hash] = decide
+            self._decisions[decide.epoch_hash].append(decide)
         self.hashes = dict(sorted(self._entries))
         # In ascending order. An epoch is absent if its proposer's history is lost.
         self.records: dict[int, Propose] = {
@@ -40,7 +40,7 @@ class EpochLog:
                 self._findings.add_violation("P4", "epoch_fork", message, entry, other)
             self._check_parent(number, epoch_hash)
             if not self._is_formatted(number, epoch_hash):
-                self._check_quorum(number, epoch_hash, entry)
+                self._check_decisions(number, epoch_hash, entry)
         self._check_membership()
 
     def _is_formatted(self, number: int, epoch_hash: str) -> bool:
@@ -59,33 +59,39 @@ class EpochLog:
                 self._evidence.proposals.get_entry(record),
             )
 
-    def _find_voting_roster(self, number: int, epoch_hash: str) -> BitMap | None:
-        """Prefer the previous record's roster to the one that the proposer claims to have used."""
-        if parent := self.records.get(number - 1):
-            return expand_ranges(parent.roster)
-        if decide := self._decisions.get(epoch_hash):
-            return expand_ranges(decide.previous_roster)
-        return self._evidence.get_recorded_devices() if self._evidence.assume_complete else None
-
-    def _check_quorum(self, number: int, epoch_hash: str, entry: Entry) -> None:
-        roster = self._find_voting_roster(number, epoch_hash)
-        if roster is None:
-            self._findings.unverified_counts["quorums"] += 1
+    def _check_decisions(self, number: int, epoch_hash: str, entry: Entry) -> None:
+        for decide in self._decisions[epoch_hash]:
+            self._check_quorum(decide)
+        if self._decisions[epoch_hash]:
             return
+        record = self._proposals.get(epoch_hash)
+        roster = expand_ranges(record.roster if record else ())
+        may_be_lost = record is None or self._evidence.find_unrecorded_devices(roster, number)
+        if may_be_lost and not self._evidence.assume_complete:
+            self._findings.unverified_counts["quorums"] += 1
+        else:
+            message = f"a device committed a record as epoch {number} that no proposer decided"
+            self._findings.add_violation("P3", "undecided_commit", message, entry)
+
+    def _check_quorum(self, decide: Decide) -> None:
+        """Recount the ballot's votes, in the previous record's roster where that is known."""
+        parent = self.records.get(decide.epoch - 1)
+        roster = expand_ranges(parent.roster if parent else decide.previous_roster)
         confirmed, unconfirmed, empty = (
-            self._evidence.voters[epoch_hash, standing] & roster
+            self._evidence.voters[decide.epoch_hash, decide.ballot, standing] & roster
             for standing in ("confirmed", "unconfirmed", "empty")
         )
         if is_quorum(len(roster), confirmed, unconfirmed, empty):
             return
-        unrecorded = self._evidence.find_unrecorded_devices(roster, number)
+        unrecorded = self._evidence.find_unrecorded_devices(roster, decide.epoch)
         if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty):
             self._findings.unverified_counts["quorums"] += 1
             return
         message = (
-            f"epoch {number} was committed with {len(confirmed)} confirmed, {len(unconfirmed)} "
+            f"epoch {decide.epoch} was decided with {len(confirmed)} confirmed, {len(unconfirmed)} "
             f"unconfirmed and {len(empty)} empty voters of a roster of {len(roster)}"
         )
+        entry = self._evidence.decisions.get_entry(decide)
         self._findings.add_violation("P4", "no_quorum", message, entry)
 
     def _check_membership(self) -> None:

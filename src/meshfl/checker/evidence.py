@@ -10,6 +10,7 @@ from pyroaring import BitMap
 from meshfl.protocol.history import Commit, Decide, Entry, Propose, Save, Serve
 
 EventT = TypeVar("EventT")
+Ballot = tuple[int, int]
 
 
 class EventIndex(Generic[EventT]):
@@ -55,8 +56,8 @@ class Evidence:
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()
         self.saves: EventIndex[Save] = EventIndex()
-        # Keyed by (epoch hash, standing).
-        self.voters: dict[tuple[str, str], BitMap] = defaultdict(BitMap)
+        # Keyed by (epoch hash, ballot, standing).
+        self.voters: dict[tuple[str, Ballot, str], BitMap] = defaultdict(BitMap)
         # The devices on which each model hash has been durable.
         self.model_holders: dict[str, BitMap] = defaultdict(BitMap)
 

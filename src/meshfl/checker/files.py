@@ -3,28 +3,37 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from io import BytesIO
+from itertools import zip_longest
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
+from meshfl.client.results import RESULTS_SUFFIX, is_results_archive, read_results
 from meshfl.errors import InputError
 from meshfl.protocol.history import Boot, Commit, Entry
 
-HISTORY_PATTERN = "*.jsonl"
+HISTORY_PATTERNS = ("*.jsonl", f"*{RESULTS_SUFFIX}")
 ENTRY_PREFIX = b'{"time"'
 ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
 
-def find_files(paths: Iterable[Path | str], pattern: str) -> list[Path]:
-    """Return the given files and the files matching `pattern` under the given directories."""
+def find_files(paths: Iterable[Path | str], *patterns: str) -> list[Path]:
+    """Return the given files and the files matching `patterns` under the given directories."""
     files: dict[Path, Path] = {}
     for path in map(Path, paths):
         if not path.exists():
             raise InputError(f"{path} does not exist; pass an existing file or directory")
-        for file in sorted(path.rglob(pattern)) if path.is_dir() else [path]:
+        matches = (file for pattern in patterns for file in path.rglob(pattern))
+        for file in sorted(matches) if path.is_dir() else [path]:
             if file.is_file():
                 files.setdefault(file.resolve(), file)
     return list(files.values())
+
+
+def open_history(path: Path) -> BinaryIO:
+    return BytesIO(read_results(path).history) if is_results_archive(path) else path.open("rb")
 
 
 def decode_entry(line: bytes) -> Entry | None:
@@ -37,7 +46,7 @@ def decode_entry(line: bytes) -> Entry | None:
 def read_history(path: Path) -> Iterator[Entry]:
     """Yield the entries of a file. A crash may have torn its last line, or one before a Boot."""
     torn_line_number = 0
-    with path.open("rb") as file:
+    with open_history(path) as file:
         for line_number, line in enumerate(file, 1):
             entry = decode_entry(line)
             if entry is None:
@@ -61,21 +70,26 @@ def read_history(path: Path) -> Iterator[Entry]:
 def order_histories(paths: Iterable[Path]) -> list[Path]:
     """Drop earlier copies of a file, and order the files of one node by epoch, not by clock."""
     longest: dict[tuple[str, float], Path] = {}
-    for path in sorted(paths, key=lambda path: path.stat().st_size):
+    for path in paths:
         if first_entry := next(read_history(path), None):
-            key = first_entry.node, first_entry.time
-            if key in longest and not path.read_bytes().startswith(longest[key].read_bytes()):
-                raise InputError(
-                    f"{longest[key]} and {path} are different histories of one start of "
-                    f"{first_entry.node}; pass the histories of one run"
-                )
-            longest[key] = path
+            # Result archives round times to milliseconds.
+            key = first_entry.node, round(first_entry.time * 1000)
+            longest[key] = choose_longer_copy(longest[key], path) if key in longest else path
     file_counts = Counter(node for node, _ in longest)
     sort_keys = {
         path: (node, find_first_confirmation(path) if file_counts[node] > 1 else 0)
         for (node, _), path in longest.items()
     }
     return sorted(sort_keys, key=sort_keys.__getitem__)
+
+
+def choose_longer_copy(first: Path, second: Path) -> Path:
+    for first_entry, second_entry in zip_longest(read_history(first), read_history(second)):
+        if first_entry is None or second_entry is None:
+            return second if first_entry is None else first
+        if first_entry.event != second_entry.event:
+            raise InputError(f"{first} and {second} are of different runs; verify one at a time")
+    return first
 
 
 def find_first_confirmation(path: Path) -> float:

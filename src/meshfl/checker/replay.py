@@ -131,7 +131,7 @@ class NodeReplay:
         if overstated and event.standing != "empty":
             message = f"voted as {event.standing}, which no commit since its start justifies"
             self._report("P2", "overstated_standing", overstated.min(), message, entry)
-        self._evidence.voters[event.epoch_hash, event.standing] |= devices
+        self._evidence.voters[event.epoch_hash, event.ballot, event.standing] |= devices
 
     def _apply_commit(self, entry: Entry, event: history.Commit) -> None:
         self._evidence.commits.add_entry(event, entry)

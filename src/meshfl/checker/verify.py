@@ -13,7 +13,7 @@ from pathlib import Path
 
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
-from meshfl.checker.files import HISTORY_PATTERN, find_files, order_histories, read_history
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, order_histories, read_history
 from meshfl.checker.liveness import check_connected_lag, check_recovery
 from meshfl.checker.replay import NodeReplay
 from meshfl.checker.verdict import Findings, Status, Verdict
@@ -30,8 +30,8 @@ def verify_histories(
     faults_end_time: float | None = None,
     assume_complete: bool = False,
 ) -> Verdict:
-    """Check history files, and the `*.jsonl` files under directories. See `verify_entries`."""
-    files = order_histories(find_files(paths, HISTORY_PATTERN))
+    """Check history files, result archives and directories of them. See `verify_entries`."""
+    files = order_histories(find_files(paths, *HISTORY_PATTERNS))
     entries = chain.from_iterable(map(read_history, files))
     try:
         return verify_entries(

@@ -71,7 +71,7 @@ def check_chains(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
 
 def is_extension(old: HeadSummary, old_epoch: int, new: HeadSummary, new_epoch: int) -> bool:
     """Return whether `new` can follow `old`, at one round per epoch at most."""
-    if new == old:
+    if (new.record_hash, get_identity(new)) == (old.record_hash, get_identity(old)):
         return True
     round_count = new.round - old.round
     is_linked = round_count > 1 or new.parent_hash == old.record_hash

@@ -13,7 +13,9 @@ from meshfl.checker.verify import verify_histories
 def run_verify(
     histories: Annotated[
         list[Path],
-        typer.Argument(metavar="HISTORY...", help="History files, or directories with *.jsonl."),
+        typer.Argument(
+            metavar="HISTORY...", help="Histories (*.jsonl), result archives (*.xz) or directories."
+        ),
     ],
     faults_end_time: Annotated[
         float | None,
