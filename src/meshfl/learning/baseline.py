@@ -19,13 +19,18 @@ from meshfl.learning.window import Floats, LoadWindow, draw_private_noise
 DAY_TYPE_COUNT = 2
 BLEND_SIZE = 2
 MIN_PRIOR_DAYS = 0.05
-MAX_PRIOR_DAYS = 40.0
-# A slot of a device's profile leaves the device only as a mean of at least this many readings.
-MIN_PROFILE_READINGS = 3
+# Weather that devices share inflates the estimate of `prior_days`, hence the low bound.
+MAX_PRIOR_DAYS = 2.0
+# A device shares the profile of a day type once it has this many days of that type.
+MIN_PROFILE_DAYS = 1.5
+# Deviation of the noise on a slot's sum, in deviations of one reading. It grows to the square root
+# of the number of readings.
+MIN_PROFILE_NOISE = 2.0
 MAX_PROFILE_LOAD = 8.0
 _MEMORY_DAYS = 28.0
 _RECENT_MEMORY_DAYS = 2.0
 _FIRST_WEEKEND_DAY = 5
+_WEAK_PRIOR = np.full(DAY_TYPE_COUNT, MIN_PRIOR_DAYS, np.float32)
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,7 +48,7 @@ class BaselineTerms:
 
 
 def compute_baseline_terms(
-    window: LoadWindow, profile: Floats | None = None, prior_days: float = MIN_PRIOR_DAYS
+    window: LoadWindow, profile: Floats | None = None, prior_days: Floats = _WEAK_PRIOR
 ) -> BaselineTerms:
     """Without a cluster `profile`, [day type, slot], the mean of all other days replaces it."""
     calendar = window.calendar
@@ -51,22 +56,19 @@ def compute_baseline_terms(
         calendar.first_weekday, calendar.day_count, window.is_training
     )
     observed = calendar.fold_series(window.observed)
-    loads = calendar.fold_series(window.loads)
-    if profile is None:
-        prior = _average_days(any_day, loads * observed, observed, 1e-6)
-    else:
-        prior = profile[_get_day_types(calendar.weekdays)]
-    residuals = (loads - prior) * observed
-    own_mean = _average_days(same_type, residuals, observed, prior_days)
+    loads = calendar.fold_series(window.loads * window.observed)
+    day_types = _get_day_types(calendar.weekdays)
+    prior = any_day @ loads / (any_day @ observed + 1e-6) if profile is None else profile[day_types]
+    day_weights = prior_days[day_types, None].repeat(calendar.slot_count, axis=1)
+    mean = same_type @ loads
+    mean += day_weights * prior
+    mean /= same_type @ observed + day_weights
     weights = blend_kernels @ observed[:, None]
-    deviations = blend_kernels @ residuals[:, None] - own_mean[:, None] * weights
-    deviations /= weights + np.float32(0.05)
-    return BaselineTerms(calendar.unfold_grid(prior + own_mean), calendar.unfold_grid(deviations))
-
-
-def _average_days(kernel: Floats, values: Floats, observed: Floats, zero_days: float) -> Floats:
-    """Return weighted means over days, in which `zero_days` extra days have the value 0."""
-    return np.asarray(kernel @ values / (kernel @ observed + np.float32(zero_days)), np.float32)
+    deviations = blend_kernels @ loads[:, None]
+    deviations -= mean[:, None] * weights
+    weights += MIN_PRIOR_DAYS
+    deviations /= weights
+    return BaselineTerms(calendar.unfold_grid(mean), calendar.unfold_grid(deviations))
 
 
 def _get_day_types(weekdays: NDArray[np.int64]) -> NDArray[np.intp]:
@@ -118,31 +120,35 @@ def compute_profile_statistics(window: LoadWindow) -> Floats:
     means = (membership @ (loads * observed) / np.maximum(counts, 1)).clip(
         -MAX_PROFILE_LOAD, MAX_PROFILE_LOAD
     )
-    is_shared = counts.min(axis=2) >= MIN_PROFILE_READINGS
+    is_shared = (counts.mean(axis=2) >= MIN_PROFILE_DAYS) & counts.all(axis=2)
     day_counts = counts.mean(axis=2) * is_shared
     deviations = (loads - means[:, day_types]) * observed
     degrees_of_freedom = np.maximum(np.maximum(counts - 1, 0).sum(axis=(1, 2)), 1)
-    spreads = np.sqrt(np.square(deviations).sum(axis=(1, 2)) / degrees_of_freedom)
-    day_variances = _measure_roughness(deviations).sum(axis=1) * slot_count / degrees_of_freedom
+    day_variances = _compute_mean_square(deviations).sum(axis=1) * slot_count / degrees_of_freedom
 
     noise = draw_private_noise(loads, DAY_TYPE_COUNT * slot_count).reshape(means.shape)
-    noised = means + noise * spreads[:, None, None] * np.sqrt(3 / np.maximum(counts, 1))
+    noise *= np.sqrt(3 * day_variances[:, None, None] * np.maximum(counts, MIN_PROFILE_NOISE**2))
+    noised = means + noise / np.maximum(counts, 1)
     # Erratic devices count less, which also bounds the variance terms.
-    roughness = _measure_roughness(means)
-    trust = 1 / np.maximum(day_variances + roughness.max(axis=1), 1)
+    mean_squares = _compute_mean_square(means)
+    trust = 1 / np.maximum(day_variances + mean_squares.max(axis=1), 3)
     weights = day_counts * trust[:, None]
     type_weights = is_shared.sum(axis=1) * trust
-    variance_terms = [(weights * roughness).sum(axis=1), type_weights * day_variances, type_weights]
+    variance_terms = [
+        (weights * mean_squares).sum(axis=1),
+        type_weights * day_variances,
+        type_weights,
+    ]
     sums = (noised * weights[:, :, None]).reshape(device_count, -1)
     return np.concatenate([sums, weights, np.transpose(variance_terms)], axis=1, dtype=np.float32)
 
 
-def solve_profile(statistics: Floats) -> tuple[Floats, float] | None:
+def solve_profile(statistics: Floats) -> tuple[Floats, Floats] | None:
     """Return the cluster's profile and `prior_days`, or None if no device shared a mean day.
 
     `prior_days` is the ratio of the variance between a device's days to that between devices.
     """
-    sums, weights, (total_roughness, sampling_variance, type_weight) = np.split(
+    sums, weights, (total_square, sampling_variance, type_weight) = np.split(
         statistics, [-3 - DAY_TYPE_COUNT, -3]
     )
     if not weights.sum() > 0:
@@ -151,14 +157,11 @@ def solve_profile(statistics: Floats) -> tuple[Floats, float] | None:
     # A day type that no device shared takes the profile of the other.
     sources = np.where(weights > 0, np.arange(DAY_TYPE_COUNT), weights.argmax())
     profile = sums[sources] / weights[sources, None]
-    excess_variance = total_roughness - weights @ _measure_roughness(profile) - sampling_variance
+    excess_variance = total_square - weights @ _compute_mean_square(profile) - sampling_variance
     device_variance = max(excess_variance / weights.sum(), 1e-12)
     prior_days = sampling_variance / type_weight / device_variance
-    max_prior_days = MAX_PRIOR_DAYS if weights.all() else MIN_PRIOR_DAYS
-    return profile, float(np.clip(prior_days, MIN_PRIOR_DAYS, max_prior_days))
+    return profile, np.clip(prior_days * (weights > 0), MIN_PRIOR_DAYS, MAX_PRIOR_DAYS)
 
 
-def _measure_roughness(days: Floats) -> Floats:
-    """Return the mean squared change over two slots, which ignores the level of a day."""
-    changes = days[..., 2:] - days[..., :-2]
-    return np.asarray(np.vecdot(changes, changes) / max(changes.shape[-1], 1))
+def _compute_mean_square(days: Floats) -> Floats:
+    return np.asarray(np.vecdot(days, days) / days.shape[-1])

@@ -29,13 +29,11 @@ PROFILE_INTERVAL_ROUNDS = 16
 MAX_BLEND_NORM = 0.5
 MAX_AUTOCOVARIANCE_NORM = 4.0
 MAX_OUTPUT_NORM = 8.0
-# Newton steps that a device takes alone before it computes its first statistics.
-LOCAL_STEP_COUNT = 2
-LOCAL_STEP_STRIDE = 3
-LOCAL_DAMPING = 0.02
-CLUSTER_DAMPING = 1e-3
+BLEND_DAMPING = 0.02
+OUTPUT_DAMPING = 1e-3
 # The `moments` tensor holds the profile's unit, prior_days, the blend and the autocovariances.
-_BLEND = slice(2, 2 + BLEND_SIZE)
+_PRIOR_DAYS = slice(1, 1 + DAY_TYPE_COUNT)
+_BLEND = slice(_PRIOR_DAYS.stop, _PRIOR_DAYS.stop + BLEND_SIZE)
 _AUTOCOVARIANCES = slice(_BLEND.stop, None)
 
 
@@ -88,12 +86,9 @@ class LinearModel(ForecastModel):
             features = stages.builder.build_features(block)
             errors = targets[:, block] - window.loads[:, None]
             errors -= weights.astype(np.float32) @ features
-            local_step_count = LOCAL_STEP_COUNT if _is_initial(parameters) else 0
-            statistics.append(
-                _compute_output_statistics(
-                    features, errors, is_target[:, block], origin_weights, local_step_count
-                )
-            )
+            errors *= is_target[:, block]
+            layer = regression.compute_newton_statistics(features, errors, origin_weights)
+            statistics.append(clip_rows(pack_statistics(*layer), MAX_OUTPUT_NORM))
         if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
             statistics.append(baseline.compute_profile_statistics(window))
         return np.concatenate(statistics, axis=1)
@@ -114,13 +109,16 @@ class LinearModel(ForecastModel):
         blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
 
         moments = parameters["moments"].copy()
-        moments[_BLEND] = solve_step(*unpack_statistics(blend, BLEND_SIZE), LOCAL_DAMPING)[0]
+        moments[_BLEND] = solve_step(*unpack_statistics(blend, BLEND_SIZE), BLEND_DAMPING)[0].clip(
+            0, 1
+        )
         moments[_AUTOCOVARIANCES] = autocovariances
         for weights, layer in zip(output, layers, strict=True):
-            weights += solve_step(*unpack_statistics(layer, feature_count), CLUSTER_DAMPING)
+            step = solve_step(*unpack_statistics(layer, feature_count), OUTPUT_DAMPING)
+            weights += regression.RELAXATION * step
         quantized_profile = parameters["profile"]
         if len(profile) and (solution := baseline.solve_profile(profile)):
-            loads, moments[1] = solution
+            loads, moments[_PRIOR_DAYS] = solution
             moments[0] = max(np.abs(loads).max() / 127, 1e-9)
             quantized_profile = np.rint(loads / moments[0])
         return {"profile": quantized_profile, "moments": moments, "output": output}
@@ -140,7 +138,7 @@ def run_stages(
     """Run the stages that precede the output layer."""
     moments = parameters["moments"]
     is_initial = _is_initial(parameters)
-    profile_unit, prior_days = moments[:2]
+    profile_unit, prior_days = moments[0], moments[_PRIOR_DAYS]
     if profile_unit > 0:
         profile = parameters["profile"] * profile_unit
         terms = baseline.compute_baseline_terms(window, profile, prior_days)
@@ -154,7 +152,7 @@ def run_stages(
             clip_rows(pack_statistics(gram, products) * device_weights, MAX_BLEND_NORM)
         )
         if is_initial:
-            blend = solve_step(gram, products, LOCAL_DAMPING)[:, 0].clip(0, 1)
+            blend = solve_step(gram, products, BLEND_DAMPING)[:, 0].clip(0, 1)
     expected_loads = terms.apply_blend(blend)
     anomalies = window.loads - expected_loads[:, : -window.horizon]
     window.fill_gaps(anomalies)
@@ -183,22 +181,3 @@ def _compute_blend_statistics(
     products = np.vecdot(observed_changes[:, :, None], changes[:, None, :-1])
     total_errors = np.abs(observed_changes[:, -1]).sum(axis=1, keepdims=True)
     return products[:, :-1], products[:, -1:], 1 / (total_errors + np.float32(1e-3 * step_count))
-
-
-def _compute_output_statistics(
-    features: Floats,
-    errors: Floats,
-    is_target: Floats,
-    origin_weights: Floats,
-    local_step_count: int,
-) -> Floats:
-    """Return a quadratic model of the loss, expanded after `local_step_count` local steps."""
-    errors *= is_target
-    offset = np.zeros((len(errors), errors.shape[1], features.shape[1]), np.float32)
-    for _ in range(local_step_count):
-        statistics = regression.compute_newton_statistics(features, errors, origin_weights)
-        step = solve_step(*statistics, LOCAL_DAMPING)
-        errors -= (step @ features) * is_target
-        offset += step
-    curvature, descent = regression.compute_newton_statistics(features, errors, origin_weights)
-    return clip_rows(pack_statistics(curvature, descent + offset @ curvature), MAX_OUTPUT_NORM)

@@ -10,6 +10,8 @@ from meshfl.learning.window import Floats
 # The loss is quadratic for errors under this fraction of the device's mean absolute error.
 SMOOTHING_FRACTION = 0.2
 MIN_SMOOTHING = 1e-3
+# The reweighted curvature bounds the true one from above, so any step multiple under 2 descends.
+RELAXATION = 1.6
 
 
 def compute_newton_statistics(
