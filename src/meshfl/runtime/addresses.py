@@ -15,6 +15,7 @@ from meshfl.errors import InputError
 from meshfl.runtime.files import PRIVATE_FILE_MODE
 
 LOOPBACK_HOST = "127.0.0.1"
+LISTEN_BACKLOG = 1024
 # Below the ephemeral ranges of Linux (from 32768) and macOS (from 49152).
 DEFAULT_PORTS = range(12000, 32000)
 
@@ -57,7 +58,7 @@ def parse_address(text: str) -> Address:
 def open_listener(address: Address) -> socket.socket:
     family = socket.AF_INET6 if address.is_ipv6 else socket.AF_INET
     try:
-        return socket.create_server(tuple(address), family=family, backlog=1024)
+        return socket.create_server(tuple(address), family=family, backlog=LISTEN_BACKLOG)
     except OSError as error:
         raise InputError(
             f"cannot listen on {address}: {error.strerror}; "

@@ -8,6 +8,7 @@ import socket
 import sys
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from functools import partial
 from http import HTTPStatus
 from typing import Annotated, TypeVar
 
@@ -24,7 +25,7 @@ from meshfl.host.archive import read_model
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 from meshfl.runtime import views
-from meshfl.runtime.addresses import parse_address
+from meshfl.runtime.addresses import LISTEN_BACKLOG, parse_address
 from meshfl.runtime.assembly import Forecasting, Node
 from meshfl.runtime.store import CorruptStoreError
 
@@ -49,25 +50,44 @@ class SummaryQuery(Struct):
     devices: bool = False
 
 
+class RedactingRequestHandler(web.RequestHandler):
+    """aiohttp would log and echo the bytes of a malformed request, which can be readings."""
+
+    def log_exception(self, *args: object, **kwargs: object) -> None:
+        logger.debug("an HTTP connection failed")
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = HTTPStatus.INTERNAL_SERVER_ERROR,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        return super().handle_error(request, status, None, "malformed HTTP request")
+
+
 async def serve_api(node: Node, listening_socket: socket.socket) -> None:
     """Serve until cancelled."""
-    api = NodeApi(node)
-    # aiohttp would log the bytes of a malformed request, which can be readings.
-    silent_logger = logging.Logger("aiohttp", logging.CRITICAL)
-    runner = web.AppRunner(
-        api.build_application(),
-        access_log=None,
-        logger=silent_logger,
+    api, loop = NodeApi(node), asyncio.get_running_loop()
+    runner = web.AppRunner(api.build_application(), shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS)
+    await runner.setup()
+    assert runner.server is not None
+    create_handler = partial(
+        RedactingRequestHandler,
+        runner.server,
+        loop=loop,
+        access_log=logging.Logger("disabled", logging.CRITICAL),
         auto_decompress=False,
         keepalive_timeout=IDLE_TIMEOUT_SECONDS,
-        shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
     )
-    await runner.setup()
+    tls_context = node.credentials.api_context if api.is_remote else None
+    server = await loop.create_server(
+        create_handler, sock=listening_socket, ssl=tls_context, backlog=LISTEN_BACKLOG
+    )
     try:
-        tls_context = node.credentials.api_context if api.is_remote else None
-        await web.SockSite(runner, listening_socket, ssl_context=tls_context, backlog=1024).start()
         await asyncio.Event().wait()
     finally:
+        server.close()
         await runner.cleanup()
 
 

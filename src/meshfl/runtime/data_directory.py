@@ -76,8 +76,8 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
     """Lock a data directory and open its stores. An absent store is created blank."""
     with (
         _create_and_lock(path),
-        _open_store(path / STATE_FILE, identity) as state,
-        _open_store(path / READINGS_FILE, identity) as readings,
+        open_store(path / STATE_FILE, identity) as state,
+        open_store(path / READINGS_FILE, identity) as readings,
     ):
         for store in (state, readings):
             if read_identity(store) is None:
@@ -94,7 +94,8 @@ def _create_and_lock(path: Path) -> Iterator[None]:
         yield
 
 
-def _open_store(path: Path, identity: Identity) -> SqliteStore:
+def open_store(path: Path, identity: Identity) -> SqliteStore:
+    """Open and verify one store of a locked directory. A corrupt store is set aside."""
     try:
         with ExitStack() as cleanup:
             store = cleanup.enter_context(SqliteStore(path))
@@ -119,7 +120,8 @@ def _check_identity(path: Path, encoded_owner: bytes | None, expected: Identity)
         raise InputError(
             f"{path.parent} belongs to {owner.node} of fleet {owner.fleet_id}, not to "
             f"{expected.node} of fleet {expected.fleet_id}; pass this node's own data directory "
-            "with --data-dir, or an empty one to rejoin as a replacement"
+            "with --data-dir, or an empty one to rejoin as a replacement; after a recovery, "
+            "convert it with `meshfl recover --rejoin`"
         )
 
 

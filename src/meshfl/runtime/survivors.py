@@ -20,10 +20,10 @@ from meshfl.runtime.data_directory import (
     READINGS_FILE,
     STATE_FILE,
     Identity,
+    open_store,
     read_identity,
     write_identity,
 )
-from meshfl.runtime.data_directory import open_store
 from meshfl.runtime.export import open_snapshot
 from meshfl.runtime.files import lock_directory
 from meshfl.runtime.registry import OperatorState

@@ -1,0 +1,126 @@
+"""Runs the nodes of a small fleet as real processes."""
+
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from datetime import timedelta
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+from typer.testing import CliRunner
+
+from meshfl.checker.verify import verify_histories
+from meshfl.cli.main import build_application
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import Reading
+from meshfl.data.synthetic import generate_fleet
+from meshfl.runtime.config import read_node_list
+from meshfl.runtime.fault_commands import encode_command
+
+TIMEOUT_SECONDS = 30
+
+
+def wait_until(condition):
+    """Return the first true result of `condition`. A failed request counts as false."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(NodeError):
+            if result := condition():
+                return result
+        time.sleep(0.05)
+    raise AssertionError(f"the condition still gives {condition()!r} after {TIMEOUT_SECONDS} s")
+
+
+def run_command(*arguments):
+    """Run a command in this process."""
+    application = build_application(arguments[:1])
+    return CliRunner().invoke(application, list(map(str, arguments)), catch_exceptions=False)
+
+
+def get_metric(client, name, **labels):
+    families = text_string_to_metric_families(client.send_request("GET", "/metrics").decode())
+    samples = (sample for family in families for sample in family.samples)
+    return next((s.value for s in samples if s.name == name and s.labels == labels), None)
+
+
+def post_next_reading(client, device_id, load_kw=12.5):
+    """Post the reading that follows the device's newest, and return its timestamp."""
+    timestamp = client.get_forecast(device_id).origin + timedelta(minutes=15)
+    client.post_readings(device_id, [Reading(timestamp, load_kw)])
+    return timestamp
+
+
+class ProcessFleet:
+    def __init__(self, directory, device_count, node_count):
+        self.directory, self.state = directory, directory / "state"
+        self.processes = {}
+        # One cluster, so that 3 members remain to save a version while a node is down.
+        generate_fleet(directory / "fleet", device_count, days=7, scenario="uniform")
+        arguments = ["--state", self.state, "--nodes", node_count, "--round-interval", 0.5]
+        assert run_command("init", directory / "fleet", *arguments).exit_code == 0
+
+    def get_entry(self, node):
+        return next(entry for entry in read_node_list(self.state) if entry.name == f"node-{node}")
+
+    def get_client(self, node):
+        return NodeClient(self.get_entry(node).api_url, timeout_seconds=TIMEOUT_SECONDS)
+
+    def get_directory(self, node):
+        return Path(self.get_entry(node).config).parent
+
+    def get_device_id(self, node):
+        return wait_until(self.get_client(node).list_devices)[0].device_id
+
+    def read_log(self, node):
+        return (self.directory / f"node-{node}.log").read_text()
+
+    def start_node(self, node, *options, config=None):
+        command = [sys.executable, "-m", "meshfl", "node", config or self.get_entry(node).config]
+        command += ["--history", self.directory / f"node-{node}.jsonl", "--fault-control", *options]
+        with (self.directory / f"node-{node}.log").open("ab") as log:
+            process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log, bufsize=0)
+        assert node not in self.processes or self.processes[node].poll() is not None
+        self.processes[node] = process
+
+    def start_all(self):
+        for node in range(len(read_node_list(self.state))):
+            self.start_node(node)
+        self.wait_for_new_version(*self.processes)
+
+    def wait_for_exit(self, node):
+        self.processes[node].stdin.close()
+        return self.processes[node].wait(TIMEOUT_SECONDS)
+
+    def stop_node(self, node):
+        self.processes[node].terminate()
+        assert self.wait_for_exit(node) == 0
+
+    def send_command(self, node, command):
+        self.processes[node].stdin.write(encode_command(command))
+
+    def wait_for_new_version(self, *nodes):
+        """Wait until all devices of `nodes` serve a version that did not exist at the call."""
+        clients = [self.get_client(node) for node in nodes]
+        epoch = max(wait_until(client.get_fleet).epoch for client in clients)
+        wait_until(
+            lambda: all(
+                device.serving and device.serving.version > epoch + 1
+                for client in clients
+                for device in client.list_devices()
+            )
+        )
+
+    def check_histories(self):
+        for node, process in self.processes.items():
+            if process.poll() is None:
+                self.stop_node(node)
+            assert "Traceback" not in self.read_log(node)
+        verdict = verify_histories(sorted(self.directory.glob("*.jsonl")))
+        assert verdict.passed, verdict.format_text()
+
+    def close(self):
+        for node, process in self.processes.items():
+            process.kill()
+            self.wait_for_exit(node)
+            print(f"Log of node-{node}:\n{self.read_log(node)[-3000:]}")

@@ -1,0 +1,111 @@
+"""Faults of processes, links and disks on real nodes."""
+
+import resource
+import shutil
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from meshfl.client.node import NodeError
+from meshfl.faults.actions import NodeConditions
+from meshfl.faults.links import LinkConditions
+from meshfl.runtime.fault_commands import (
+    ApplyConditions,
+    BlockPeers,
+    LosePower,
+    StartDevices,
+    StopDevices,
+)
+from meshfl.runtime.options import ExitCode
+from tests.runtime.harness import get_metric, post_next_reading, wait_until
+
+
+def test_node_rejoins_with_the_same_a_corrupt_and_a_blank_disk(create_fleet):
+    fleet = create_fleet(9, 3)
+    fleet.start_all()
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    data_directory = fleet.get_directory(0) / "data"
+    saved_version = wait_until(client.list_versions)[0]
+    timestamp = post_next_reading(client, device_id)
+    fleet.send_command(0, LosePower())
+    assert fleet.wait_for_exit(0) == -signal.SIGKILL
+    fleet.wait_for_new_version(1, 2)
+    fleet.start_node(0)
+    fleet.wait_for_new_version(0, 1)
+    assert client.get_forecast(device_id).origin == timestamp
+
+    fleet.processes[0].send_signal(signal.SIGINT)
+    assert fleet.wait_for_exit(0) == ExitCode.STOPPED
+    store_path = data_directory / "state.sqlite"
+    store_path.write_bytes(store_path.read_bytes().replace(b"host/state/", b"host/stale/"))
+    fleet.start_node(0)
+    fleet.wait_for_new_version(0, 1)
+    assert len(list(data_directory.glob("corrupt-*/state.sqlite"))) == 1
+    assert client.get_forecast(device_id).origin == timestamp
+    assert client.list_versions()[0] == saved_version
+
+    fleet.stop_node(0)
+    shutil.rmtree(data_directory)
+    fleet.start_node(0)
+    fleet.wait_for_new_version(0, 1)
+    fleet.check_histories()
+
+
+def test_fleet_outlasts_a_pause_a_one_way_block_and_stopped_devices(create_fleet):
+    fleet = create_fleet(9, 3)
+    fleet.start_all()
+    client = fleet.get_client(0)
+    fleet.processes[1].send_signal(signal.SIGSTOP)
+    wait_until(lambda: get_metric(client, "meshfl_peer_up", peer="node-1") == 0)
+    fleet.wait_for_new_version(0, 2)
+    fleet.processes[1].send_signal(signal.SIGCONT)
+    fleet.processes[1].stdin.close()
+    fleet.send_command(0, BlockPeers(send=["node-1", "node-2"]))
+    wait_until(lambda: {device.state for device in client.list_devices()} == {"paused"})
+    assert client.get_forecast(fleet.get_device_id(0)).stale
+    fleet.send_command(0, StopDevices([0]))
+    wait_until(lambda: get_metric(client, "meshfl_devices", state="stopped") == 1)
+    fleet.send_command(0, StartDevices([0], wipe=True))
+    conditions = NodeConditions(LinkConditions(duplication=0.2), clock_rate=1.5)
+    fleet.send_command(0, ApplyConditions(conditions))
+    fleet.send_command(0, BlockPeers())
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.check_histories()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs prlimit")
+def test_node_survives_failing_and_stalled_writes(create_fleet):
+    fleet = create_fleet(4, 1)
+    fleet.start_all()
+    client, device_id, pid = fleet.get_client(0), fleet.get_device_id(0), fleet.processes[0].pid
+    # With a file size limit of zero, the kernel fails every write: stores, history and log.
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    origin = client.get_forecast(device_id).origin
+    with pytest.raises(NodeError, match="503"):
+        post_next_reading(client, device_id)
+    wait_until(lambda: not client.is_ready())
+    assert client.get_forecast(device_id).origin == origin
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    origin = post_next_reading(client, device_id)
+    fleet.wait_for_new_version(0)
+
+    fleet.send_command(0, ApplyConditions(NodeConditions(write_delay_seconds=3600)))
+    fleet.send_command(0, StopDevices([3]))
+    wait_until(lambda: get_metric(client, "meshfl_devices", state="stopped"))
+    with ThreadPoolExecutor() as executor:
+        stalled_post = executor.submit(post_next_reading, client, device_id)
+        assert {client.get_forecast(device_id).origin for _ in range(20)} == {origin}
+        fleet.send_command(0, LosePower())
+        assert isinstance(stalled_post.exception(), NodeError)
+    fleet.wait_for_exit(0)
+    fleet.check_histories()
+
+
+def test_node_refuses_the_data_directory_of_another_node(create_fleet):
+    fleet = create_fleet(4, 2)
+    fleet.start_node(0, "--data-dir", fleet.get_directory(1) / "data")
+    assert fleet.wait_for_exit(0) == ExitCode.INVALID_CONFIGURATION
+    assert "belongs to node-1" in fleet.read_log(0)
