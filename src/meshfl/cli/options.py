@@ -80,10 +80,10 @@ FaultsOption = Annotated[
     Path | None, typer.Option("--faults", metavar="FILE", help="Fault schedule to apply.")
 ]
 ReportOption = Annotated[
-    Path | None,
-    typer.Option(
-        "--report", metavar="FILE", help="Write the run's report: JSON, or HTML for a *.html name."
-    ),
+    Path | None, typer.Option("--report", metavar="FILE", help="Write the run's report as JSON.")
+]
+HtmlOption = Annotated[
+    Path | None, typer.Option("--html", metavar="FILE", help="Write the run's report as HTML.")
 ]
 PredictionsOption = Annotated[
     Path | None,
@@ -139,14 +139,16 @@ def get_run_defaults(rounds: int | None, *, needs_held_out_range: bool) -> dict[
     }
 
 
-def check_outputs(settings: FleetSettings, report: Path | None, predictions: Path | None) -> None:
+def check_outputs(
+    settings: FleetSettings, report: Path | None, predictions: Path | None, html: Path | None = None
+) -> None:
     """Refuse, before a run starts, outputs that could not be written after it."""
     if predictions is not None and settings.train_fraction == 1:
         raise InputError(
             "--predictions needs a held-out range, but the fleet trains on all of its readings: "
             "use a --train-fraction below 1"
         )
-    for option, path in (("--report", report), ("--predictions", predictions)):
+    for option, path in (("--report", report), ("--predictions", predictions), ("--html", html)):
         if path is None:
             continue
         if path.is_dir():

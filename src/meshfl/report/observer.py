@@ -7,6 +7,7 @@ device that restarted counts again once it is confirmed, or after RECOVERY_ROUND
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,7 +51,8 @@ class CompletedRound:
     start_seconds: float
     elapsed_seconds: float
     connected_count: int
-    cluster_ids: frozenset[str]
+    # The highest round that those devices served, by cluster.
+    cluster_rounds: dict[str, int]
     # RunObserver.get_served_positions() at that time; kept for the first `snapshot_limit` rounds.
     served_positions: NDArray[np.int32] | None
 
@@ -118,6 +120,10 @@ class RunObserver:
         """Return the bytes that each device sent after the bootstrap."""
         return self._devices["byte_count"].copy()
 
+    def get_bytes_per_round(self) -> NDArray[np.float64]:
+        """Divide the byte counts by the completed rounds. An unfinished round adds bytes only."""
+        return self.get_byte_counts() / max(len(self.rounds), 1)
+
     def get_served_positions(self) -> NDArray[np.int32]:
         """Return the position in `versions` of the version each device served last, or -1."""
         return np.asarray(self._devices["version_number"] - 1)
@@ -126,9 +132,9 @@ class RunObserver:
         """Return when the last of a round's clusters reported it saved, or None if one has not."""
         current_ids = {head.cluster_id for head in self.heads}
         saved_seconds = []
-        for cluster_id in completed.cluster_ids:
+        for cluster_id, round_number in completed.cluster_rounds.items():
             saves = self.saves.get(cluster_id, ())
-            seconds = next((at for at, save in saves if save.round >= completed.round), None)
+            seconds = next((at for at, save in saves if save.round >= round_number), None)
             if seconds is not None:
                 saved_seconds.append(seconds)
             elif cluster_id in current_ids or not current_ids:
@@ -168,7 +174,7 @@ class RunObserver:
             case history.Save():
                 self.saves.setdefault(event.cluster_id, []).append((seconds, event))
             case history.Provision():
-                self._record_provision(entry, event)
+                self.provision_devices(entry.node, entry.devices, event.device_ids)
             case history.Start():
                 self._record_start(np.array(entry.devices, int), event)
             case history.Stop():
@@ -183,6 +189,17 @@ class RunObserver:
 
     def add_annotation(self, text: str, time: float) -> None:
         self.annotations.append((self._advance_clock(time), text))
+
+    def provision_devices(self, node: str, devices: list[int], device_ids: Sequence[str]) -> None:
+        missing_count = max(devices, default=-1) + 1 - self.device_count
+        if missing_count > 0:
+            # An enrolled device joins as a restarted one does.
+            enrolled = np.zeros(missing_count, _DEVICE_STATE)
+            enrolled["exclusions"], enrolled["has_started"] = _STOPPED, True
+            self._devices = np.concatenate([self._devices, enrolled])
+        self.topology.name_devices(devices, device_ids)
+        known = self.node_devices.get(node, np.empty(0, int))
+        self.node_devices[node] = np.union1d(known, np.array(devices, int))
 
     def stop_devices(self, devices: Indexes | list[int]) -> None:
         self._update_devices(devices, added=_STOPPED, cleared=_PAUSED, served_round=0)
@@ -211,17 +228,6 @@ class RunObserver:
         seconds = time - self.start_time
         self.elapsed_seconds = max(self.elapsed_seconds, seconds)
         return seconds
-
-    def _record_provision(self, entry: history.Entry, event: history.Provision) -> None:
-        missing_count = max(entry.devices, default=-1) + 1 - self.device_count
-        if missing_count > 0:
-            # An enrolled device joins as a restarted one does.
-            enrolled = np.zeros(missing_count, _DEVICE_STATE)
-            enrolled["exclusions"], enrolled["has_started"] = _STOPPED, True
-            self._devices = np.concatenate([self._devices, enrolled])
-        self.topology.name_devices(entry.devices, event.device_ids)
-        known = self.node_devices.get(entry.node, np.empty(0, int))
-        self.node_devices[entry.node] = np.union1d(known, np.array(entry.devices, int))
 
     def _record_start(self, devices: Indexes, event: history.Start) -> None:
         restarted = devices[self._devices["has_started"][devices]]
@@ -289,7 +295,8 @@ class RunObserver:
         exclusions = self._devices["exclusions"]
         exclusions &= 0xFF ^ _ISOLATED
         is_running = exclusions & (_STOPPED | _PAUSED) == 0
-        exclusions[self.topology.find_isolated_devices(is_running)] |= _ISOLATED
+        is_isolated = self.topology.find_isolated_devices(is_running, self.node_devices.values())
+        exclusions[is_isolated] |= _ISOLATED
         self.connected_count, self.ahead_count = self._count_devices(self._devices)
         self._is_topology_stale = False
 
@@ -313,6 +320,7 @@ class RunObserver:
         positions = self.get_served_positions()
         is_counted = self._devices["exclusions"] == 0
         counted = positions[is_counted & (self._devices["round"] >= self.completed_round)]
+        versions = sorted((self.versions[i] for i in np.unique(counted)), key=attrgetter("round"))
         previous_seconds = self.rounds[-1].elapsed_seconds if self.rounds else 0.0
         # A version is trained under the epoch that precedes it.
         training_epoch = self._round_epochs.get(self.completed_round, 0) - 1
@@ -321,6 +329,6 @@ class RunObserver:
             start_seconds=self._training_start_seconds.get(training_epoch, previous_seconds),
             elapsed_seconds=self.elapsed_seconds,
             connected_count=self.connected_count,
-            cluster_ids=frozenset(self.versions[i].cluster_id for i in np.unique(counted)),
+            cluster_rounds={version.cluster_id: version.round for version in versions},
             served_positions=positions if len(self.rounds) < self._snapshot_limit else None,
         )

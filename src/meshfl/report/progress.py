@@ -63,7 +63,7 @@ class ProgressDisplay:
                 refresh=True,
             )
         elif now - self._log_time >= STATUS_INTERVAL_SECONDS:
-            self._log_line(seconds, self._describe_status())
+            self.log_line(seconds, self._describe_status())
 
     def _log_events(self) -> None:
         observer = self._observer
@@ -77,9 +77,9 @@ class ProgressDisplay:
         self._logged_annotation_count = len(observer.annotations)
         self._logged_round_count = len(observer.rounds)
         for seconds, text in sorted(events, key=lambda event: event[0]):
-            self._log_line(seconds, text)
+            self.log_line(seconds, text)
 
-    def _log_line(self, seconds: float, text: str) -> None:
+    def log_line(self, seconds: float, text: str) -> None:
         self._log_time = time.monotonic()
         self._console.out(f"{seconds:8.1f} s  {text}", highlight=False)
 

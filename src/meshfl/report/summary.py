@@ -1,25 +1,24 @@
 """The report of a run, from either driver."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
+from meshfl.checker.verdict import Verdict
 from meshfl.data.fleet import Fleet
-from meshfl.errors import MeshflError
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.observer import RunObserver
+from meshfl.report.scoring import compute_adjusted_rand_index
+from meshfl.report.served import ModelReader, collect_served_models, pair_labels
 
 REPORT_FORMAT_VERSION = 1
 ERROR_NAMES = ("served", "cluster", "local", "global", "persistence")
 # Larger fleets are evaluated on a sample of this size, unless predictions are written.
 MAX_EVALUATED_DEVICES = 20_000
-
-# Returns the model with a hexadecimal hash, or None if no node holds it.
-ModelReader = Callable[[str], bytes | None]
 
 
 def write_outputs(
@@ -30,14 +29,23 @@ def write_outputs(
     *,
     report_path: Path | None,
     predictions_path: Path | None = None,
+    html_path: Path | None = None,
+    verdict: Verdict | None = None,
     extra_fields: Mapping[str, Any] | None = None,
 ) -> dict[str, Any]:
-    """Write the files of --report and --predictions, where given, and return the summary."""
+    """Write the files of --report, --predictions and --html, where given. Return the summary."""
     summary = build_summary(observer, fleet) | dict(extra_fields or {})
-    if report_path is not None or predictions_path is not None:
+    if verdict is not None:
+        summary["verdict"] = msgspec.to_builtins(verdict)
+    if report_path or predictions_path or html_path:
         summary |= evaluate_run(observer, fleet, settings, read_model, predictions_path)
     if report_path is not None:
         write_json_report(report_path, summary)
+    if html_path is not None:
+        from meshfl.report.page import render_page
+
+        page = render_page(summary, observer, fleet, settings, read_model, verdict)
+        html_path.write_text(page, encoding="utf-8")
     return summary
 
 
@@ -47,10 +55,11 @@ def write_json_report(path: Path, summary: Mapping[str, Any]) -> None:
 
 def build_summary(observer: RunObserver, fleet: Fleet) -> dict[str, Any]:
     """Return the report's fields that need no readings. Each error is None."""
-    byte_rates = observer.get_byte_counts() / max(len(observer.rounds), 1)
+    byte_rates = observer.get_bytes_per_round()
     wave_seconds: dict[str, list[float]] = {}
     for _, wave in observer.waves:
         wave_seconds.setdefault(wave.kind, []).append(wave.duration_seconds)
+    timeout_counts = Counter(wave.kind for _, wave in observer.waves if wave.timed_out)
     return {
         "format_version": REPORT_FORMAT_VERSION,
         "device_count": observer.device_count,
@@ -85,7 +94,8 @@ def build_summary(observer: RunObserver, fleet: Fleet) -> dict[str, Any]:
             [completed.elapsed_seconds - completed.start_seconds for completed in observer.rounds]
         ),
         "wave_seconds": {
-            kind: compute_percentiles(durations) | {"count": len(durations)}
+            kind: compute_percentiles(durations)
+            | {"count": len(durations), "timeout_count": timeout_counts[kind]}
             for kind, durations in wave_seconds.items()
         },
         "bytes_per_device_round": {
@@ -107,67 +117,26 @@ def evaluate_run(
     """Return the report's error fields; none without a held-out range or a served model."""
     from meshfl.report.evaluation import evaluate_models
 
-    served = collect_served_models(observer, observer.get_served_positions(), read_model)
-    if settings.train_fraction == 1 or not served:
+    if settings.train_fraction == 1 or not observer.versions:
         return {}
     evaluation = evaluate_models(
         fleet,
         settings,
-        served,
+        collect_served_models(observer, observer.get_served_positions(), read_model),
         predictions_path=predictions_path,
-        max_devices=MAX_EVALUATED_DEVICES if predictions_path is None else None,
+        max_devices=MAX_EVALUATED_DEVICES,
     )
-    return {"error": dict(evaluation.error)}
-
-
-def collect_served_models(
-    observer: RunObserver, served_positions: NDArray[np.int32], read_model: ModelReader
-) -> dict[int, tuple[str, bytes]]:
-    """Return the cluster identifier and the model of each fleet row that serves one."""
-    row_positions = get_row_positions(observer, served_positions)
-    rows = np.flatnonzero(row_positions >= 0)
-    models = {}
-    for position in np.unique(row_positions[rows]).tolist():
-        version = observer.versions[position]
-        model = read_model(version.model_hash)
-        if model is None:
-            raise MeshflError(
-                f"no data directory holds version {version.version} of cluster "
-                f"{version.cluster_id} (model {version.model_hash})"
-            )
-        models[position] = version.cluster_id, model
-    pairs = zip(rows.tolist(), row_positions[rows].tolist(), strict=True)
-    return {row: models[position] for row, position in pairs}
-
-
-def get_row_positions(
-    observer: RunObserver, served_positions: NDArray[np.int32]
-) -> NDArray[np.int32]:
-    """Reorder `served_positions` from device indexes to the rows of the fleet directory."""
-    indexes = observer.topology.row_indexes
-    return np.where(indexes >= 0, served_positions[indexes], -1)
-
-
-def get_row_clusters(observer: RunObserver) -> list[str | None]:
-    """Return the cluster of the version that each fleet row served last."""
-    # Position -1 selects the trailing None.
-    cluster_ids = [*(version.cluster_id for version in observer.versions), None]
-    positions = get_row_positions(observer, observer.get_served_positions())
-    return [cluster_ids[position] for position in positions.tolist()]
+    return {
+        "error": dict.fromkeys(ERROR_NAMES) | evaluation.error,
+        "error_by_cluster": evaluation.error_by_cluster,
+        "error_by_group": evaluation.error_by_group,
+        "evaluated_device_count": len(evaluation.device_errors.get("served", ())),
+    }
 
 
 def score_clusters(observer: RunObserver, fleet: Fleet) -> float | None:
     """Return the adjusted Rand index over the labeled devices that served a model, if any."""
-    from meshfl.report.scoring import compute_adjusted_rand_index
-
-    labels = fleet.load_labels()
-    if labels is None:
-        return None
-    pairs = [
-        (label, cluster_id)
-        for label, cluster_id in zip(labels, get_row_clusters(observer), strict=True)
-        if label is not None and cluster_id is not None
-    ]
+    pairs = pair_labels(observer, fleet)
     return compute_adjusted_rand_index(*zip(*pairs, strict=True)) if pairs else None
 
 
@@ -192,6 +161,8 @@ def format_summary(summary: Mapping[str, Any]) -> str:
         lines.append(
             f"Adjusted Rand index against the labels: {summary['adjusted_rand_index']:.3f}"
         )
+    if summary["bootstrap_seconds"] is not None:
+        lines.append(f"Bootstrap: {summary['bootstrap_seconds']:.2f} s")
     if summary["rounds"]:
         lines.append("Round: p50 {p50:.2f} s, p99 {p99:.2f} s".format(**summary["round_seconds"]))
         traffic = summary["bytes_per_device_round"]

@@ -1,6 +1,6 @@
 """The mesh as an observer sees it: device names, links and known cuts."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,11 +25,11 @@ class ObservedTopology:
         rows = np.array([self._rows_by_id.get(device_id, -1) for device_id in device_ids], int)
         self.row_indexes[rows[rows >= 0]] = np.array(indexes, int)[rows >= 0]
 
-    def find_isolated_devices(self, is_running: Mask) -> Mask:
+    def find_isolated_devices(self, is_running: Mask, node_devices: Iterable[Indexes]) -> Mask:
         """Return the running devices outside the largest component of the mesh.
 
         A device that no history has named yet relays as if it were running. A device that was
-        enrolled later has no known links, and is never isolated.
+        enrolled later has no known links; it is isolated if most of its node's other devices are.
         """
         from scipy.sparse import coo_array, csgraph
 
@@ -47,4 +47,10 @@ class ObservedTopology:
         largest = np.bincount(components[is_row_running], minlength=1).argmax()
         is_isolated = np.zeros_like(is_running)
         is_isolated[self.row_indexes[is_named & is_row_running & (components != largest)]] = True
+        is_enrolled = np.ones_like(is_running)
+        is_enrolled[self.row_indexes[is_named]] = False
+        for devices in node_devices if is_enrolled.any() else ():
+            running = devices[is_running[devices]]
+            others = running[~is_enrolled[running]]
+            is_isolated[running[is_enrolled[running]]] = 2 * is_isolated[others].sum() > len(others)
         return is_isolated

@@ -1,0 +1,144 @@
+"""Time to model of a generated fleet on real nodes of this machine, with default settings.
+
+The time runs from the first node's start until 99% of connected devices serve a saved model whose
+held-out error, without local correction, is within 3% of the central per-group reference for the
+fleet and within 10% for every true group. Accuracy is evaluated after the run.
+Exits 1 if that accuracy is not reached, or if the histories do not prove the promises.
+"""
+
+import argparse
+import math
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from node_probes import ForecastProbe, ResourceSampler
+
+from meshfl.checker.verify import verify_histories
+from meshfl.cli.options import SettingsOptions, get_run_defaults
+from meshfl.data.synthetic import generate_fleet
+from meshfl.errors import MeshflError
+from meshfl.launcher.local_fleet import LocalFleet
+from meshfl.launcher.state import count_available_cores, plan_state
+from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
+from meshfl.report.summary import build_summary, format_summary, write_json_report
+from meshfl.report.time_to_model import DEFAULT_SAMPLE_SIZE, measure_time_to_model
+from meshfl.runtime.config import read_node_list
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--devices", type=int, required=True)
+    parser.add_argument("--nodes", type=int, required=True)
+    parser.add_argument("--days", type=int, default=28)
+    parser.add_argument("--scenario", default="regional")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--churn", type=float, default=0.05, help="fraction per hour")
+    parser.add_argument("--rounds", type=int, default=6, help="rounds to run and to time")
+    parser.add_argument("--set", action="append", metavar="NAME=VALUE", help="a fleet setting")
+    parser.add_argument("--sample", type=int, default=DEFAULT_SAMPLE_SIZE, help="evaluated devices")
+    parser.add_argument("--output", type=Path, help="new directory that keeps the run's files")
+    arguments = parser.parse_args()
+    if min(arguments.devices, arguments.nodes, arguments.rounds, arguments.sample) < 1:
+        parser.error("--devices, --nodes, --rounds and --sample must be at least 1")
+    if arguments.output is not None and (arguments.output / "state").exists():
+        parser.error(f"{arguments.output} holds an earlier run; choose another --output")
+    return arguments
+
+
+def log_step(text: str) -> None:
+    print(text, file=sys.stderr, flush=True)
+
+
+def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFleet, dict[str, Any]]:
+    """Return the stopped nodes, and the figures measured on their processes."""
+    log_step(f"Generating and provisioning {arguments.devices:,} devices (not timed)")
+    fleet = generate_fleet(
+        directory / "fleet",
+        arguments.devices,
+        days=arguments.days,
+        seed=arguments.seed,
+        scenario=arguments.scenario,
+    )
+    state_directory = directory / "state"
+    given = SettingsOptions(assignments=arguments.set).get_explicit_values()
+    defaults = get_run_defaults(arguments.rounds, needs_held_out_range=True)
+    plan_state(fleet, state_directory, arguments.nodes, given, defaults).create_state()
+    sampler, probe = ResourceSampler(), ForecastProbe(read_node_list(state_directory))
+
+    def measure_nodes(local_fleet: LocalFleet) -> None:
+        sampler.sample_nodes(local_fleet)
+        if local_fleet.observer.bootstrap_seconds is not None:
+            probe.start_requests()
+        if local_fleet.observer.has_finished_round(arguments.rounds):
+            probe.stop_requests()
+
+    options = RunOptions(arguments.rounds, arguments.churn)
+    local_fleet = run_fleet(fleet, state_directory, options, measure_nodes)
+    latencies = probe.collect_latencies()
+    percentiles = np.percentile(latencies or [math.nan], [50, 99, 100], method="higher")
+    return local_fleet, {
+        "core_count": count_available_cores(),
+        "memory_bytes_per_device": sampler.peak_resident_bytes / arguments.devices,
+        "cpu_seconds_per_device_round": sampler.get_cpu_seconds_per_round() / arguments.devices,
+        "forecast_milliseconds": dict(
+            zip(("p50", "p99", "max"), (1000 * percentiles).tolist(), strict=True)
+        )
+        | {"count": len(latencies), "failure_count": latencies.count(math.inf)},
+    }
+
+
+def format_measurements(summary: dict[str, Any]) -> str:
+    wave_format = (
+        "Wave {}: p50 {p50:.3f} s, p99 {p99:.3f} s, {count} waves, {timeout_count} timed out"
+    )
+    forecast_format = (
+        "Forecast during training: p50 {p50:.1f} ms, p99 {p99:.1f} ms, max {max:.1f} ms, "
+        "{count:,} requests, {failure_count} failed"
+    )
+    return "\n".join(
+        [
+            *(wave_format.format(kind, **wave) for kind, wave in summary["wave_seconds"].items()),
+            f"Nodes: {summary['node_count']} on {summary['core_count']} cores",
+            f"Memory per device: {summary['memory_bytes_per_device'] / 1000:.1f} kB (peak RSS)",
+            f"CPU per device-round: {summary['cpu_seconds_per_device_round'] * 1e6:.0f} us",
+            forecast_format.format(**summary["forecast_milliseconds"]),
+        ]
+    )
+
+
+def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
+    local_fleet, measurements = run_nodes(arguments, directory)
+    check_outcome(local_fleet)
+    observer, fleet = local_fleet.observer, local_fleet.fleet
+    summary = build_summary(observer, fleet) | measurements
+    print(format_summary(summary), format_measurements(summary), sep="\n", flush=True)
+    verdict = verify_histories(local_fleet.history_paths)
+    print(verdict.format_text(), flush=True)
+    log_step("Training the reference and evaluating each round (not timed)")
+    result = measure_time_to_model(
+        observer,
+        fleet,
+        local_fleet.settings,
+        local_fleet.build_model_reader(),
+        max_devices=arguments.sample,
+    )
+    summary |= {"verdict": verdict, "time_to_model": result}
+    write_json_report(directory / "report.json", summary)
+    print(result.format_text())
+    return 0 if verdict.passed and result.seconds is not None else 1
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory(prefix="meshfl-benchmark-") as temporary_directory:
+        try:
+            sys.exit(run_benchmark(arguments, arguments.output or Path(temporary_directory)))
+        except MeshflError as error:
+            sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()

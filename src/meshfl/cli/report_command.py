@@ -1,0 +1,60 @@
+"""`meshfl report`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+
+from meshfl.cli import options
+
+
+def run_report(
+    fleet_path: options.FleetArgument,
+    paths: Annotated[
+        list[Path],
+        typer.Argument(
+            metavar="PATH...",
+            help="Archives of `meshfl collect`; or histories, data directories and a node.toml. "
+            "Directories are searched for all of these.",
+        ),
+    ],
+    report: options.ReportOption = None,
+    predictions: options.PredictionsOption = None,
+    html: options.HtmlOption = None,
+    time_to_model: Annotated[
+        bool,
+        typer.Option(
+            "--time-to-model", help="Also find the first round as accurate as central training."
+        ),
+    ] = False,
+) -> None:
+    """Build the report of a finished run, from files collected on any number of machines.
+
+    Exits 1 if the histories violate a promise.
+    """
+    from meshfl.data.fleet import open_fleet
+    from meshfl.launcher.collected_run import load_run
+    from meshfl.report.summary import format_summary, write_outputs
+    from meshfl.report.time_to_model import measure_time_to_model
+
+    with Console(stderr=True).status("Reading the histories") as status:
+        fleet = open_fleet(fleet_path)
+        run = load_run(fleet, paths)
+        options.check_outputs(run.settings, report, predictions, html)
+        status.update("Evaluating the models on held-out readings")
+        inputs = run.observer, fleet, run.settings, run.read_model
+        result = measure_time_to_model(*inputs) if time_to_model else None
+        summary = write_outputs(
+            *inputs,
+            report_path=report,
+            predictions_path=predictions,
+            html_path=html,
+            verdict=run.verdict,
+            extra_fields={"time_to_model": result} if result else {},
+        )
+    print(format_summary(summary), run.verdict.format_text(), sep="\n")
+    if result is not None:
+        print(result.format_text())
+    if run.verdict.violations:
+        raise typer.Exit(run.verdict.exit_code)

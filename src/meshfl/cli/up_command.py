@@ -1,0 +1,111 @@
+"""`meshfl up`."""
+
+import shlex
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+
+from meshfl.cli import options
+from meshfl.errors import InputError
+
+# Random faults are spread over this many rounds when --rounds is omitted.
+DEFAULT_FAULT_ROUND_COUNT = 20
+# Scales the durations of random faults when rounds run back to back.
+MIN_FAULT_ROUND_SECONDS = 1.0
+
+
+def run_up(
+    fleet_path: options.FleetArgument,
+    state: Annotated[
+        Path, typer.Option(metavar="DIR", help="State directory to create or resume.")
+    ],
+    nodes: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            metavar="N",
+            help="Node processes. Default: one per 500 devices up to one per core, and at least 3.",
+        ),
+    ] = None,
+    rounds: options.RoundsOption = None,
+    round_interval: options.RoundIntervalOption = None,
+    train_fraction: options.TrainFractionOption = None,
+    horizon: options.HorizonOption = None,
+    model: options.ModelOption = None,
+    seed: options.SeedOption = 0,
+    assignments: options.SetOption = None,
+    churn: options.ChurnOption = 0.0,
+    faults: options.FaultsOption = None,
+    random_faults: Annotated[
+        bool, typer.Option("--random-faults", help="Apply a fault schedule drawn from --seed.")
+    ] = False,
+    replay: options.ReplayOption = 0,
+    report: options.ReportOption = None,
+    predictions: options.PredictionsOption = None,
+    html: options.HtmlOption = None,
+    capture: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Record every message, for `meshfl audit`.")
+    ] = None,
+) -> None:
+    """Run a fleet's nodes on this machine, until --rounds or Ctrl-C. Resumes existing state."""
+    from meshfl.data.fleet import open_fleet
+    from meshfl.faults.random_schedule import draw_schedule
+    from meshfl.faults.schedule import load_schedule
+    from meshfl.launcher.state import plan_state
+    from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
+    from meshfl.report.held_out import count_training_steps
+    from meshfl.report.summary import format_summary, write_outputs
+
+    if faults and random_faults:
+        raise InputError("give either --faults or --random-faults, not both")
+    console = Console(stderr=True)
+    is_evaluated = bool(report or predictions or html)
+    with console.status("Preparing the nodes"):
+        fleet = open_fleet(fleet_path)
+        device_count = len(fleet.device_ids)
+        given = options.SettingsOptions(round_interval, train_fraction, horizon, model, assignments)
+        defaults = options.get_run_defaults(rounds, needs_held_out_range=is_evaluated or replay > 0)
+        plan = plan_state(
+            fleet, state, nodes, given.get_explicit_values(), defaults | {"seed": seed}
+        )
+        settings = plan.settings
+        options.check_outputs(settings, report, predictions, html)
+        if replay and settings.train_fraction == 1:
+            raise InputError("--replay needs readings to reveal: use a --train-fraction below 1")
+        if is_evaluated and settings.train_fraction < 1:
+            count_training_steps(fleet, settings)
+        schedule = load_schedule(faults) if faults else None
+        if random_faults:
+            schedule = draw_schedule(
+                seed,
+                device_count,
+                plan.node_count,
+                round_seconds=max(settings.round_interval_seconds, MIN_FAULT_ROUND_SECONDS),
+                round_count=max((rounds or DEFAULT_FAULT_ROUND_COUNT) // 2, 1),
+            )
+        if schedule is not None:
+            schedule.check_targets(plan.node_count, device_count)
+        plan.create_state()
+    console.out(
+        f"{'Starting' if plan.is_new else 'Resuming'} {device_count:,} devices on "
+        f"{plan.node_count} nodes. See also: meshfl status --state {shlex.quote(str(state))}",
+        highlight=False,
+    )
+    if is_evaluated and settings.train_fraction == 1:
+        console.out("The report will have no errors: they need a --train-fraction below 1.")
+    run_options = RunOptions(rounds, churn, replay, capture, schedule, seed)
+    local_fleet = run_fleet(fleet, state, run_options)
+    with console.status("Evaluating the models on held-out readings"):
+        summary = write_outputs(
+            local_fleet.observer,
+            fleet,
+            settings,
+            local_fleet.build_model_reader(),
+            report_path=report,
+            predictions_path=predictions,
+            html_path=html,
+        )
+    print(format_summary(summary))
+    check_outcome(local_fleet)

@@ -1,0 +1,106 @@
+"""Rebuilds a finished run from histories, data directories and result archives."""
+
+import heapq
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from operator import attrgetter
+from pathlib import Path
+
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, order_histories, read_history
+from meshfl.checker.verify import Verdict, verify_entries
+from meshfl.client.results import is_results_archive, read_results
+from meshfl.data.fleet import Fleet
+from meshfl.errors import InputError
+from meshfl.launcher.stored_models import StoredModels
+from meshfl.protocol.history import Boot, Entry, Persist, Provision, Stop, Vote
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.observer import RunObserver
+from meshfl.report.served import ModelReader
+from meshfl.runtime.config import CONFIG_FILE, read_config
+from meshfl.runtime.data_directory import STATE_FILE
+
+
+@dataclass(frozen=True)
+class CollectedRun:
+    observer: RunObserver
+    settings: FleetSettings
+    read_model: ModelReader
+    verdict: Verdict
+
+
+def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
+    """Read the given files, and those under the given directories."""
+    directories = [path for path in paths if path.is_dir()]
+    files = find_files(paths, *HISTORY_PATTERNS, CONFIG_FILE)
+    history_paths = order_histories(path for path in files if path.name != CONFIG_FILE)
+    if not history_paths:
+        raise InputError(
+            "found no history: pass a state directory of `meshfl up`, files of "
+            "`meshfl node --history`, or archives of `meshfl collect`"
+        )
+    settings = [read_config(path).settings for path in files if path.name == CONFIG_FILE]
+    models: dict[str, bytes] = {}
+    for results in map(read_results, filter(is_results_archive, files)):
+        settings.append(results.settings)
+        models |= results.models
+    histories: dict[str, list[Entry]] = {}
+    verdict = verify_entries(_read_histories(history_paths, histories))
+    data_directories = [path.parent for path in find_files(directories, STATE_FILE)]
+    return CollectedRun(
+        observe_histories(fleet, list(histories.values())),
+        _select_settings(settings, histories.values()),
+        StoredModels(data_directories, models).read_model,
+        verdict,
+    )
+
+
+def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> RunObserver:
+    """Replay one history per node. Devices that are in no history count as stopped."""
+    observer = RunObserver(fleet.device_ids, fleet.links)
+    unrecorded_devices = set(range(len(fleet.device_ids)))
+    for entry in (entry for history in histories for entry in history):
+        if isinstance(entry.event, Provision):
+            observer.provision_devices(entry.node, entry.devices, entry.event.device_ids)
+            unrecorded_devices.difference_update(entry.devices)
+    if len(unrecorded_devices) != (observer.topology.row_indexes < 0).sum():
+        raise InputError(
+            f"the histories name devices that are not in {fleet.path}; "
+            "pass the fleet directory that the nodes ran on"
+        )
+    observer.stop_devices(list(unrecorded_devices))
+    completed_histories = (_add_crashes(history, observer) for history in histories)
+    observer.add_entries(heapq.merge(*completed_histories, key=attrgetter("time")))
+    return observer
+
+
+def _read_histories(paths: Iterable[Path], histories: dict[str, list[Entry]]) -> Iterator[Entry]:
+    """Yield all entries, and add those that an observer needs to `histories`, by node."""
+    for path in paths:
+        for entry in read_history(path):
+            if not isinstance(entry.event, Vote | Persist):
+                histories.setdefault(entry.node, []).append(entry)
+            yield entry
+
+
+def _add_crashes(history: list[Entry], observer: RunObserver) -> Iterator[Entry]:
+    """Follow the last entry of each process with a Stop entry, which a crash does not write."""
+    for entry, following in zip(history, [*history[1:], None], strict=True):
+        yield entry
+        is_last = following is None or isinstance(following.event, Boot)
+        if is_last and entry.node in observer.node_devices:
+            yield Entry(entry.time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
+
+
+def _select_settings(
+    candidates: Iterable[FleetSettings], histories: Iterable[list[Entry]]
+) -> FleetSettings:
+    fleet_ids = {
+        entry.event.fleet_id
+        for history in histories
+        for entry in history
+        if isinstance(entry.event, Boot)
+    }
+    for settings in candidates:
+        if settings.fleet_id in fleet_ids:
+            return settings
+    raise InputError(f"the run's settings are missing: also pass the {CONFIG_FILE} of any node")

@@ -1,0 +1,43 @@
+"""Permanent churn on real nodes: the operator revokes a device and enrolls one at its site."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from meshfl.data.placement import Placement
+from meshfl.data.recipe import format_device_id
+from meshfl.runtime import life_cycle
+from meshfl.runtime.registry import open_operator_state
+
+
+class DeviceReplacer:
+    """A site is the mesh position of one of the initial device indexes."""
+
+    def __init__(self, state_directory: Path, placement: Placement) -> None:
+        self._state_directory = state_directory
+        self._placement = placement
+        self._site_devices: dict[int, int] = {}
+
+    def replace_devices(self, sites: Sequence[int]) -> None:
+        """Block until some nodes have the changes, or until all have failed to respond."""
+        placement, devices = self._placement, self._site_devices
+        with open_operator_state(self._state_directory) as state:
+            device_ids = state.registry.device_ids
+            for site in sites:
+                retired_id = device_ids[devices.get(site, site)]
+                neighbor_ids = [
+                    neighbor_id
+                    for neighbor in placement.get_neighbors(site)
+                    if (neighbor_id := device_ids[devices.get(neighbor, neighbor)])
+                ]
+                if retired_id is None or not neighbor_ids:
+                    continue
+                devices[site] = index = len(device_ids)
+                # In a generated fleet, this number has new readings of the same group.
+                number = index * len(placement.rows) + int(placement.rows[site])
+                node_name = f"node-{placement.get_nodes([site])[0]}"
+                # Enrolling first keeps a node with one device from being revoked with it.
+                life_cycle.enroll_device(
+                    state, format_device_id(number), neighbor_ids, node_name=node_name
+                )
+                life_cycle.revoke_device(state, retired_id)
+            life_cycle.publish_changes(state)

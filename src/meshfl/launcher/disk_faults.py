@@ -1,0 +1,47 @@
+"""Disk faults on a node's store. Posted readings cannot be recreated, so they are left alone."""
+
+import shutil
+from pathlib import Path
+
+from meshfl.faults.actions import StartNode
+from meshfl.runtime.data_directory import STATE_FILE
+from meshfl.runtime.export import copy_database
+from meshfl.runtime.store import CorruptStoreError, SqliteStore
+
+PAGE_BYTES = 4096
+CORRUPTED_PAGE_STRIDE = 3
+CORRUPTED_BYTES_PER_PAGE = 16
+
+
+def take_snapshot(data_directory: Path, snapshot_directory: Path) -> None:
+    shutil.rmtree(snapshot_directory, ignore_errors=True)
+    snapshot_directory.mkdir(parents=True)
+    if (data_directory / STATE_FILE).exists():
+        copy_database(data_directory / STATE_FILE, snapshot_directory)
+
+
+def prepare_disk(start: StartNode, data_directory: Path, snapshot_directory: Path) -> None:
+    """Give a stopped node the disk that it is to start with."""
+    if start.disk in ("old", "empty"):
+        for path in data_directory.glob(f"{STATE_FILE}*"):
+            path.unlink()
+    if start.disk == "old":
+        for path in snapshot_directory.iterdir():
+            shutil.copyfile(path, data_directory / path.name)
+    if start.disk == "corrupt":
+        corrupt_store(data_directory / STATE_FILE)
+
+
+def corrupt_store(path: Path) -> None:
+    """Invert the last bytes of some pages, which is where SQLite keeps their rows."""
+    try:
+        # Closing the store moves its write-ahead log into the file.
+        with SqliteStore(path) as store:
+            store.verify_content()
+    except CorruptStoreError:
+        return
+    content = bytearray(path.read_bytes())
+    for page_end in range(2 * PAGE_BYTES, len(content) + 1, CORRUPTED_PAGE_STRIDE * PAGE_BYTES):
+        for offset in range(page_end - CORRUPTED_BYTES_PER_PAGE, page_end):
+            content[offset] ^= 0xFF
+    path.write_bytes(content)

@@ -1,0 +1,155 @@
+"""All nodes of a state directory, running on this machine under one observer."""
+
+import shlex
+import signal
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
+from heapq import merge
+from operator import attrgetter
+from pathlib import Path
+from typing import Self
+
+import psutil
+
+from meshfl.data.fleet import Fleet
+from meshfl.errors import MeshflError
+from meshfl.launcher.history_tail import HistoryTail
+from meshfl.launcher.node_process import NodeProcess
+from meshfl.launcher.stored_models import StoredModels
+from meshfl.protocol.history import Entry, Start
+from meshfl.report.observer import RunObserver
+from meshfl.report.served import ModelReader
+from meshfl.runtime.config import read_config, read_node_list
+from meshfl.runtime.files import lock_directory
+
+# A node that has not exited this long after SIGTERM is killed.
+STOP_TIMEOUT_SECONDS = 60.0
+
+
+class LocalFleet:
+    """A context manager that starts the nodes and stops them cleanly. Call `poll_nodes` often.
+
+    It never restarts a node by itself. `node_arguments` are passed to each `meshfl node`.
+    """
+
+    def __init__(
+        self,
+        fleet: Fleet,
+        state_directory: Path,
+        node_arguments: Sequence[str] = (),
+        *,
+        fault_control: bool = False,
+    ) -> None:
+        entries = read_node_list(state_directory)
+        arguments = ["--fleet", str(fleet.path.resolve()), *node_arguments]
+        self.fleet = fleet
+        self.state_directory = state_directory
+        self.settings = read_config(entries[0].config).settings
+        self.nodes = [NodeProcess(entry, arguments, fault_control) for entry in entries]
+        self.observer = RunObserver(fleet.device_ids, fleet.links)
+        self.entry_listeners: list[Callable[[Entry], None]] = [self.observer.add_entry]
+        # One message for each node that exited with an error.
+        self.failures: list[str] = []
+        self._tails: list[HistoryTail] = []
+        self._started_nodes: set[str] = set()
+        self._start_time = 0.0
+        self._cleanup = ExitStack()
+
+    def __enter__(self) -> Self:
+        with ExitStack() as cleanup:
+            cleanup.enter_context(lock_directory(self.state_directory))
+            orphan_count = self._stop_orphans()
+            cleanup.callback(self._stop_nodes)
+            self._tails = [HistoryTail(node.history_path) for node in self.nodes]
+            self._start_time, self.observer.start_time = time.monotonic(), time.time()
+            if orphan_count:
+                self.add_annotation(f"restarting {orphan_count} nodes of an earlier `meshfl up`")
+            for node in self.nodes:
+                node.start_process()
+            self._cleanup = cleanup.pop_all()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._cleanup.close()
+
+    @property
+    def elapsed_seconds(self) -> float:
+        return time.monotonic() - self._start_time
+
+    @property
+    def history_paths(self) -> list[Path]:
+        return [node.history_path for node in self.nodes if node.history_path.exists()]
+
+    def build_model_reader(self) -> ModelReader:
+        """Return a reader of the models that the nodes have stored so far."""
+        nodes = sorted(self.nodes, key=lambda node: node.name != self.observer.proposer_node)
+        return StoredModels([node.data_directory for node in nodes]).read_model
+
+    def add_annotation(self, text: str) -> None:
+        self.observer.add_annotation(text, time.time())
+
+    def poll_nodes(self) -> None:
+        """Observe new entries and exits. Raise MeshflError if the run cannot go on."""
+        exit_codes = [node.poll_exit_code() for node in self.nodes]
+        self._read_histories()
+        for node, exit_code in zip(self.nodes, exit_codes, strict=True):
+            node.flush_commands()
+            if exit_code is not None:
+                self._handle_exit(node, exit_code)
+
+    def wait_for_exit(self, node: NodeProcess) -> None:
+        """Wait for a node that the caller has told to end."""
+        self._record_failure(node, node.wait_for_exit(STOP_TIMEOUT_SECONDS))
+        self._read_histories()
+        self.observer.stop_node(node.name)
+
+    def kill_node(self, node: NodeProcess) -> None:
+        node.send_signal(signal.SIGKILL)
+        self.wait_for_exit(node)
+
+    def _read_histories(self) -> None:
+        batches = [entries for tail in self._tails if (entries := tail.read_entries())]
+        for entry in merge(*batches, key=attrgetter("time")):
+            if isinstance(entry.event, Start):
+                self._started_nodes.add(entry.node)
+            for listener in self.entry_listeners:
+                listener(entry)
+
+    def _record_failure(self, node: NodeProcess, exit_code: int | None) -> None:
+        if exit_code is not None and exit_code > 0 and node.name in self._started_nodes:
+            self.failures.append(node.describe_exit(exit_code))
+
+    def _handle_exit(self, node: NodeProcess, exit_code: int) -> None:
+        description = node.describe_exit(exit_code)
+        self.observer.stop_node(node.name)
+        is_fatal = exit_code > 0 and not self.observer.has_majority
+        if is_fatal or node.name not in self._started_nodes:
+            raise MeshflError(description)
+        self._record_failure(node, exit_code)
+        self.add_annotation(f"{description}; to restart it: meshfl {shlex.join(node.arguments)}")
+
+    def _stop_nodes(self) -> None:
+        for node in self.nodes:
+            node.request_stop()
+        deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+        for node in self.nodes:
+            self._record_failure(node, node.wait_for_exit(deadline - time.monotonic()))
+        self._read_histories()
+
+    def _stop_orphans(self) -> int:
+        """Stop the nodes of a launcher that was killed, so that this run's options apply."""
+        orphan_count = self._signal_orphans(signal.SIGTERM)
+        deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
+        while self._signal_orphans(
+            signal.SIGCONT if time.monotonic() < deadline else signal.SIGKILL
+        ):
+            time.sleep(0.05)
+        return orphan_count
+
+    def _signal_orphans(self, signal_number: signal.Signals) -> int:
+        orphans = [orphan for node in self.nodes if (orphan := node.find_orphan())]
+        for orphan in orphans:
+            with suppress(psutil.NoSuchProcess):
+                orphan.send_signal(signal_number)
+        return len(orphans)

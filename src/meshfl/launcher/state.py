@@ -1,0 +1,122 @@
+"""Creates the state directory of a local run, or checks that an existing one fits the request."""
+
+import math
+import os
+import secrets
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import asdict
+
+from meshfl.data.fleet import Fleet
+from meshfl.errors import InputError
+from meshfl.learning.registry import load_model
+from meshfl.protocol.settings import FleetSettings
+from meshfl.runtime.config import (
+    NodeEntry,
+    is_provisioned,
+    read_config,
+    read_node_list,
+    read_provisioning,
+)
+from meshfl.runtime.provisioning import provision_fleet
+
+# A saved version needs three failure domains to survive the loss of two nodes.
+MIN_DEFAULT_NODE_COUNT = 3
+DEFAULT_DEVICES_PER_NODE = 500
+
+
+def count_available_cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
+
+
+def choose_node_count(device_count: int) -> int:
+    useful_count = min(math.ceil(device_count / DEFAULT_DEVICES_PER_NODE), count_available_cores())
+    return min(max(useful_count, MIN_DEFAULT_NODE_COUNT), device_count)
+
+
+@dataclass(frozen=True)
+class StatePlan:
+    """A valid request. Nothing is written until `create_state`, so the caller can check more."""
+
+    fleet: Fleet
+    state_directory: Path
+    settings: FleetSettings
+    node_count: int
+    is_new: bool
+
+    def create_state(self) -> None:
+        """Provision the nodes on loopback addresses, unless they exist."""
+        if self.is_new:
+            provision_fleet(
+                self.fleet, self.settings, self.state_directory, node_count=self.node_count
+            )
+
+
+def plan_state(
+    fleet: Fleet,
+    state_directory: Path,
+    node_count: int | None,
+    setting_values: Mapping[str, Any],
+    default_values: Mapping[str, Any] | None = None,
+) -> StatePlan:
+    """Both mappings hold fields of FleetSettings. `default_values` applies to new state only."""
+    is_new = not is_provisioned(state_directory)
+    if is_new:
+        node_count = node_count or choose_node_count(len(fleet.device_ids))
+        settings = FleetSettings(
+            fleet_id=secrets.token_hex(8),
+            step_seconds=fleet.step_seconds,
+            time_zone=fleet.time_zone,
+            **{**(default_values or {}), **setting_values},
+        )
+    else:
+        entries = read_node_list(state_directory)
+        settings = read_config(entries[0].config).settings
+        _check_devices(fleet, state_directory, entries)
+        actual_values = asdict(settings) | {"nodes": len(entries)}
+        requested_values = {**setting_values, "nodes": node_count or len(entries)}
+        _check_values(state_directory, actual_values, requested_values)
+        node_count = len(entries)
+    load_model(settings)
+    return StatePlan(fleet, state_directory, settings, node_count, is_new)
+
+
+def _check_values(
+    state_directory: Path, actual_values: Mapping[str, Any], requested_values: Mapping[str, Any]
+) -> None:
+    conflicts = [
+        f"{name}={actual_values[name]} (requested: {value})"
+        for name, value in requested_values.items()
+        if actual_values[name] != value
+    ]
+    if conflicts:
+        raise InputError(
+            f"{state_directory} was created with {', '.join(conflicts)}; to resume it, omit the "
+            "options that differ; to start a new fleet, choose another --state directory"
+        )
+
+
+def _check_devices(fleet: Fleet, state_directory: Path, entries: list[NodeEntry]) -> None:
+    """Accept the fleet directory that the state was created for, or that directory moved."""
+    config_path = Path(entries[0].config)
+    original_path = config_path.parent / read_config(config_path).fleet_directory
+    if original_path.exists() and not original_path.samefile(fleet.path):
+        raise InputError(
+            f"{state_directory} was created for the fleet {original_path}, not {fleet.path}; "
+            "pass that fleet, or choose another --state directory"
+        )
+    device_ids = set(fleet.device_ids)
+    for provisioning in (read_provisioning(entry.config) for entry in entries):
+        if provisioning.initial_device_count is None:
+            continue
+        is_subset = device_ids.issuperset(spec.device_id for spec in provisioning.specs)
+        if not is_subset or provisioning.initial_device_count != len(device_ids):
+            raise InputError(
+                f"the devices of {fleet.path} have changed since {state_directory} was created; "
+                "restore devices.csv and use `meshfl device`, or choose another --state directory"
+            )

@@ -1,0 +1,122 @@
+"""Runs a local fleet until a round is saved or a signal arrives, with progress and faults."""
+
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from meshfl.data.fleet import Fleet
+from meshfl.errors import MeshflError
+from meshfl.faults.schedule import FaultSchedule
+from meshfl.launcher.fault_driver import FaultDriver
+from meshfl.launcher.local_fleet import LocalFleet
+from meshfl.report.progress import ProgressDisplay
+from meshfl.runtime.discovery import connect_fleet
+
+POLL_INTERVAL_SECONDS = 0.05
+# Faults that are aimed at a phase need a quicker reaction.
+FAULT_POLL_INTERVAL_SECONDS = 0.005
+# Once an epoch is this much overdue, the nodes are asked what they wait for.
+STALL_TIMEOUT_SECONDS = 30.0
+STATUS_TIMEOUT_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    # None runs until SIGINT or SIGTERM.
+    rounds: int | None = None
+    churn_per_hour: float = 0.0
+    replay_steps: int = 0
+    capture_directory: Path | None = None
+    faults: FaultSchedule | None = None
+    # Resolves the random targets of `faults`.
+    seed: int = 0
+
+    def build_node_arguments(self) -> Sequence[str]:
+        values = {
+            "--churn": self.churn_per_hour,
+            "--replay": self.replay_steps,
+            "--capture": self.capture_directory and self.capture_directory.resolve(),
+        }
+        return [f"{option}={value}" for option, value in values.items() if value]
+
+
+def run_fleet(
+    fleet: Fleet,
+    state_directory: Path,
+    options: RunOptions,
+    on_poll: Callable[[LocalFleet], None] = lambda local_fleet: None,
+) -> LocalFleet:
+    """Run the nodes of a provisioned state directory, and return them stopped.
+
+    Call it in the main thread, because it handles SIGINT and SIGTERM.
+    """
+    has_faults = options.faults is not None
+    arguments = options.build_node_arguments()
+    local_fleet = LocalFleet(fleet, state_directory, arguments, fault_control=has_faults)
+    observer = local_fleet.observer
+    with ExitStack() as stack:
+        driver = None
+        if options.faults is not None:
+            driver = FaultDriver(local_fleet, options.faults, options.seed)
+            stack.callback(driver.close)
+        stop_requested = stack.enter_context(catch_stop_signals())
+        display = stack.enter_context(ProgressDisplay(observer, options.rounds))
+        stack.enter_context(local_fleet)
+        stall_reporter = StallReporter(local_fleet, display)
+        while not stop_requested.is_set():
+            local_fleet.poll_nodes()
+            on_poll(local_fleet)
+            if options.rounds is not None and observer.has_finished_round(options.rounds):
+                break
+            if driver is not None:
+                driver.apply_due_actions()
+            has_pending_faults = driver is not None and not driver.injector.is_finished
+            if not has_pending_faults and not any(node.pid for node in local_fleet.nodes):
+                raise MeshflError("all nodes have ended; run the same command again to resume")
+            display.refresh(local_fleet.elapsed_seconds)
+            stall_reporter.report_stall()
+            time.sleep(FAULT_POLL_INTERVAL_SECONDS if has_pending_faults else POLL_INTERVAL_SECONDS)
+    return local_fleet
+
+
+def check_outcome(local_fleet: LocalFleet) -> None:
+    """Raise MeshflError if a node failed or a device halted during the run."""
+    halts = [f"devices halted on {reason}" for reason in local_fleet.observer.halt_reasons]
+    if problems := [*local_fleet.failures, *halts]:
+        raise MeshflError("\n".join(dict.fromkeys(problems)))
+
+
+@contextmanager
+def catch_stop_signals() -> Iterator[threading.Event]:
+    stop_requested = threading.Event()
+    with ExitStack() as stack:
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            previous_handler = signal.signal(signal_number, lambda *_: stop_requested.set())
+            stack.callback(signal.signal, signal_number, previous_handler)
+        yield stop_requested
+
+
+class StallReporter:
+    """Logs what most devices are waiting for, when rounds have stopped."""
+
+    def __init__(self, local_fleet: LocalFleet, display: ProgressDisplay) -> None:
+        self._fleet = local_fleet
+        self._display = display
+        self._report_seconds = 0.0
+
+    def report_stall(self) -> None:
+        fleet, rounds = self._fleet, self._fleet.observer.rounds
+        last_seconds = max(self._report_seconds, rounds[-1].elapsed_seconds if rounds else 0.0)
+        timeout_seconds = fleet.settings.round_interval_seconds + STALL_TIMEOUT_SECONDS
+        if fleet.elapsed_seconds < last_seconds + timeout_seconds:
+            return
+        self._report_seconds = fleet.elapsed_seconds
+        client = connect_fleet(fleet.state_directory, timeout_seconds=STATUS_TIMEOUT_SECONDS)
+        if waiting := client.get_status().waiting:
+            group = max(waiting, key=lambda group: group.device_count)
+            text = f"{group.device_count:,} devices report {group.state}: {group.reason}"
+            self._display.log_line(self._report_seconds, text)

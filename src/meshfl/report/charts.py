@@ -1,0 +1,145 @@
+"""Figures of the HTML report. Each function returns a data URL, so the page needs no other file."""
+
+import base64
+import io
+from collections.abc import Mapping, Sequence
+
+import matplotlib
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.colors import to_hex
+from matplotlib.figure import Figure
+from matplotlib.ticker import MaxNLocator
+from numpy.typing import NDArray
+
+from meshfl.report.observer import RunObserver
+
+UNASSIGNED_COLOR = "#c4c9d1"
+MAX_MARKED_EVENTS = 20
+
+_INK, _MUTED, _ACCENT = "#1c2430", "#667085", "#1f6feb"
+_ERROR_SERIES = {
+    "served": ("cluster model with local correction", "#0f9d6b"),
+    "cluster": ("cluster model", _ACCENT),
+}
+_BASELINES = {
+    "persistence": ("persistence", _MUTED),
+    "global": ("one global model", "#d1495b"),
+    "local": ("local only", "#e08e0b"),
+}
+
+
+def assign_colors(cluster_ids: Sequence[str]) -> dict[str, str]:
+    paired = matplotlib.colormaps["tab20"]
+    # Saturated colors first. Positions 14 and 15 are grays, which stand for no cluster.
+    palette = [paired(i) for i in (*range(0, 20, 2), *range(1, 20, 2)) if i not in (14, 15)]
+    palette += [matplotlib.colormaps["tab20b"](i) for i in range(0, 20, 2)]
+    return {name: to_hex(palette[i % len(palette)]) for i, name in enumerate(cluster_ids)}
+
+
+def draw_map(
+    positions: NDArray[np.floating], clusters: Sequence[str | None], colors: Mapping[str, str]
+) -> str:
+    figure, axes = _create_axes(6.0, 5.6, "x (km)", "y (km)")
+    axes.scatter(
+        positions[:, 0] / 1000,
+        positions[:, 1] / 1000,
+        c=[UNASSIGNED_COLOR if name is None else colors[name] for name in clusters],
+        s=float(np.clip(36_000 / len(positions), 0.3, 60)),
+        linewidths=0,
+    )
+    axes.set_aspect("equal", adjustable="datalim")
+    axes.grid(False)
+    return _encode_figure(figure, "png")
+
+
+def draw_errors(
+    errors_by_round: Mapping[int, Mapping[str, float]], baselines: Mapping[str, float]
+) -> str:
+    figure, axes = _create_axes(10.5, 3.8, "round", "normalized MAE")
+    for name, (label, color) in _BASELINES.items():
+        axes.axhline(baselines[name], color=color, linestyle="--", linewidth=1.4, label=label)
+    for name, (label, color) in _ERROR_SERIES.items():
+        errors = [error[name] for error in errors_by_round.values()]
+        axes.plot(list(errors_by_round), errors, "o-", color=color, markersize=4, label=label)
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
+    figure.legend(loc="outside upper center", ncols=5, frameon=False)
+    return _encode_figure(figure)
+
+
+def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
+    """Draw one row per cluster: a marker where each version was first served, filled if saved."""
+    figure, axes = _create_axes(10.5, 1.2 + 0.33 * len(colors), "seconds since the start", "")
+    for row, (cluster_id, color) in enumerate(colors.items()):
+        versions = [version for version in observer.versions if version.cluster_id == cluster_id]
+        saved = {save.version for _, save in observer.saves.get(cluster_id, ())}
+        seconds = [version.first_served_seconds for version in versions]
+        rows = [row] * len(versions)
+        fills = [color if version.version in saved else "white" for version in versions]
+        axes.plot(seconds, rows, color=color, linewidth=1, alpha=0.5)
+        axes.scatter(seconds, rows, s=30, facecolors=fills, edgecolors=color, zorder=3)
+        for version in versions[:1]:
+            _label_version(axes, version.version, (seconds[0], row), -7)
+        for version in versions[1:][-1:]:
+            _label_version(axes, version.version, (seconds[-1], row), 7)
+    for number, (event_seconds, _) in enumerate(observer.annotations[:MAX_MARKED_EVENTS], 1):
+        axes.axvline(event_seconds, color=_INK, linestyle=":", linewidth=1)
+        axes.annotate(
+            str(number),
+            (event_seconds, 1),
+            (0, 7),
+            xycoords=axes.get_xaxis_transform(),
+            textcoords="offset points",
+            ha="center",
+            color="white",
+            fontsize=8,
+            bbox={"boxstyle": "circle", "color": _INK},
+        )
+    axes.set_yticks(range(len(colors)), list(colors), parse_math=False)
+    axes.set(xlim=(0, 1.05 * observer.elapsed_seconds), ylim=(len(colors) - 0.4, -0.6))
+    axes.grid(False, axis="y")
+    return _encode_figure(figure)
+
+
+def draw_traffic(bytes_per_round: NDArray[np.floating]) -> str:
+    figure, axes = _create_axes(10.5, 3.0, "kB sent per round", "devices")
+    kilobytes = bytes_per_round / 1000
+    axes.hist(kilobytes, bins=60, color=_ACCENT, log=True, rwidth=0.88)
+    axes.axvline(float(kilobytes.mean()), color=_INK, linestyle="--", linewidth=1.2, label="mean")
+    axes.yaxis.set_major_formatter("{x:,g}")
+    axes.set_xlim(left=0)
+    axes.legend(frameon=False)
+    return _encode_figure(figure)
+
+
+def _label_version(axes: Axes, version: int, point: tuple[float, float], offset: float) -> None:
+    axes.annotate(
+        f"v{version}",
+        point,
+        (offset, 0),
+        textcoords="offset points",
+        ha="left" if offset > 0 else "right",
+        va="center",
+        color=_MUTED,
+        fontsize=8,
+    )
+
+
+def _create_axes(width: float, height: float, x_label: str, y_label: str) -> tuple[Figure, Axes]:
+    figure = Figure(figsize=(width, height), layout="constrained")
+    axes = figure.subplots()
+    axes.set_xlabel(x_label, color=_MUTED)
+    axes.set_ylabel(y_label, color=_MUTED)
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.spines[["left", "bottom"]].set_color(UNASSIGNED_COLOR)
+    axes.tick_params(which="both", color=UNASSIGNED_COLOR, labelcolor=_MUTED)
+    axes.grid(color="#eceef2")
+    axes.set_axisbelow(True)
+    return figure, axes
+
+
+def _encode_figure(figure: Figure, image_format: str = "svg") -> str:
+    stream = io.BytesIO()
+    figure.savefig(stream, format=image_format, dpi=190)
+    media_type = {"svg": "image/svg+xml", "png": "image/png"}[image_format]
+    return f"data:{media_type};base64,{base64.b64encode(stream.getvalue()).decode()}"

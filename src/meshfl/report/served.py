@@ -1,0 +1,61 @@
+"""Relates what an observer saw to the rows of the fleet directory, for evaluation."""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.data.fleet import Fleet
+from meshfl.errors import MeshflError
+from meshfl.report.observer import RunObserver
+
+# Returns the model with a hexadecimal hash, or None if no node holds it.
+ModelReader = Callable[[str], bytes | None]
+
+
+def collect_served_models(
+    observer: RunObserver, served_positions: NDArray[np.int32], read_model: ModelReader
+) -> dict[int, tuple[str, bytes]]:
+    """Return the cluster identifier and the model of each fleet row that serves one."""
+    row_positions = get_row_positions(observer, served_positions)
+    rows = np.flatnonzero(row_positions >= 0)
+    models = {}
+    for position in np.unique(row_positions[rows]).tolist():
+        version = observer.versions[position]
+        model = read_model(version.model_hash)
+        if model is None:
+            raise MeshflError(
+                f"no data directory or archive holds version {version.version} of cluster "
+                f"{version.cluster_id} (model {version.model_hash})"
+            )
+        models[position] = version.cluster_id, model
+    pairs = zip(rows.tolist(), row_positions[rows].tolist(), strict=True)
+    return {row: models[position] for row, position in pairs}
+
+
+def get_row_positions(
+    observer: RunObserver, served_positions: NDArray[np.int32]
+) -> NDArray[np.int32]:
+    """Reorder `served_positions` from device indexes to the rows of the fleet directory."""
+    indexes = observer.topology.row_indexes
+    return np.where(indexes >= 0, served_positions[indexes], -1)
+
+
+def get_row_clusters(observer: RunObserver) -> list[str | None]:
+    """Return the cluster of the version that each fleet row served last."""
+    # Position -1 selects the trailing None.
+    cluster_ids = [*(version.cluster_id for version in observer.versions), None]
+    positions = get_row_positions(observer, observer.get_served_positions())
+    return [cluster_ids[position] for position in positions.tolist()]
+
+
+def pair_labels(observer: RunObserver, fleet: Fleet) -> list[tuple[str, str]]:
+    """Return the label and the cluster of each labeled device that served a model."""
+    labels = fleet.load_labels()
+    if labels is None:
+        return []
+    return [
+        (label, cluster_id)
+        for label, cluster_id in zip(labels, get_row_clusters(observer), strict=True)
+        if label is not None and cluster_id is not None
+    ]

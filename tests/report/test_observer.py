@@ -1,0 +1,150 @@
+import io
+
+import numpy as np
+import pytest
+from rich.console import Console
+
+from meshfl.protocol import history
+from meshfl.report.observer import RunObserver
+from meshfl.report.progress import ProgressDisplay
+
+DEVICE_COUNT = 200
+ALL = range(DEVICE_COUNT)
+NODES = {"node-0": range(80), "node-1": range(80, 140), "node-2": range(140, 200)}
+
+
+class ScriptedRun:
+    """A line of devices, each linked to the next three, whose indexes reverse the row order."""
+
+    def __init__(self, started_nodes=NODES, epoch=0):
+        links = [(row, row + gap) for gap in (1, 2, 3) for row in range(DEVICE_COUNT - gap)]
+        device_ids = [f"d{index}" for index in reversed(ALL)]
+        self.observer = RunObserver(device_ids, np.array(links), start_time=100.0)
+        self.time = 100.0
+        for node in started_nodes:
+            self.boot_node(node, epoch)
+
+    def add_event(self, devices, event, node="node-0"):
+        self.time += 1
+        self.observer.add_entry(history.Entry(self.time, node, list(devices), event))
+        return self.time - 100
+
+    def boot_node(self, node, epoch=0):
+        devices = NODES[node]
+        self.add_event([], history.Boot(1, "fleet", 0), node)
+        self.add_event(devices, history.Provision(tuple(f"d{index}" for index in devices)), node)
+        self.add_event(devices, history.Start(epoch), node)
+
+    def decide_round(self, round_number):
+        epoch, roster = round_number + 1, ((0, DEVICE_COUNT),)
+        head = history.HeadSummary("c1", DEVICE_COUNT, epoch, round_number, "", "", "")
+        self.add_event([7], history.Propose(epoch, f"e{epoch}", "", roster, "", (head,)))
+        return self.add_event([7], history.Decide(epoch, f"e{epoch}", roster))
+
+    def serve_round(self, round_number, devices=ALL):
+        return self.add_event(devices, history.Serve("c1", round_number + 1, round_number, "m"))
+
+    def save_round(self, round_number):
+        return self.add_event([7], history.Save("c1", round_number + 1, round_number, "m", ()))
+
+
+@pytest.fixture
+def run():
+    return ScriptedRun()
+
+
+def test_round_completes_at_99_percent_and_finishes_when_saved(run):
+    bootstrap_seconds = run.decide_round(0)
+    start_seconds = run.add_event(ALL, history.Train(1, "c1"))
+    run.decide_round(1)
+    run.serve_round(1, range(197))
+    assert run.observer.completed_round == 0
+    served_seconds = run.serve_round(1, [197])
+
+    (completed,) = run.observer.rounds
+    assert run.observer.bootstrap_seconds == bootstrap_seconds
+    assert (completed.start_seconds, completed.elapsed_seconds) == (start_seconds, served_seconds)
+    assert not run.observer.has_finished_round(1)
+    assert run.save_round(1) == run.observer.get_saved_seconds(completed)
+    assert run.observer.has_finished_round(1)
+    assert not run.observer.has_finished_round(2)
+
+
+def test_node_that_has_not_started_delays_the_round():
+    run = ScriptedRun(["node-0", "node-1"])
+    run.decide_round(1)
+    run.serve_round(1, range(140))
+    assert run.observer.completed_round == 0
+    run.boot_node("node-2")
+    run.serve_round(2, NODES["node-2"])
+    assert run.observer.completed_round == 1
+
+
+def test_crash_excludes_the_node_and_the_devices_behind_it(run):
+    run.observer.stop_node("node-1")
+    run.decide_round(1)
+    run.serve_round(1, NODES["node-0"])
+    assert run.observer.connected_count == 80
+    assert not run.observer.has_majority
+    assert run.observer.completed_round == 0
+
+
+def test_minority_side_of_a_cut_counts_again_when_healed(run):
+    run.observer.set_cut(lambda sources, targets: (sources < 80) != (targets < 80))
+    run.serve_round(1, range(80, 200))
+    assert [completed.connected_count for completed in run.observer.rounds] == [120]
+    run.observer.set_cut(None)
+    run.serve_round(2, range(80, 200))
+    assert run.observer.completed_round == 1
+
+
+def test_paused_node_keeps_the_round_that_it_serves(run):
+    run.serve_round(1, NODES["node-2"])
+    run.observer.set_node_paused("node-2", True)
+    assert (run.observer.connected_count, run.observer.ahead_count) == (140, 0)
+    run.observer.set_node_paused("node-2", False)
+    assert (run.observer.connected_count, run.observer.ahead_count) == (200, 60)
+
+
+def test_restarted_device_counts_once_confirmed_or_after_three_rounds(run):
+    run.boot_node("node-2")
+    run.add_event(range(140, 200), history.Commit(1, "e1", None))
+    assert run.observer.connected_count == 140
+    run.add_event(range(140, 150), history.Commit(2, "e2", "c1"))
+    for round_number in range(1, 6):
+        run.serve_round(round_number, range(150))
+    assert [completed.connected_count for completed in run.observer.rounds] == [150] * 3
+    assert run.observer.connected_count == 200
+
+
+def test_resumed_run_omits_the_rounds_of_earlier_runs():
+    run = ScriptedRun(epoch=8)
+    run.decide_round(8)
+    run.serve_round(8)
+    run.save_round(8)
+    assert [completed.round for completed in run.observer.rounds] == [8]
+    assert run.observer.has_finished_round(3)
+
+
+def test_enrolled_device_is_tracked(run):
+    run.add_event([200], history.Provision(("enrolled",)))
+    run.add_event([200], history.Start(-1))
+    run.decide_round(1)
+    run.serve_round(1, range(201))
+    run.add_event([3, 200], history.Traffic((10, 20)))
+    run.add_event([200], history.Traffic((5,)))
+    assert run.observer.rounds[0].connected_count == 201
+    assert run.observer.get_byte_counts()[[3, 200]].tolist() == [10, 25]
+
+
+def test_progress_without_a_terminal_is_one_plain_line_per_event(run):
+    output = io.StringIO()
+    with ProgressDisplay(run.observer, 2, Console(file=output, force_terminal=False)):
+        run.decide_round(1)
+        run.observer.add_annotation("killed [bold]node-1", run.time + 0.5)
+        run.serve_round(1)
+    lines = output.getvalue().splitlines()
+    assert len(lines) == 3
+    assert "c1 200" in lines[0]
+    assert lines[1].endswith("killed [bold]node-1")
+    assert "round 1/2 served" in lines[2]
