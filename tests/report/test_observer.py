@@ -144,7 +144,8 @@ def test_progress_without_a_terminal_is_one_plain_line_per_event(run):
         run.observer.add_annotation("killed [bold]node-1", run.time + 0.5)
         run.serve_round(1)
     lines = output.getvalue().splitlines()
-    assert len(lines) == 3
-    assert "c1 200" in lines[0]
-    assert lines[1].endswith("killed [bold]node-1")
-    assert "round 1/2 served" in lines[2]
+    assert len(lines) == 4
+    assert "node-0: hosts the elected proposer" in lines[0]
+    assert "c1 200" in lines[1]
+    assert lines[2].endswith("killed [bold]node-1")
+    assert "round 1/2 served" in lines[3]

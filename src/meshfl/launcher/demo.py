@@ -10,12 +10,12 @@ from meshfl.launcher.supervisor import RunOptions
 DEFAULT_DIRECTORY_NAME = "meshfl-demo"
 NODE_COUNT = 5
 # The interval leaves time to read the progress.
-SETTING_VALUES = {"round_interval_seconds": 1.5, "train_fraction": 0.8}
+SETTING_VALUES = {"round_interval_seconds": 1.0, "train_fraction": 0.8}
 # A fault ends after this long even if it left no majority.
 FAULT_TIMEOUT_SECONDS = 45.0
 
 RUN_OPTIONS = RunOptions(
-    rounds=14,
+    rounds=12,
     faults=FaultSchedule(
         (
             Crash(
@@ -26,8 +26,8 @@ RUN_OPTIONS = RunOptions(
             ),
             Partition(
                 sides=((0, 1),),
-                at_round=9,
-                duration_rounds=3,
+                at_round=8,
+                duration_rounds=2,
                 duration_seconds=FAULT_TIMEOUT_SECONDS,
             ),
         )

@@ -3,8 +3,9 @@
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from meshfl.runtime.collection import read_ranked_models
+from meshfl.host import archive
 from meshfl.runtime.data_directory import STATE_FILE
+from meshfl.runtime.export import open_snapshot
 
 
 class StoredModels:
@@ -22,5 +23,15 @@ class StoredModels:
             if directory is None:
                 return None
             if (directory / STATE_FILE).is_file():
-                self._models |= read_ranked_models(directory, "")
+                self._models |= _read_models(directory)
         return self._models[model_hash]
+
+
+def _read_models(data_directory: Path) -> dict[str, bytes]:
+    with open_snapshot(data_directory) as store:
+        model_hashes = [stored.version.model_hash for stored in archive.list_versions(store)]
+        return {
+            model_hash.hex(): model
+            for model_hash in model_hashes
+            if (model := archive.read_model(store, model_hash))
+        }

@@ -18,14 +18,15 @@ UNASSIGNED_COLOR = "#c4c9d1"
 MAX_MARKED_EVENTS = 20
 
 _INK, _MUTED, _ACCENT = "#1c2430", "#667085", "#1f6feb"
+# Label, color and line style of each method.
 _ERROR_SERIES = {
-    "served": ("cluster model with local correction", "#0f9d6b"),
-    "cluster": ("cluster model", _ACCENT),
+    "cluster": ("cluster model", _ACCENT, "o-"),
+    "served": ("with local correction", "#0f9d6b", ".-"),
 }
 _BASELINES = {
-    "persistence": ("persistence", _MUTED),
-    "global": ("one global model", "#d1495b"),
-    "local": ("local only", "#e08e0b"),
+    "persistence": ("persistence", _MUTED, "-."),
+    "global": ("one global model", "#d1495b", "--"),
+    "local": ("local only", "#e08e0b", ":"),
 }
 
 
@@ -56,14 +57,21 @@ def draw_map(
 def draw_errors(
     errors_by_round: Mapping[int, Mapping[str, float]], baselines: Mapping[str, float]
 ) -> str:
-    figure, axes = _create_axes(10.5, 3.8, "round", "normalized MAE")
-    for name, (label, color) in _BASELINES.items():
-        axes.axhline(baselines[name], color=color, linestyle="--", linewidth=1.4, label=label)
-    for name, (label, color) in _ERROR_SERIES.items():
-        errors = [error[name] for error in errors_by_round.values()]
-        axes.plot(list(errors_by_round), errors, "o-", color=color, markersize=4, label=label)
-    axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
-    figure.legend(loc="outside upper center", ncols=5, frameon=False)
+    """Draw two panels, because persistence is often far above the trained models."""
+    figure = Figure(figsize=(10.5, 3.9), layout="constrained")
+    overview, detail = figure.subplots(1, 2)
+    for axes, title in ((overview, "All methods"), (detail, "Detail: trained models")):
+        _style_axes(axes, "round", "normalized MAE")
+        axes.set_title(title, loc="left", color=_MUTED, fontsize=10)
+        for name, (label, color, style) in _BASELINES.items():
+            if axes is overview or name != "persistence":
+                axes.axhline(baselines[name], color=color, linestyle=style, label=label)
+        for name, (label, color, style) in _ERROR_SERIES.items():
+            errors = [error[name] for error in errors_by_round.values()]
+            axes.plot(list(errors_by_round), errors, style, color=color, label=label)
+        axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
+    overview.set_ylim(0, 1.05 * overview.get_ylim()[1])
+    figure.legend(handles=overview.lines, loc="outside upper center", ncols=5, frameon=False)
     return _encode_figure(figure)
 
 
@@ -128,6 +136,11 @@ def _label_version(axes: Axes, version: int, point: tuple[float, float], offset:
 def _create_axes(width: float, height: float, x_label: str, y_label: str) -> tuple[Figure, Axes]:
     figure = Figure(figsize=(width, height), layout="constrained")
     axes = figure.subplots()
+    _style_axes(axes, x_label, y_label)
+    return figure, axes
+
+
+def _style_axes(axes: Axes, x_label: str, y_label: str) -> None:
     axes.set_xlabel(x_label, color=_MUTED)
     axes.set_ylabel(y_label, color=_MUTED)
     axes.spines[["top", "right"]].set_visible(False)
@@ -135,7 +148,6 @@ def _create_axes(width: float, height: float, x_label: str, y_label: str) -> tup
     axes.tick_params(which="both", color=UNASSIGNED_COLOR, labelcolor=_MUTED)
     axes.grid(color="#eceef2")
     axes.set_axisbelow(True)
-    return figure, axes
 
 
 def _encode_figure(figure: Figure, image_format: str = "svg") -> str:

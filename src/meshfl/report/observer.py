@@ -76,7 +76,8 @@ class RunObserver:
         self.topology = ObservedTopology(device_ids, links)
         self.start_time = start_time
         self.elapsed_seconds = 0.0
-        self.epoch = 0
+        # The newest decided epoch, and when it was decided.
+        self.epoch, self.epoch_seconds = 0, 0.0
         self.heads: tuple[history.HeadSummary, ...] = ()
         self.proposer_node: str | None = None
         self.proposer_device: int | None = None
@@ -86,7 +87,7 @@ class RunObserver:
         self.versions: list[ServedVersion] = []
         self.saves: dict[str, list[tuple[float, history.Save]]] = {}
         self.waves: list[tuple[float, history.WaveEnd]] = []
-        # Injected faults and other events that a driver wants shown: (seconds, text).
+        # Changes of the proposer, and faults that a driver reports: (seconds, text).
         self.annotations: list[tuple[float, str]] = []
         self.halt_reasons: list[str] = []
         self.node_devices: dict[str, Indexes] = {}
@@ -121,8 +122,11 @@ class RunObserver:
         return self._devices["byte_count"].copy()
 
     def get_bytes_per_round(self) -> NDArray[np.float64]:
-        """Divide the byte counts by the completed rounds. An unfinished round adds bytes only."""
-        return self.get_byte_counts() / max(len(self.rounds), 1)
+        """Divide the byte counts by the epochs that produced a served version.
+
+        An unfinished round at the end of the run adds bytes only.
+        """
+        return self.get_byte_counts() / max(len({served.version for served in self.versions}), 1)
 
     def get_served_positions(self) -> NDArray[np.int32]:
         """Return the position in `versions` of the version each device served last, or -1."""
@@ -244,7 +248,9 @@ class RunObserver:
         proposal = self._proposals.pop(event.epoch_hash, None)
         if proposal is None or event.epoch < self.epoch:
             return
-        self.epoch, self.heads = event.epoch, proposal.heads
+        self.epoch, self.heads, self.epoch_seconds = event.epoch, proposal.heads, seconds
+        if entry.node != self.proposer_node:
+            self.annotations.append((seconds, f"{entry.node}: hosts the elected proposer"))
         self.proposer_node, self.proposer_device = entry.node, entry.devices[0]
         self._roster_size = sum(end - start for start, end in proposal.roster)
         if self.bootstrap_seconds is None and self.heads:

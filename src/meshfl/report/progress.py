@@ -34,6 +34,7 @@ class ProgressDisplay:
         self._task = self._progress.add_task("", total=1.0)
         self._refresh_time = self._log_time = time.monotonic()
         self._is_bootstrap_logged = False
+        self._logged_epoch = 0
         self._logged_round_count = 0
         self._logged_annotation_count = 0
 
@@ -72,8 +73,11 @@ class ProgressDisplay:
             self._is_bootstrap_logged = True
             sizes = ", ".join(f"{head.cluster_id} {head.member_count:,}" for head in observer.heads)
             events.append((observer.bootstrap_seconds, f"clusters and their members: {sizes}"))
+        elif observer.epoch > self._logged_epoch and (text := self._describe_skipping_clusters()):
+            events.append((observer.epoch_seconds, text))
         for completed in observer.rounds[self._logged_round_count :]:
             events.append((completed.elapsed_seconds, self._describe_round(completed)))
+        self._logged_epoch = observer.epoch
         self._logged_annotation_count = len(observer.annotations)
         self._logged_round_count = len(observer.rounds)
         for seconds, text in sorted(events, key=lambda event: event[0]):
@@ -93,6 +97,17 @@ class ProgressDisplay:
         return (
             f"{self._format_round(completed.round)} served after {duration_seconds:.2f} s, "
             f"{completed.connected_count:,} devices connected"
+        )
+
+    def _describe_skipping_clusters(self) -> str | None:
+        """A cluster that skips an epoch holds back the fleet's round, so say that others go on."""
+        epoch, heads = self._observer.epoch, self._observer.heads
+        skipping_ids = [head.cluster_id for head in heads if head.version < epoch]
+        if not skipping_ids:
+            return None
+        return (
+            f"epoch {epoch}: new versions for {len(heads) - len(skipping_ids)} of {len(heads)} "
+            f"clusters, none for {', '.join(skipping_ids)}"
         )
 
     def _describe_status(self) -> str:
