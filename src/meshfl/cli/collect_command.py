@@ -27,21 +27,32 @@ def run_collect(
         typer.Option(
             min=0,
             help="Include only as many models as keep the archive below this size. Nodes choose "
-            "different ones. The history is always complete.",
+            "different ones. The history is never cut short.",
         ),
     ] = None,
+    resolution_seconds: Annotated[
+        float,
+        typer.Option(
+            "--time-resolution",
+            min=0,
+            metavar="SECONDS",
+            help="Merge equal events within this time. No event moves to an earlier time.",
+        ),
+    ] = 0.1,
 ) -> None:
     """Pack one node's history and saved models into an archive for `report` and `verify`."""
-    from meshfl.runtime.collection import build_archive, read_ranked_models
+    from meshfl.runtime.collection import collect_results
 
     if not is_results_archive(output_path):
         raise InputError(f"--output must end in {RESULTS_SUFFIX}, but is {output_path}")
     config = read_config(config_path)
-    history = history_path.read_bytes()
-    models = read_ranked_models(
-        data_directory or config_path.with_name(DATA_DIRECTORY), config.name
-    )
-    archive, model_count = build_archive(config.settings, history, models, max_bytes)
+    data_directory = data_directory or config_path.with_name(DATA_DIRECTORY)
+    results = collect_results(config, data_directory, history_path, resolution_seconds, max_bytes)
     output_path.parent.mkdir(parents=True, exist_ok=True)
-    write_file(output_path, archive)
-    print(f"{output_path}: {len(archive):,} bytes, {model_count} of {len(models)} models")
+    write_file(output_path, results.archive)
+    print(
+        f"{output_path}: {len(results.archive):,} bytes, "
+        f"{results.included_model_count} of {results.stored_model_count} models"
+    )
+    if max_bytes is not None and len(results.archive) > max_bytes:
+        typer.echo(f"warning: the history alone exceeds --max-bytes {max_bytes}", err=True)

@@ -42,7 +42,8 @@ class NodeError(MeshflError):
 def parse_url(url: str) -> SplitResult:
     try:
         parts = urlsplit(url)
-        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
+        host = (parts.hostname or "").encode("idna")
+        if parts.scheme in ("http", "https") and host and parts.port != 0:
             return parts
     except ValueError:
         pass

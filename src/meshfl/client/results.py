@@ -1,12 +1,12 @@
 """Result archives: one node's history and saved models in one small file.
 
 An archive is an xz stream of one MessagePack record. The history is stored by column, which
-compresses several times better than its lines do (journal/result-archives.md). Two things are
-normalized: times are rounded to milliseconds, and an entry's devices are sorted unless its event
-has one element per device. A line that does not decode is kept as it is.
+compresses about twice as well as its lines do (journal/result-archives.md).
 """
 
 import lzma
+import re
+from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from pathlib import Path
 
@@ -14,11 +14,15 @@ import msgspec
 from msgspec import Struct
 
 from meshfl.errors import InputError
-from meshfl.protocol.history import Entry, Event, Provision, Traffic
+from meshfl.protocol.history import Entry, Event
 from meshfl.protocol.settings import FleetSettings
 
 RESULTS_FORMAT_VERSION = 1
 RESULTS_SUFFIX = ".xz"
+HASH_PATTERN = re.compile(rb'(?<=")[0-9a-f]{64}(?=")')
+# JSON contains no NUL byte. It stands for the next new hash, or, if a number follows, for the
+# hash that many positions before that one.
+REFERENCE_PATTERN = re.compile(rb"\x00([0-9]*)")
 
 
 class NodeResults(Struct, frozen=True):
@@ -30,12 +34,12 @@ class NodeResults(Struct, frozen=True):
 
 
 class HistoryColumns(Struct):
-    time_deltas_ms: list[int] = []
-    nodes: list[str] = []
-    events: list[Event] = []
-    device_deltas: list[list[int]] = []
-    # By line index.
-    undecodable_lines: dict[int, bytes] = {}
+    time_deltas_ms: list[int]
+    nodes: list[str]
+    device_deltas: list[list[int]]
+    # A JSON array in which references into `hashes` replace the hashes.
+    events: bytes
+    hashes: list[bytes]
 
 
 class ArchiveHeader(Struct):
@@ -52,48 +56,57 @@ def compute_deltas(values: list[int]) -> list[int]:
     return [value - previous for previous, value in pairwise([0, *values])]
 
 
-def split_columns(history: bytes) -> HistoryColumns:
-    columns = HistoryColumns()
-    decoder = msgspec.json.Decoder(Entry)
-    times_ms = []
-    for line_index, line in enumerate(history.splitlines(keepends=True)):
-        try:
-            entry = decoder.decode(line)
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            columns.undecodable_lines[line_index] = line
-            continue
-        is_ordered = isinstance(entry.event, Provision | Traffic)
-        times_ms.append(round(entry.time * 1000))
-        columns.nodes.append(entry.node)
-        columns.events.append(entry.event)
-        columns.device_deltas.append(
-            compute_deltas(entry.devices if is_ordered else sorted(entry.devices))
-        )
-    columns.time_deltas_ms = compute_deltas(times_ms)
-    return columns
+def extract_hashes(text: bytes) -> tuple[bytes, list[bytes]]:
+    indexes: dict[bytes, int] = {}
+
+    def build_reference(match: re.Match[bytes]) -> bytes:
+        if match[0] in indexes:
+            return b"\x00%d" % (len(indexes) - indexes[match[0]])
+        indexes[match[0]] = len(indexes)
+        return b"\x00"
+
+    text = HASH_PATTERN.sub(build_reference, text)
+    return text, [bytes.fromhex(digits.decode()) for digits in indexes]
+
+
+def insert_hashes(text: bytes, hashes: list[bytes]) -> bytes:
+    used_count = 0
+
+    def resolve_reference(match: re.Match[bytes]) -> bytes:
+        nonlocal used_count
+        used_count += not match[1]
+        return hashes[used_count - int(match[1] or 1)].hex().encode()
+
+    return REFERENCE_PATTERN.sub(resolve_reference, text)
+
+
+def split_columns(entries: Sequence[Entry]) -> HistoryColumns:
+    return HistoryColumns(
+        compute_deltas([round(entry.time * 1000) for entry in entries]),
+        [entry.node for entry in entries],
+        [compute_deltas(entry.devices) for entry in entries],
+        *extract_hashes(msgspec.json.encode([entry.event for entry in entries])),
+    )
 
 
 def join_columns(columns: HistoryColumns) -> bytes:
-    rows = zip(
-        accumulate(columns.time_deltas_ms),
-        columns.nodes,
-        columns.device_deltas,
-        columns.events,
-        strict=True,
-    )
-    lines = [
-        msgspec.json.encode(Entry(time_ms / 1000, node, list(accumulate(deltas)), event)) + b"\n"
+    events = msgspec.json.decode(insert_hashes(columns.events, columns.hashes), type=list[Event])
+    times_ms = accumulate(columns.time_deltas_ms)
+    rows = zip(times_ms, columns.nodes, columns.device_deltas, events, strict=True)
+    return msgspec.json.Encoder().encode_lines(
+        Entry(time_ms / 1000, node, list(accumulate(deltas)), event)
         for time_ms, node, deltas, event in rows
-    ]
-    for line_index, line in sorted(columns.undecodable_lines.items()):
-        lines.insert(line_index, line)
-    return b"".join(lines)
+    )
 
 
-def encode_results(results: NodeResults) -> bytes:
-    columns = split_columns(results.history)
-    archive = Archive(RESULTS_FORMAT_VERSION, results.settings, columns, results.models)
-    return lzma.compress(msgspec.msgpack.encode(archive), preset=6 | lzma.PRESET_EXTREME)
+def encode_results(
+    settings: FleetSettings, entries: Sequence[Entry], models: dict[str, bytes]
+) -> bytes:
+    """Return an archive. Times are rounded to milliseconds."""
+    archive = Archive(RESULTS_FORMAT_VERSION, settings, split_columns(entries), models)
+    # pb=0 tells xz that the data has no alignment.
+    filters = [{"id": lzma.FILTER_LZMA2, "preset": 6 | lzma.PRESET_EXTREME, "pb": 0}]
+    return lzma.compress(msgspec.msgpack.encode(archive), filters=filters)
 
 
 def is_results_archive(path: Path) -> bool:
