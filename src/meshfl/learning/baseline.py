@@ -2,7 +2,7 @@
 
     baseline = cluster profile of the day type (working day or weekend)
              + the device's mean deviation from it on other days of that type
-             + blend . (further deviations on the same weekday and on recent days)
+             + blend . (further deviations on the same weekday, on recent days and yesterday)
 
 The device's mean counts the cluster profile as `prior_days` extra days, so that a short history
 relies on the cluster. A day never enters its own baseline.
@@ -17,10 +17,10 @@ from numpy.typing import NDArray
 from meshfl.learning.window import Floats, LoadWindow, draw_private_noise
 
 DAY_TYPE_COUNT = 2
-BLEND_SIZE = 2
+BLEND_SIZE = 3
 MIN_PRIOR_DAYS = 0.05
 # Weather that devices share inflates the estimate of `prior_days`, hence the low bound.
-MAX_PRIOR_DAYS = 2.0
+MAX_PRIOR_DAYS = 1.0
 # A device shares the profile of a day type once it has this many days of that type.
 MIN_PROFILE_DAYS = 1.5
 # Deviation of the noise on a slot's sum, in deviations of one reading. It grows to the square root
@@ -56,7 +56,7 @@ def compute_baseline_terms(
         calendar.first_weekday, calendar.day_count, window.is_training
     )
     observed = calendar.fold_series(window.observed)
-    loads = calendar.fold_series(window.loads * window.observed)
+    loads = calendar.fold_series(window.typical_loads * window.observed)
     day_types = _get_day_types(calendar.weekdays)
     prior = any_day @ loads / (any_day @ observed + 1e-6) if profile is None else profile[day_types]
     day_weights = prior_days[day_types, None].repeat(calendar.slot_count, axis=1)
@@ -77,24 +77,26 @@ def _get_day_types(weekdays: NDArray[np.int64]) -> NDArray[np.intp]:
 
 @lru_cache(maxsize=16)
 def _build_day_kernels(
-    first_weekday: int, day_count: int, is_circular: bool
+    first_weekday: int, day_count: int, is_training: bool
 ) -> tuple[Floats, Floats, Floats]:
     """Return weights [day, other day] for any day, the same day type, and the blended terms.
 
-    In a circular window, later days stand in for the days before its start. Every training origin
-    then has as much history as a forecast has.
+    In training, the following days stand in for those before the window's start. Every training
+    origin then has as much history as a forecast has.
     """
     days = np.arange(day_count)
     offsets = days[:, None] - days
-    ages = offsets % day_count
-    is_usable = ages > 0 if is_circular else offsets > 0
+    ages = np.where(offsets > 0, offsets, days)
+    is_usable = offsets != 0 if is_training else offsets > 0
     day_types = _get_day_types((first_weekday + days) % 7)
     is_same_type = day_types[:, None] == day_types
     any_day = is_usable * np.exp(-ages / _MEMORY_DAYS)
-    recent = is_usable * is_same_type * np.exp((3 - ages) / _RECENT_MEMORY_DAYS)
+    same_weekday = any_day * (offsets % 7 == 0)
+    recent_of_type = is_usable * is_same_type * np.exp((3 - ages) / _RECENT_MEMORY_DAYS)
+    yesterday = is_usable * np.exp(3 - 1.5 * ages)
+    blend_kernels = np.array([same_weekday, recent_of_type, yesterday], np.float32)
     # Subnormal weights would slow the products down.
-    recent[recent < 1e-6] = 0
-    blend_kernels = np.array([any_day * (offsets % 7 == 0), recent], np.float32)
+    blend_kernels[blend_kernels < 1e-6] = 0
     return any_day.astype(np.float32), (any_day * is_same_type).astype(np.float32), blend_kernels
 
 
@@ -114,7 +116,7 @@ def compute_profile_statistics(window: LoadWindow) -> Floats:
     day_types = _get_day_types(calendar.weekdays[days])
     membership = (np.arange(DAY_TYPE_COUNT)[:, None] == day_types).astype(np.float32)
     observed = calendar.fold_series(window.observed)[:, days]
-    loads = calendar.fold_series(window.loads)[:, days]
+    loads = calendar.fold_series(window.typical_loads)[:, days]
 
     counts = membership @ observed
     means = (membership @ (loads * observed) / np.maximum(counts, 1)).clip(

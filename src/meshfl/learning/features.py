@@ -6,7 +6,7 @@ from meshfl.learning.window import Floats, LoadWindow, stack_lags
 
 # Leads are forecast in blocks of this size. The leads of a block share one feature vector.
 BLOCK_SIZE = 4
-STATE_FEATURE_COUNT = 11
+STATE_FEATURE_COUNT = 13
 
 
 def count_features(horizon: int) -> int:
@@ -77,13 +77,16 @@ def create_default_weights(horizon: int) -> Floats:
     """Return [lead, feature] weights that forecast the baseline plus the anomaly forecast."""
     size = min(horizon, BLOCK_SIZE)
     parts = [np.tri(size), np.tri(size), np.zeros((size, STATE_FEATURE_COUNT))]
-    return np.concatenate(parts, axis=1, dtype=np.float32)
+    weights = np.concatenate(parts, axis=1, dtype=np.float32)
+    # An isolated excess does not persist.
+    weights[:, -1] = -0.7
+    return weights
 
 
 def _write_state_features(
     state: Floats, window: LoadWindow, baseline: Floats, anomalies: Floats
 ) -> None:
-    loads = window.loads
+    loads = window.typical_loads
     lags = stack_lags(loads, 8)
     np.subtract(lags[:, :2], lags[:, 1:3], out=state[:, :2])
     state[:, 2] = anomalies
@@ -97,3 +100,8 @@ def _write_state_features(
     np.abs(anomalies, out=state[:, 8])
     np.multiply(baseline, 0.1, out=state[:, 9])
     state[:, 10] = 0.1
+    # An excess over the typical range, split into the part that has lasted two steps and the rest.
+    excess, previous = stack_lags(window.loads - loads, 2).swapaxes(0, 1)
+    np.minimum(np.abs(excess), np.abs(previous), out=state[:, 11])
+    np.copysign(state[:, 11], excess, out=state[:, 11])
+    np.subtract(excess, state[:, 11], out=state[:, 12])

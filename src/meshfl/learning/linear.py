@@ -29,8 +29,9 @@ PROFILE_INTERVAL_ROUNDS = 16
 MAX_BLEND_NORM = 0.5
 MAX_AUTOCOVARIANCE_NORM = 4.0
 MAX_OUTPUT_NORM = 8.0
-BLEND_DAMPING = 0.02
+BLEND_DAMPING = 0.003
 OUTPUT_DAMPING = 1e-3
+OUTPUT_PENALTY = 1e-3
 # The `moments` tensor holds the profile's unit, prior_days, the blend and the autocovariances.
 _PRIOR_DAYS = slice(1, 1 + DAY_TYPE_COUNT)
 _BLEND = slice(_PRIOR_DAYS.stop, _PRIOR_DAYS.stop + BLEND_SIZE)
@@ -109,13 +110,16 @@ class LinearModel(ForecastModel):
         blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
 
         moments = parameters["moments"].copy()
-        moments[_BLEND] = solve_step(*unpack_statistics(blend, BLEND_SIZE), BLEND_DAMPING)[0].clip(
-            0, 1
-        )
+        gram, products = unpack_statistics(blend, BLEND_SIZE)
+        moments[_BLEND] = regression.solve_nonnegative(gram[None], products[None], BLEND_DAMPING)[0]
         moments[_AUTOCOVARIANCES] = autocovariances
         for weights, layer in zip(output, layers, strict=True):
-            step = solve_step(*unpack_statistics(layer, feature_count), OUTPUT_DAMPING)
-            weights += regression.RELAXATION * step
+            curvature, descent = unpack_statistics(layer, feature_count)
+            # The weight of a feature that hardly varies stays at its default instead of drifting.
+            penalty = OUTPUT_PENALTY * np.median(curvature.diagonal())
+            curvature += penalty * np.eye(feature_count)
+            descent = descent - penalty * (weights - create_default_weights(self.settings.horizon))
+            weights += regression.RELAXATION * solve_step(curvature, descent, OUTPUT_DAMPING)
         quantized_profile = parameters["profile"]
         if len(profile) and (solution := baseline.solve_profile(profile)):
             loads, moments[_PRIOR_DAYS] = solution
@@ -152,9 +156,9 @@ def run_stages(
             clip_rows(pack_statistics(gram, products) * device_weights, MAX_BLEND_NORM)
         )
         if is_initial:
-            blend = solve_step(gram, products, BLEND_DAMPING)[:, 0].clip(0, 1)
+            blend = regression.solve_nonnegative(gram, products, BLEND_DAMPING)
     expected_loads = terms.apply_blend(blend)
-    anomalies = window.loads - expected_loads[:, : -window.horizon]
+    anomalies = window.typical_loads - expected_loads[:, : -window.horizon]
     window.fill_gaps(anomalies)
     if with_statistics or is_initial:
         own = autoregression.compute_autocovariances(anomalies * window.observed, window.horizon)
@@ -174,7 +178,7 @@ def _compute_blend_statistics(
     The weight turns sums of squares into the units of the mean absolute error.
     """
     step_count = window.loads.shape[1]
-    residuals = window.loads - terms.mean[:, :step_count]
+    residuals = window.typical_loads - terms.mean[:, :step_count]
     series = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
     changes = series[:, :, 2:] - series[:, :, :-2]
     observed_changes = changes * (window.observed[:, 2:] * window.observed[:, :-2])[:, None]

@@ -44,6 +44,20 @@ def solve_step(curvature: Floats, descent: Floats, damping: float) -> Floats:
     return np.ascontiguousarray(np.linalg.solve(damped, descent.mT).mT, np.float32)
 
 
+def solve_nonnegative(gram: Floats, products: Floats, damping: float) -> Floats:
+    """Return the nonnegative least-squares weights [device, feature], by trying every support.
+
+    `gram` is [device, feature, feature] for very few features; `products` is [device, 1, feature].
+    """
+    size = gram.shape[-1]
+    supports = (np.arange(2**size)[:, None, None] >> np.arange(size) & 1).astype(np.float32)
+    weights = solve_step(
+        gram[:, None] * (supports * supports.mT), products[:, None] * supports, damping
+    )[:, :, 0]
+    gains = np.vecdot(weights, products) * (weights >= 0).all(axis=2)
+    return np.asarray(weights[np.arange(len(gram)), gains.argmax(axis=1)])
+
+
 def count_statistics(feature_count: int, lead_count: int) -> int:
     return feature_count * (feature_count + 1) // 2 + feature_count * lead_count
 

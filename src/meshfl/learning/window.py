@@ -23,6 +23,11 @@ MIN_SCALE_KW = 1e-9
 # to the lengths of a day and a week, so that the blocks cover all times of day.
 _VALIDATION_BLOCK_STEPS = 4
 _VALIDATION_PERIOD = 11
+# Share of the readings at either end that may be outliers. A peak on every working day exceeds it.
+_OUTLIER_FRACTION = 0.006
+_RANGE_MARGIN = 0.15
+# A load that stays outside the usual range for this many steps is a new level, not a spike.
+_LEVEL_SHIFT_STEPS = 4
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -31,6 +36,8 @@ class LoadWindow:
 
     # [device, step]: load over the device's scale. A gap repeats the previous value.
     loads: Floats
+    # [device, step]: `loads` without brief excursions from the range that is usual for the device.
+    typical_loads: Floats
     # [device, step]: 1 for a reading, 0 for a gap.
     observed: Floats
     # [device]: mean absolute load in kW, without outliers.
@@ -90,11 +97,33 @@ def build_window(
     calendar = build_calendar(
         batch.first_step, loads.shape[1] + horizon, batch.step_seconds, batch.time_zone
     )
-    window = LoadWindow(
-        loads, observed, scales, calendar, horizon, is_training, gap_indexes, gap_sources
+    loads.put(gap_indexes, loads.take(gap_sources))
+    typical_loads = _remove_spikes(loads, observed[:, :scale_step_count])
+    return LoadWindow(
+        loads,
+        typical_loads,
+        observed,
+        scales,
+        calendar,
+        horizon,
+        is_training,
+        gap_indexes,
+        gap_sources,
     )
-    window.fill_gaps(loads)
-    return window
+
+
+def _remove_spikes(loads: Floats, observed: Floats) -> Floats:
+    """Clip `loads` to their range on the steps of `observed`, unless the excess has lasted."""
+    ordered = np.sort(loads[:, : observed.shape[1]], axis=1)
+    ranks = (observed.sum(axis=1, keepdims=True) * _OUTLIER_FRACTION).astype(np.intp)
+    devices = np.arange(len(loads))[:, None]
+    low, high = ordered[devices, ranks], ordered[devices, ~ranks]
+    margin = (high - low) * np.float32(_RANGE_MARGIN)
+    clipped = loads.clip(low - margin, high + margin)
+    excess = loads - clipped
+    if excess.any():
+        clipped += np.copysign(stack_lags(np.abs(excess), _LEVEL_SHIFT_STEPS).min(axis=1), excess)
+    return clipped
 
 
 def _compute_scales(loads: Floats, observed: Floats) -> Floats:
