@@ -32,6 +32,8 @@ def encode_text(column: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
 def clean_numbers(column: pa.Array) -> pa.Array:
     """Return numeric cells as lowercase text, with nulls in place of NULL_WORDS."""
     text = compute.replace_substring(compute.ascii_lower(parse_text(column)), "\u2212", "-")
+    # Accounting software writes a negative number as (1.5) or 1.5-.
+    text = compute.replace_substring_regex(text, r"^\((\d.*)\)$|^(\d.*)-$", r"-\1\2")
     return compute.if_else(compute.is_in(text, pa.array(NULL_WORDS)), None, text)
 
 

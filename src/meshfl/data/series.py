@@ -67,22 +67,28 @@ class StepAverager:
     def add_readings(self, timestamps: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
         """Add readings at Unix seconds. A load that is not a finite float32 is a gap."""
         is_valid = np.abs(loads) <= MAX_LOAD_KW
-        steps, sums = timestamps[is_valid] // self.step_seconds, loads[is_valid]
+        steps, loads = timestamps[is_valid] // self.step_seconds, loads[is_valid]
         if not len(steps):
             return
-        weights = np.ones(len(steps))
-        if len(self.counts):
-            known = np.flatnonzero(self.counts)
-            known_counts = self.counts[known].astype(np.float64)
-            steps = np.concatenate([steps, known + self.means.first_step])
-            sums = np.concatenate([sums, self.means.values[known] * known_counts])
-            weights = np.concatenate([weights, known_counts])
         first_step = int(steps.min())
         steps -= first_step
-        counts = np.bincount(steps, weights)
+        counts, sums = np.bincount(steps), np.bincount(steps, loads)
+        if len(self.counts):
+            self._extend_range(first_step, first_step + len(counts))
+        else:
+            self.means = Series(first_step, np.zeros(len(counts), np.float32))
+            self.counts = np.zeros(len(counts), np.uint8)
+        start = first_step - self.means.first_step
+        part = slice(start, start + len(counts))
+        known_counts = self.counts[part].astype(np.int64)
+        sums += np.where(known_counts, self.means.values[part], 0) * known_counts
+        counts += known_counts
         with np.errstate(invalid="ignore"):
-            self.means = Series(first_step, (np.bincount(steps, sums) / counts).astype(np.float32))
-        self.counts = counts.astype(np.min_scalar_type(int(counts.max())))
+            self.means.values[part] = sums / counts
+        # One byte per step suffices unless readings are much finer than the step.
+        count_type = np.promote_types(self.counts.dtype, np.min_scalar_type(int(counts.max())))
+        self.counts = self.counts.astype(count_type)
+        self.counts[part] = counts
 
     def build_series(self) -> Series:
         """Return the means. A device with a coarser interval, up to an hour, fills its steps."""
@@ -91,6 +97,13 @@ class StepAverager:
         if stride == 1 or stride * self.step_seconds > 3600 or (intervals % stride).any():
             return self.means
         return Series(self.means.first_step, np.repeat(self.means.values[::stride], stride))
+
+    def _extend_range(self, first_step: int, end_step: int) -> None:
+        """Replace the means and counts by writable copies that include [first_step, end_step)."""
+        old = self.means
+        self.means = old.copy_range(min(first_step, old.first_step), max(end_step, old.end_step))
+        padding = (old.first_step - self.means.first_step, self.means.end_step - old.end_step)
+        self.counts = np.pad(self.counts, padding)
 
 
 def measure_interval(timestamps: NDArray[np.int64]) -> int | None:

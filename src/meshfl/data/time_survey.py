@@ -40,7 +40,9 @@ def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
             seconds = parse_instants(table, column)
             codes = encode_text(identifiers[0])[1] if identifiers else np.zeros(len(column), int)
             rows = np.flatnonzero(seconds != NO_TIMESTAMP)
-            intervals += [measure_interval(seconds[rows[i]]) for _, i in group_indexes(codes[rows])]
+            intervals += [
+                _measure_sample_interval(seconds[rows[i]]) for _, i in group_indexes(codes[rows])
+            ]
             zone = (column.type.tz or "UTC") if pa.types.is_timestamp(column.type) else ""
             if zone[:1].isalpha():
                 declared_zone = zone
@@ -62,6 +64,18 @@ def find_time_range(paths: Sequence[Path]) -> tuple[int, int] | None:
     return (min(bounds), max(bounds)) if bounds else None
 
 
+def _measure_sample_interval(seconds: NDArray[np.int64]) -> int | None:
+    # Rows sampled from an unsorted file are not neighbors in time, but they lie on its grid.
+    return (
+        measure_interval(seconds) if _is_sorted(seconds) else int(np.gcd.reduce(np.diff(seconds)))
+    )
+
+
+def _is_sorted(seconds: NDArray[np.int64]) -> bool:
+    differences = np.diff(seconds)
+    return bool((differences >= 0).all() or (differences <= 0).all())
+
+
 def _read_extremes(path: Path) -> Iterator[NDArray[np.int64]]:
     """Yield timestamps that include the file's first and last, scanning it only if necessary."""
     table, (column, _) = open_reading_file(path)
@@ -74,8 +88,7 @@ def _read_extremes(path: Path) -> Iterator[NDArray[np.int64]]:
                 yield bounds
         return
     samples = list(_parse_chunks(table, _read_samples(table, [column], 3)))
-    differences = np.diff(np.concatenate(samples)) if samples else np.empty(0)
-    is_sorted = len(differences) and ((differences >= 0).all() or (differences <= 0).all())
+    is_sorted = any(map(len, samples)) and _is_sorted(np.concatenate(samples))
     yield from samples if is_sorted else _parse_chunks(table, table.read_chunks([column]))
 
 

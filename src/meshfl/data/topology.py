@@ -54,7 +54,9 @@ def read_links(path: Path, device_ids: Sequence[str]) -> NDArray[np.int64]:
 
 
 def read_labels(path: Path, device_ids: Sequence[str], column: str = "label") -> list[str | None]:
-    table, columns = open_named_columns(path, "device_id", column)
+    """Return each device's label. In a table of two columns, the second may have any name."""
+    table, columns = open_named_columns(path, "device_id")
+    columns.append(1 - columns[0] if len(table.names) == 2 else table.require_column(column))
     identifiers, labels = (parse_text(array).to_pylist() for array in table.read_columns(columns))
     label_by_id = dict(zip(identifiers, labels, strict=True))
     return [label_by_id.get(device_id) or None for device_id in device_ids]

@@ -4,7 +4,9 @@ import re
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from meshfl.data.cells import NULL_WORDS
+import pyarrow.compute as compute
+
+from meshfl.data.cells import NULL_WORDS, clean_numbers
 from meshfl.data.importing.options import ImportOptions, IntervalLabel
 from meshfl.data.importing.timestamps import is_date_like, parse_time_of_day
 from meshfl.data.importing.units import find_unit, split_unit_suffix
@@ -55,6 +57,10 @@ class Layout:
     time_offsets: list[int] | None = None
     has_meter_columns: bool = False
     label: IntervalLabel = IntervalLabel.START
+
+    def list_used_columns(self) -> list[int]:
+        roles = {self.timestamp, self.time_of_day, self.device, self.channel, self.unit}
+        return sorted(index for index in {*roles, *self.values} if index is not None)
 
     def describe_roles(self) -> str:
         names = self.table.names
@@ -184,12 +190,23 @@ def _assign_value_columns(
         if re.fullmatch(_VALUE_NAME, normalize_name(split_unit_suffix(table.names[index])[0]))
     ]
     if layout.device is None and remaining and not named:
-        layout.values, layout.has_meter_columns = remaining, True
+        layout.values = _select_numeric_columns(table, remaining) or remaining
+        layout.has_meter_columns = True
         return
     with_unit = [index for index in remaining if find_unit(table.names[index])]
     layout.values = columns.find_columns("loadkw") or sorted({*named, *with_unit}) or remaining
     if len(layout.values) != 1:
         raise _build_choice_error(table, layout.values, "--value-column")
+
+
+def _select_numeric_columns(table: TableFile, columns: list[int]) -> list[int]:
+    """Drop the columns, such as remarks, that start with words and without any number."""
+    numeric = []
+    for index, cells in zip(columns, next(table.read_chunks(columns), []), strict=False):
+        is_number = compute.match_substring_regex(clean_numbers(cells[:1000]), r"^\W*\d")
+        if is_number.true_count or not is_number.false_count:
+            numeric.append(index)
+    return numeric
 
 
 def _build_choice_error(table: TableFile, candidates: list[int], flag: str) -> InputError:

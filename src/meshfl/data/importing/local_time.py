@@ -58,7 +58,7 @@ class Localizer:
 
 def _find_second_occurrences(series: RawSeries, rows: NDArray[np.intp]) -> NDArray[np.bool_]:
     is_second = np.zeros(len(series.seconds), np.bool_)
-    if len(rows) and np.sign(np.diff(series.seconds)).sum() < -len(is_second) / 2:
+    if len(rows) and np.sign(np.diff(series.seconds)).sum() < 0:
         rows = rows[::-1]
     for _, indexes in group_indexes(series.seconds[rows]):
         first, *others = rows[indexes]

@@ -34,8 +34,10 @@ class TableReader:
     def read_rows(self) -> None:
         layout = self._layout
         self._readings.add_note(layout.describe_roles())
-        roles = {layout.timestamp, layout.time_of_day, layout.device, layout.channel, layout.unit}
-        columns = sorted(index for index in {*roles, *layout.values} if index is not None)
+        columns = layout.list_used_columns()
+        unused = sorted(set(range(len(self._table.names))).difference(columns))
+        if names := [name for index in unused if (name := self._table.names[index])]:
+            self._readings.add_note(f"Unused columns: {', '.join(map(repr, names))}.")
         for arrays in self._table.read_chunks(columns):
             chunk: Chunk = dict(zip(columns, arrays, strict=True))
             chunk[None] = pa.repeat("", len(arrays[0]))
