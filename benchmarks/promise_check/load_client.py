@@ -1,0 +1,149 @@
+"""Puts a fleet under uneven load until SIGTERM, and records every request and response.
+
+    python -m benchmarks.promise_check.load_client RECORD URL... [--token-file F --ca-file F]
+
+The i-th URL is node-<i>. After SIGTERM, a final sweep asks for everything that was acknowledged.
+
+No request reads a reading back, but a node refuses another load for a timestamp that it holds. A
+probe therefore posts a conflicting load: 409 proves that the reading survived, 2xx that it is lost.
+"""
+
+import argparse
+import asyncio
+import gzip
+import hashlib
+import signal
+import ssl
+import time
+from collections import defaultdict
+from datetime import datetime, timedelta
+from pathlib import Path
+from random import Random
+
+import aiohttp
+import msgspec
+
+from benchmarks.promise_check.record import Exchange
+
+REQUEST_TIMEOUT_SECONDS = 5
+POLL_INTERVAL_SECONDS = 0.25
+WRITERS_PER_NODE = 2
+READING_INTERVAL = timedelta(minutes=15)
+
+
+class LoadClient:
+    def __init__(self, session, urls, record_file, posts_per_second):
+        self.should_stop = asyncio.Event()
+        self._session = session
+        self._urls = {f"node-{index}": url for index, url in enumerate(urls)}
+        self._record_file = record_file
+        self._post_interval_seconds = WRITERS_PER_NODE / posts_per_second
+        self._clock_offset = time.time() - time.monotonic()
+        self._device_nodes = {}
+        # By model hash.
+        self._witnesses = defaultdict(set)
+
+    async def run_load(self):
+        await asyncio.gather(*map(self._load_node, self._urls))
+        for node in self._urls:
+            await self._list_versions(node, "all_versions", "versions")
+        await asyncio.gather(*map(self._fetch_witnessed_models, self._urls))
+
+    async def _send_request(self, node, operation, path, subject="", body=None):
+        """Record one exchange. Return its response if the status is 200, or else None."""
+        start_time, status, content = self._clock_offset + time.monotonic(), 0, None
+        url = f"{self._urls[node]}/v1/{path.format(subject)}"
+        try:
+            async with self._session.request("POST" if body else "GET", url, json=body) as response:
+                data = await response.read()
+            status, is_json = response.status, response.content_type == "application/json"
+            content = msgspec.json.decode(data) if is_json else hashlib.sha256(data).hexdigest()
+        except (aiohttp.ClientError, OSError) as error:
+            content = type(error).__name__
+        end_time = self._clock_offset + time.monotonic()
+        exchange = Exchange(node, operation, subject, start_time, end_time, status, body, content)
+        self._record_file.write(msgspec.json.encode(exchange) + b"\n")
+        return content if status == 200 else None
+
+    async def _load_node(self, node):
+        while not (devices := await self._send_request(node, "devices", "devices")):
+            if self.should_stop.is_set():
+                return
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        device_ids = [device["device_id"] for device in devices]
+        self._device_nodes |= dict.fromkeys(device_ids, node)
+        shares = filter(None, (device_ids[i::WRITERS_PER_NODE] for i in range(WRITERS_PER_NODE)))
+        writers = [self._write_readings(node, share) for share in shares]
+        await asyncio.gather(self._poll_node(node, device_ids), *writers)
+
+    async def _poll_node(self, node, device_ids):
+        random = Random(node)
+        while not self.should_stop.is_set():
+            await self._send_request(node, "devices", "devices")
+            await self._send_request(node, "fleet", "fleet")
+            await self._list_versions(node, "versions", "versions?limit=24")
+            device_id = random.choice(device_ids)
+            await self._send_request(node, "served_model", "devices/{}/model", device_id)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _list_versions(self, node, operation, path):
+        for version in await self._send_request(node, operation, path) or ():
+            self._witnesses[version["model_hash"]].update(version["witnesses"])
+
+    async def _write_readings(self, node, device_ids):
+        """Post each device's next reading, at Zipf-distributed rates. Retry until acknowledged."""
+        random = Random(device_ids[0])
+        weights = [1 / rank for rank in range(1, len(device_ids) + 1)]
+        acknowledged, pending = [], {}
+        while not self.should_stop.is_set():
+            await asyncio.sleep(random.expovariate(1 / self._post_interval_seconds))
+            [device_id] = random.choices(device_ids, weights)
+            forecast = await self._send_request(node, "forecast", "devices/{}/forecast", device_id)
+            if forecast is None:
+                continue
+            reading = pending.setdefault(device_id, draw_reading(device_id, forecast))
+            if await self._send_request(node, "post", "devices/{}/readings", device_id, [reading]):
+                acknowledged.append((device_id, pending.pop(device_id)))
+        for device_id, reading in acknowledged:
+            conflicting = [reading | {"load_kw": reading["load_kw"] + random.uniform(1, 1000)}]
+            await self._send_request(node, "probe", "devices/{}/readings", device_id, conflicting)
+
+    async def _fetch_witnessed_models(self, node):
+        for model_hash, witnesses in self._witnesses.items():
+            if node in map(self._device_nodes.get, witnesses):
+                await self._send_request(node, "model", "models/{}", model_hash)
+
+
+def draw_reading(device_id, forecast):
+    """Posted readings follow a new pattern, so that busy devices move to another cluster."""
+    timestamp = datetime.fromisoformat(forecast["origin"]) + READING_INTERVAL
+    load_kw = (300 if timestamp.hour < 6 else 50) * Random(f"{device_id}{timestamp}").gauss(1, 0.1)
+    return {"timestamp": timestamp.isoformat(), "load_kw": round(load_kw, 4)}
+
+
+async def record_load(arguments):
+    token = arguments.token_file.read_text().strip() if arguments.token_file else None
+    session = aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=arguments.ca_file)),
+        headers={"Authorization": f"Bearer {token}"} if token else {},
+        timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
+    )
+    async with session:
+        with gzip.open(arguments.record_path, "wb", compresslevel=6) as record_file:
+            client = LoadClient(session, arguments.urls, record_file, arguments.posts_per_second)
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, client.should_stop.set)
+            await client.run_load()
+
+
+def main():
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("record_path", type=Path)
+    parser.add_argument("urls", nargs="+")
+    parser.add_argument("--token-file", type=Path)
+    parser.add_argument("--ca-file", type=Path)
+    parser.add_argument("--posts-per-second", type=float, default=30, help="for each node, at most")
+    asyncio.run(record_load(parser.parse_args()))
+
+
+if __name__ == "__main__":
+    main()

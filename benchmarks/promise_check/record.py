@@ -1,0 +1,28 @@
+"""The record of a run: gzip-compressed JSON lines, one per request, in order of completion."""
+
+import gzip
+from typing import Any
+
+import msgspec
+
+
+class Exchange(msgspec.Struct, omit_defaults=True):
+    node: str
+    # devices, fleet, versions, all_versions, model, served_model, forecast, post or probe.
+    operation: str
+    # The device identifier or model hash in the path.
+    subject: str
+    # Unix time on the client.
+    start_time: float
+    end_time: float
+    # 0 if no response arrived; the request may still have taken effect.
+    status: int
+    request: Any = None
+    # Decoded JSON, or the SHA-256 of any other body.
+    response: Any = None
+    format_version: int = 1
+
+
+def read_record(path):
+    with gzip.open(path) as file:
+        yield from map(msgspec.json.Decoder(Exchange).decode, file)

@@ -1,0 +1,76 @@
+"""Unsafe variants of the protocol, as patches that last for a `with` block.
+
+The seeded bugs show that the checker can fail (tests/checker/test_seeded_bugs.py).
+`remove_quorums` is the simple design in which a split cluster forks (benchmarks/split_cluster.py).
+"""
+
+from contextlib import contextmanager
+from unittest.mock import patch
+
+from meshfl.consensus.acceptor import Acceptor
+from meshfl.consensus.quorum import Tally
+from meshfl.device import trial
+from meshfl.device.device import Device
+from meshfl.device.replica import Replica
+from meshfl.protocol.messages import Propose
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
+
+
+def vote_before_fsync():
+    persist_state = Replica.persist_state
+
+    def persist_without_waiting(replica):
+        persist_state(replica)
+        replica.is_durable = replica.acceptor.accepted is not None
+
+    return patch.object(Replica, "persist_state", persist_without_waiting)
+
+
+def shorten_quorum():
+    def has_almost_majority(tally):
+        return 2 * (tally.confirmed_count + 1) > tally.roster_size
+
+    return patch.object(Tally, "has_confirmed_majority", has_almost_majority)
+
+
+def require_two_witnesses():
+    return patch.object(trial, "WITNESS_COUNT", 2)
+
+
+def remove_boot_nonce():
+    """Any committed partition confirms a restarted device, however old the record is."""
+    confirm_boot = Acceptor.confirm_boot
+
+    def confirm_without_receipt(acceptor):
+        if acceptor.head.partition:
+            acceptor.add_receipt(acceptor.head.hash)
+        return confirm_boot(acceptor)
+
+    return patch.object(Acceptor, "confirm_boot", confirm_without_receipt)
+
+
+def remove_version_floor():
+    return patch.object(Replica, "raise_version_floor", lambda replica: None)
+
+
+def train_before_commit():
+    receive_message = Device.receive_message
+
+    def train_on_accept(device, source, message):
+        receive_message(device, source, message)
+        accepted, cluster_id = device.replica.acceptor.accepted, device.replica.durable.cluster_id
+        if isinstance(message, Propose) and accepted and cluster_id in accepted.positions:
+            device.responder.start_training(accepted, cluster_id)
+
+    return patch.object(Device, "receive_message", train_on_accept)
+
+
+@contextmanager
+def remove_quorums():
+    """After the bootstrap, whichever members can reach each other publish the next version."""
+    with (
+        patch.object(Tally, "has_confirmed_majority", lambda tally: tally.confirmed_count > 0),
+        patch.object(ClusterEntry, "required_count", WITNESS_COUNT),
+        patch.object(Acceptor, "check_commit", lambda *_: None),
+    ):
+        yield

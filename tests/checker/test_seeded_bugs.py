@@ -1,0 +1,91 @@
+"""The checker catches each seeded protocol bug, in a scenario that the real protocol passes."""
+
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from experiments import unsafe_variants
+from meshfl.checker.verify import verify_entries
+from meshfl.faults.schedule import Crash, FaultSchedule, Partition
+from meshfl.simulator.light_fleet import (
+    LightFleet,
+    LightWorkload,
+    compute_signature_pool,
+    plan_light_fleet,
+)
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.simulation import Simulation
+
+FLEET = LightFleet(device_count=40, node_count=4)
+
+
+class MoverWorkload(LightWorkload):
+    """The odd devices' cluster stalls at round 2. Device 0 moves into it after epoch 6."""
+
+    has_moved = is_move_reported = False
+
+    def reveal_readings(self, newest_epoch):
+        self.has_moved = newest_epoch.number >= 6
+
+    def take_changed_devices(self):
+        was_reported, self.is_move_reported = self.is_move_reported, self.has_moved
+        return [0] if self.has_moved and not was_reported else []
+
+    def compute_signatures(self, devices):
+        pool = compute_signature_pool()
+        return [pool[device % 2 if device else self.has_moved][device] for device in devices]
+
+    def compute_updates(self, devices, model, round_number):
+        updates = super().compute_updates(devices, model, round_number)
+        return [
+            None if device % 2 and round_number > 2 else update
+            for device, update in zip(devices, updates, strict=True)
+        ]
+
+
+def plan_faults(*faults):
+    return plan_light_fleet(FLEET, SimulationOptions(faults=FaultSchedule(faults)))
+
+
+def plan_even_split():
+    return plan_faults(Partition(sides=((0, 1),), at_round=3))
+
+
+def plan_old_disk():
+    crash = Crash(targets=(1,), disk="old", snapshot_round=2, at_round=5, duration_seconds=1)
+    return plan_faults(crash, Partition(sides=((1,),), at_round=5, duration_seconds=4))
+
+
+def plan_move():
+    load_node_data = partial(MoverWorkload, FLEET, compute_signature_pool(), 0)
+    return replace(plan_faults(), load_node_data=load_node_data)
+
+
+def verify_plan(plan):
+    with Simulation(plan) as simulation:
+        simulation.run_for(12)
+    return verify_entries(simulation.entries, assume_complete=True)
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "build_plan", "expected_rules"),
+    [
+        (unsafe_variants.vote_before_fsync, plan_faults, {"vote_before_fsync"}),
+        (unsafe_variants.shorten_quorum, plan_even_split, {"no_quorum"}),
+        (unsafe_variants.require_two_witnesses, plan_faults, {"too_few_witnesses"}),
+        (
+            unsafe_variants.remove_boot_nonce,
+            plan_old_disk,
+            {"stale_confirmation", "version_decreased"},
+        ),
+        (unsafe_variants.remove_version_floor, plan_move, {"version_decreased"}),
+        (unsafe_variants.train_before_commit, plan_faults, {"uncommitted_training"}),
+    ],
+)
+def test_seeded_bug_is_caught(seed_bug, build_plan, expected_rules):
+    verdict = verify_plan(build_plan())
+    assert verdict.passed and verdict.saved_version_count, verdict.format_text()
+    with seed_bug():
+        verdict = verify_plan(build_plan())
+    assert expected_rules <= {violation.rule for violation in verdict.violations}
