@@ -12,7 +12,6 @@ from meshfl.data.buffer import ReadingBuffer, load_buffer
 from meshfl.errors import InputError, ProtocolError
 from meshfl.faults.replay import Replay
 from meshfl.host.host import Host
-from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.workload import Workload
 from meshfl.runtime.changes import (
@@ -29,6 +28,7 @@ from meshfl.runtime.data_directory import Stores
 from meshfl.runtime.driver import HostDriver
 from meshfl.runtime.history_file import HistoryFile
 from meshfl.runtime.options import NodeOptions, RevokedError, WorkloadFactory
+from meshfl.runtime.paced_workload import PacedWorkload
 from meshfl.runtime.reading_log import ReadingLog
 from meshfl.runtime.store_writer import StoreWriter
 from meshfl.runtime.transport import Transport
@@ -44,7 +44,7 @@ class Forecasting:
 
     def __init__(self, config: NodeConfig, buffer: ReadingBuffer, writer: StoreWriter) -> None:
         self.buffer = buffer
-        self.workload = ForecastWorkload(config.settings, buffer)
+        self.workload = PacedWorkload(config.settings, buffer)
         self.reading_log = ReadingLog(writer, buffer)
 
 

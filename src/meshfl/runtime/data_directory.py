@@ -15,7 +15,7 @@ from meshfl.errors import InputError, StorageError
 from meshfl.host.archive import ARCHIVE_PREFIXES, format_store
 from meshfl.host.store import Store
 from meshfl.protocol.records import Epoch
-from meshfl.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory
+from meshfl.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_path
 from meshfl.runtime.files import lock_directory as lock_directory
 from meshfl.runtime.store import CorruptStoreError, SqliteStore, salvage_rows
 
@@ -140,7 +140,7 @@ def _replace_corrupt_store(path: Path, identity: Identity) -> None:
     }
     prefix = time.strftime(f"{QUARANTINE_PREFIX}%Y%m%dT%H%M%SZ-", time.gmtime())
     quarantine_directory = Path(tempfile.mkdtemp(prefix=prefix, dir=path.parent))
-    shutil.copy(path, quarantine_directory)
+    sync_path(shutil.copyfile(path, quarantine_directory / path.name))
     salvaged_path = quarantine_directory / "salvaged.sqlite"
     with SqliteStore(salvaged_path) as store:
         store.write_batch(kept_rows)

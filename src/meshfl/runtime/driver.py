@@ -1,6 +1,7 @@
 """Runs a Host on the event loop: time slices, timers, outgoing frames and writes."""
 
 import asyncio
+import gc
 import secrets
 import time
 from collections.abc import Callable, Sequence
@@ -11,10 +12,12 @@ from meshfl.faults.replay import Replay
 from meshfl.host.host import Host
 from meshfl.runtime.store_writer import StoreWriter
 
-# A request on a new connection takes about seven iterations of the event loop, each of some
-# microseconds. With one iteration between two slices, it would wait for seven slices.
-LONG_SLICE_SECONDS = 0.001
-ITERATIONS_AFTER_LONG_SLICE = 10
+LONG_SLICE_SECONDS = 0.002
+# A request on a new connection takes about seven iterations of the event loop, and would wait for
+# a slice between each two. So after a long slice, the loop runs until it is idle, within a budget.
+IDLE_ITERATION_COUNT = 8
+IDLE_ITERATION_SECONDS = 0.0001
+MIN_IO_BUDGET_SECONDS = 0.02
 
 
 class HostDriver:
@@ -50,10 +53,13 @@ class HostDriver:
             self._run_slice(send_frame)
             slice_seconds = time.monotonic() - start_time
             self.busy_seconds += slice_seconds
-            if self.host.has_work:
-                is_long = slice_seconds > LONG_SLICE_SECONDS
-                for _ in range(ITERATIONS_AFTER_LONG_SLICE if is_long else 1):
-                    await asyncio.sleep(0)
+            if slice_seconds > LONG_SLICE_SECONDS:
+                # Allocations and frees balance in a round, so the young generations would grow
+                # for many slices without reaching their threshold, and then take 100 ms.
+                gc.collect(1)
+                await _yield_until_idle(max(slice_seconds, MIN_IO_BUDGET_SECONDS))
+            if self.host.has_work or self._wakeup.is_set():
+                await asyncio.sleep(0)
             else:
                 await self._wait_for_work()
 
@@ -88,3 +94,11 @@ class HostDriver:
         await self._wakeup.wait()
         if timer:
             timer.cancel()
+
+
+async def _yield_until_idle(budget_seconds: float) -> None:
+    deadline, idle_count = time.monotonic() + budget_seconds, 0
+    while idle_count < IDLE_ITERATION_COUNT and (start_time := time.monotonic()) < deadline:
+        await asyncio.sleep(0)
+        is_idle = time.monotonic() - start_time < IDLE_ITERATION_SECONDS
+        idle_count = idle_count + 1 if is_idle else 0

@@ -12,12 +12,17 @@ PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 
 
-def sync_directory(path: Path) -> None:
+def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_directory(path: Path) -> None:
+    """Make the creations, renames and deletions in `path` durable."""
+    sync_path(path)
 
 
 def write_file(path: Path, content: bytes, mode: int = 0o644) -> None:

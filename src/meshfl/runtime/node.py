@@ -26,6 +26,7 @@ __all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
 GIL_SWITCH_SECONDS = 0.0002
 # Messages form no cycles, and a full collection visits the state of every device.
 GC_THRESHOLDS = (20_000, 5, 1_000)
+FULL_COLLECTION_INTERVAL_SECONDS = 300.0
 EXIT_CODES = (
     (InputError, ExitCode.INVALID_CONFIGURATION),
     (CorruptStoreError, ExitCode.STORE_CORRUPTED),
@@ -60,6 +61,12 @@ def run_node(options: NodeOptions, workload_factory: WorkloadFactory | None = No
     return ExitCode.STOPPED
 
 
+async def _collect_old_garbage() -> None:
+    while True:
+        await asyncio.sleep(FULL_COLLECTION_INTERVAL_SECONDS)
+        gc.collect()
+
+
 async def _serve(
     options: NodeOptions,
     config: NodeConfig,
@@ -85,6 +92,7 @@ async def _serve(
             asyncio.create_task(node.transport.run(mesh_socket)),
             asyncio.create_task(serve_api(node, api_socket)),
             asyncio.create_task(node.run_maintenance()),
+            asyncio.create_task(_collect_old_garbage()),
         ]
         done, _ = await asyncio.wait([*tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:

@@ -10,7 +10,7 @@ from typing import Self
 
 from meshfl.errors import StorageError
 from meshfl.host.store import WriteBatch
-from meshfl.runtime.files import sync_directory
+from meshfl.runtime.files import sync_directory, sync_path
 
 # Inserting into the view `changes` writes or deletes rows, so that a batch is one statement.
 # Every call into SQLite releases the GIL, and regaining it from the event loop takes a while.
@@ -59,6 +59,9 @@ class SqliteStore:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._connections: list[sqlite3.Connection] = []
+        # After a crash, the log can hold a commit that is readable but was never synced.
+        with suppress(FileNotFoundError):
+            sync_path(path.with_name(f"{path.name}-wal"))
         try:
             with self._translate_errors():
                 self._writer = self._connect()

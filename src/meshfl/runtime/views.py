@@ -18,9 +18,9 @@ from meshfl.protocol.status import DeviceStatus
 from meshfl.runtime.config import NodeConfig
 from meshfl.runtime.store import SqliteStore, StorePage
 
-# Each page takes a few milliseconds.
-DEVICE_PAGE_SIZE = 1000
-VERSION_PAGE_SIZE = 300
+# Each page takes about a millisecond.
+DEVICE_PAGE_SIZE = 200
+VERSION_PAGE_SIZE = 100
 STOPPED_STATUS = DeviceStatus("paused", "the device is stopped", None, None, None, None)
 
 
