@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from meshfl.device.models import ModelCache
 from meshfl.protocol.messages import ClusterSum, TrialGroup, TrialResult
-from meshfl.protocol.records import WITNESS_COUNT, Epoch, Version
+from meshfl.protocol.records import WITNESS_COUNT, Epoch, Version, compute_hash
 from meshfl.protocol.workload import Aggregation
 
 # Members that validate each candidate. More cost a longer trial wave.
@@ -27,7 +27,8 @@ class Contest:
 
     def build_group(self) -> TrialGroup:
         baseline = () if self.head_model is None else (self.head_model,)
-        return TrialGroup(self.position, SAMPLE_SIZE, (*baseline, *self.candidates))
+        model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
+        return TrialGroup(self.position, SAMPLE_SIZE, model_hashes)
 
     def choose_winner(self, result: TrialResult) -> tuple[bytes, float | None] | None:
         """Return the model to commit and its mean loss, or None if all are clearly worse."""
@@ -69,8 +70,10 @@ def build_contests(
                 contest.candidates.append(candidate)
     plain = {contest.position: contest.candidates[0] for contest in contests if contest.candidates}
     for contest in contests:
+        # Clusters take turns, which spreads the larger trials over the rounds.
+        turn = contest.head.round + contest.position
         is_due = (
-            exchange_interval_rounds and (contest.head.round + 1) % exchange_interval_rounds == 0
+            contest.head.round and exchange_interval_rounds and not turn % exchange_interval_rounds
         )
         donors = [model for position, model in plain.items() if position != contest.position]
         if is_due and donors and contest.candidates and (update := sums[contest.position].update):

@@ -18,7 +18,8 @@ Winners = Mapping[int, tuple[bytes, float | None]]
 class DriftMonitor:
     def __init__(self) -> None:
         self.is_survey_due = False
-        self._outlier_floor: int | None = None
+        # The outliers that the last survey left; None until the next wave has counted them.
+        self._outlier_floor: int | None = 0
         self._surveyed_count: int | None = None
 
     def add_findings(self, findings: Findings, present_count: int, head: Epoch) -> None:

@@ -148,7 +148,10 @@ class Proposer:
 
     def _retry_later(self) -> None:
         retry = self._device.tree.build_tree if self.runner.is_tree_broken else self._start_census
-        self.runner.schedule_step(self._pacer.take_retry_delay(), retry)
+        delay_seconds = self._pacer.take_retry_delay()
+        if self._shortfall is not None and self._head.partition:
+            delay_seconds += self.runner.census_seconds
+        self.runner.schedule_step(delay_seconds, retry)
 
     def _start_census(self) -> None:
         self._run_wave(Census(self._build_header("census")), self._handle_census)
@@ -253,9 +256,12 @@ class Proposer:
             else:
                 self._start_trial(attempt, unsettled, TrialScope(scope + 1), on_finished)
 
+        for contest in contests:
+            for candidate in contest.candidates:
+                self._device.models.add_model(candidate)
         groups = tuple(contest.build_group() for contest in contests)
-        trial = Trial(self._build_header("trial"), scope, groups, attempt.answer.domains)
-        self._run_wave(trial, handle_trial)
+        domains = attempt.answer.domains if scope else self._device.responder.find_near_domains()
+        self._run_wave(Trial(self._build_header("trial"), scope, groups, domains), handle_trial)
 
     def _settle_contest(
         self, attempt: _Attempt, contest: Contest, result: TrialResult | None

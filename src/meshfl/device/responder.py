@@ -1,6 +1,6 @@
 """A device's part in each wave.
 
-A request passes through three stages: catching up to the proposer's head; applying the request
+A request passes through three stages: fetching the head and models that it names; applying it
 (promise, accept or store); and waiting for the write and for computations. `resume` re-evaluates
 them after every event that can end one. The device's own answer is built when the reply leaves, and
 holds only what is durable by then.
@@ -16,7 +16,7 @@ from meshfl.clustering.coarsening import summarize_signature
 from meshfl.consensus.quorum import CONFIRMED, STANDING_NAMES, build_vote
 from meshfl.device.merging import Accumulator
 from meshfl.device.training import TrainingRound
-from meshfl.device.trial import route_trial
+from meshfl.device.trial import choose_domains, route_trial
 from meshfl.protocol import history
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.messages import (
@@ -72,6 +72,9 @@ class Responder:
             return
         self._request, self._stage = request, _CATCHING_UP
         self.accumulator = Accumulator()
+        device.models.pushed_mask = 0
+        if device.models.requests:
+            device.models.repeat_requests()
         if type(request) is Trial:
             self._forward_trial(request)
         else:
@@ -80,9 +83,6 @@ class Responder:
                 self._collected = []
                 if self.training is not None:
                     self.training.stop_waiting()
-        device.models.pushed_mask = 0
-        if device.models.requests:
-            device.models.repeat_requests()
         replica = device.replica
         acceptor = replica.acceptor
         if header.head_epoch <= acceptor.head.number:
@@ -106,6 +106,8 @@ class Responder:
                 return
             self._stage = _REFUSED
         elif self._stage == _CATCHING_UP:
+            if type(request) is Trial and self._is_fetching(request):
+                return
             self._stage = _WAITING if self._apply_request(request, head) else _REFUSED
         if self._stage == _WAITING:
             if replica.is_durable:
@@ -162,6 +164,11 @@ class Responder:
         if self._stage == _CATCHING_UP:
             self._device.replica.request_head(self._device.waves.parent)
 
+    def find_near_domains(self) -> tuple[int, ...]:
+        device = self._device
+        own_domains = () if device.port.is_storage_failing() else (device.failure_domain,)
+        return choose_domains(own_domains, device.waves.children, self._collected)
+
     def _forward_trial(self, trial: Trial) -> None:
         device = self._device
         can_store = not device.port.is_storage_failing()
@@ -174,6 +181,13 @@ class Responder:
             device.failure_domain if can_store else None,
         )
         device.waves.open_wave(trial, reversed(list(routes)))
+        for group in trial.groups:
+            for model_hash in group.model_hashes:
+                device.models.request_model(model_hash)
+
+    def _is_fetching(self, trial: Trial) -> bool:
+        requests = self._device.models.requests
+        return any(key in requests for group in trial.groups for key in group.model_hashes)
 
     def _apply_request(self, request: Request, head: Epoch) -> bool:
         """Update and persist the device's state. Return False to refuse the request."""
@@ -192,23 +206,22 @@ class Responder:
             if not acceptor.promise_ballot(request.ballot):
                 return False
         elif type(request) is Trial:
-            self._store_and_score(request)
+            self._start_scoring(request)
             is_changed = True
         if is_changed:
             replica.persist_state()
         return True
 
-    def _store_and_score(self, trial: Trial) -> None:
+    def _start_scoring(self, trial: Trial) -> None:
         device = self._device
         self._is_scoring, self._losses = False, None
         is_member = device.replica.acceptor.standing == CONFIRMED
         for group in trial.groups:
-            for model in group.models:
-                device.models.add_model(model)
             if is_member and group.position == device.membership.position:
-                self._is_scoring = True
-                device.port.compute(ScoreJob(group.models), partial(self._handle_losses, trial))
-        device.replica.serve_head()
+                models = tuple(filter(None, map(device.models.get_model, group.model_hashes)))
+                self._is_scoring = len(models) == len(group.model_hashes)
+                if self._is_scoring:
+                    device.port.compute(ScoreJob(models), partial(self._handle_losses, trial))
 
     def _handle_losses(self, trial: Trial, losses: tuple[float, ...] | None) -> None:
         if trial is self._request:
@@ -325,10 +338,10 @@ class Responder:
     def _build_trial_results(self, trial: Trial) -> tuple[TrialResult, ...]:
         device = self._device
         durable = device.replica.durable
-        stored = {model.data for model in durable.models}
+        stored = {model.hash for model in durable.models}
         results = []
         for group in trial.groups:
-            if stored.issuperset(group.models):
+            if stored.issuperset(group.model_hashes):
                 is_member = durable.head.positions.get(durable.cluster_id or "") == group.position
                 losses = self._losses or () if is_member else ()
                 witness = Witness(device.device_id, device.failure_domain, is_member)

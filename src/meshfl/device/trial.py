@@ -50,9 +50,23 @@ def route_trial(
             has_members = children[child].cluster_mask >> group.position & 1
             is_in_scope = trial.scope >= (TrialScope.MEMBERS if has_members else TrialScope.FLEET)
             if quota or domains or is_in_scope:
-                groups.append(TrialGroup(group.position, quota, group.models))
+                groups.append(TrialGroup(group.position, quota, group.model_hashes))
         if groups:
             yield child, Trial(trial.header, trial.scope, tuple(groups), domains)
+
+
+def choose_domains(
+    own_domains: tuple[int, ...],
+    children: Mapping[int, Beacon | Reply],
+    collected: Iterable[tuple[int, Answer]],
+) -> tuple[int, ...]:
+    """Return enough failure domains for a trial, from as few and as small subtrees as possible."""
+    domains = dict.fromkeys(own_domains)
+    subtrees = sorted((children[c].device_count, a.domains) for c, a in collected if c in children)
+    for _, child_domains in subtrees:
+        if len(domains) < WITNESS_COUNT:
+            domains |= dict.fromkeys(child_domains)
+    return tuple(domains)[:WITNESS_COUNT]
 
 
 def select_witnesses(witnesses: Iterable[Witness]) -> tuple[Witness, ...]:

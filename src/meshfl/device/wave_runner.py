@@ -113,7 +113,8 @@ class WaveRunner:
         device_count, height, _ = device.waves.measure_subtree()
         device.port.record(WaveEnd(self._kind, device_count, duration_seconds, self._is_flushed))
         self.is_tree_broken = is_broken
-        if self._is_flushed:
+        # A wave outlasts its timeout without a flush if the process was paused.
+        if self._is_flushed or duration_seconds > self._timeouts.get_timeout(self._kind):
             self._timeouts.back_off(self._kind)
         else:
             self._timeouts.add_duration(self._kind, duration_seconds)

@@ -1,5 +1,6 @@
 """Batches equal computations of different devices."""
 
+import logging
 from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any
@@ -11,6 +12,8 @@ Callback = Callable[[Any], None]
 
 # A whole fleet waits for the few devices that score, so they go first.
 _PRIORITIES = (ScoreJob, UpdateJob, SignatureJob)
+
+_logger = logging.getLogger(__name__)
 
 
 class JobQueue:
@@ -52,7 +55,12 @@ class JobQueue:
             del jobs[index]
         if not batch:
             del self.batches[job]
-        return list(zip(devices, callbacks, self._run_job(job, devices, operands), strict=True))
+        try:
+            results = self._run_job(job, devices, operands)
+        except ValueError:
+            _logger.exception("%s has a malformed model or update", type(job).__name__)
+            results = [None] * len(devices)
+        return list(zip(devices, callbacks, results, strict=True))
 
     def _run_job(self, job: Job, devices: list[int], operands: Sequence[bytes]) -> Sequence[Any]:
         workload = self._workload

@@ -13,6 +13,7 @@ loop-free backup parent. A device that loses its parent tries, in order:
 The limits stop devices that are cut off from the root from adopting each other forever.
 """
 
+import math
 from collections.abc import Iterable
 from functools import partial
 from typing import Protocol
@@ -44,15 +45,14 @@ class Tree:
         "_boot_nonce",
         "_detach_count",
         "_election_rank",
-        "_is_lease_timer_set",
         "_lease_deadline",
+        "_lease_timer_time",
         "_listener",
         "_may_rejoin",
         "_port",
         "_raise_count",
         "_rejoined_sequence",
         "_shedding_parents",
-        "_waiting_neighbors",
         "_waves",
         "depth",
         "neighbor_depths",
@@ -74,17 +74,15 @@ class Tree:
         self._boot_nonce = boot_nonce
         self.tree_id = 0
         self.depth = DETACHED
-        # The keys are the neighbors whose link is up.
+        # The keys are the neighbors whose link is up. DETACHED also stands for an unknown depth.
         self.neighbor_depths: dict[int, int] = {}
-        # Detached neighbors, which get a beacon with the next wave.
-        self._waiting_neighbors: tuple[int, ...] = ()
         self._shedding_parents: tuple[int, ...] = ()
         self._raise_count = 0
         self._detach_count = 0
         self._may_rejoin = False
         self._rejoined_sequence = -1
         self._lease_deadline = 0.0
-        self._is_lease_timer_set = False
+        self._lease_timer_time = math.inf
 
     def start(self, neighbors: Iterable[int]) -> None:
         self.neighbor_depths = dict.fromkeys(neighbors, DETACHED)
@@ -114,8 +112,6 @@ class Tree:
             return
         waves = self._waves
         self.neighbor_depths[source] = depth = beacon.depth
-        if depth == DETACHED and source not in self._waiting_neighbors:
-            self._waiting_neighbors += (source,)
         if self.depth == DETACHED:
             if beacon.parent == self._port.index:
                 self._port.send(source, self._build_beacon())
@@ -126,8 +122,11 @@ class Tree:
             waves.add_child(source, beacon)
         elif source in waves.pending or source in waves.children:
             waves.remove_child(source)
-        if source == waves.parent and (depth, source) > (self.depth, self._port.index):
-            self._repair()
+        if source == waves.parent:
+            if (depth, source) > (self.depth, self._port.index):
+                self._repair()
+            elif beacon.sequence > waves.sequence:
+                self._port.send(source, self._build_beacon())
 
     def handle_shed(self, source: int) -> None:
         if source == self._waves.parent and source not in self._shedding_parents:
@@ -146,9 +145,11 @@ class Tree:
         waves.sequence = header.sequence
         self._raise_count = 0
         self._renew_lease(header.lease_seconds)
-        if self._waiting_neighbors:
-            self._port.multicast(self._waiting_neighbors, self._build_beacon())
-            self._waiting_neighbors = ()
+        depths = self.neighbor_depths
+        if DETACHED in depths.values():
+            # Invites detached neighbors and those in other trees, and replaces lost beacons.
+            outsiders = [neighbor for neighbor, depth in depths.items() if depth == DETACHED]
+            self._port.multicast(outsiders, self._build_beacon())
         return True
 
     def _handle_higher_tree(self, source: int, beacon: Beacon) -> None:
@@ -163,7 +164,7 @@ class Tree:
     def _enter_tree(self, tree_id: int) -> None:
         self.tree_id = tree_id
         self.neighbor_depths = dict.fromkeys(self.neighbor_depths, DETACHED)
-        self._waiting_neighbors = self._shedding_parents = ()
+        self._shedding_parents = ()
         self._raise_count = 0
         self._rejoined_sequence = -1
 
@@ -254,13 +255,16 @@ class Tree:
             self.build_tree()
 
     def _renew_lease(self, lease_seconds: float) -> None:
-        self._lease_deadline = self._port.get_time() + lease_seconds
-        if not self._is_lease_timer_set:
-            self._is_lease_timer_set = True
-            self._port.call_later(lease_seconds, self._check_lease)
+        """Move the deadline. The timer is replaced only if it would fire much too late."""
+        self._lease_deadline = deadline = self._port.get_time() + lease_seconds
+        if self._lease_timer_time > deadline + lease_seconds / 2:
+            self._lease_timer_time = deadline
+            self._port.call_later(lease_seconds, partial(self._check_lease, deadline))
 
-    def _check_lease(self) -> None:
-        self._is_lease_timer_set = False
+    def _check_lease(self, timer_time: float) -> None:
+        if timer_time != self._lease_timer_time:
+            return
+        self._lease_timer_time = math.inf
         remaining_seconds = self._lease_deadline - self._port.get_time()
         if remaining_seconds > 1e-3:
             self._renew_lease(remaining_seconds)

@@ -101,11 +101,11 @@ class TrialGroup(WireStruct, frozen=True):
     position: Position
     # Number of members to reach in the receiver's subtree, for TrialScope.SAMPLE.
     quota: Count
-    models: tuple[bytes, ...]
+    model_hashes: tuple[bytes, ...]
 
 
 class Trial(WireStruct, frozen=True, tag=6):
-    """Receivers store the models durably, and members validate those of their cluster."""
+    """Receivers fetch and durably store the models, and members validate their cluster's."""
 
     header: WaveHeader
     scope: TrialScope

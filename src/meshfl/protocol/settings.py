@@ -25,7 +25,7 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     round_interval_seconds: Annotated[float, Meta(ge=0)] = 900.0
     # Pairwise averaging steps in a round, before the exact sum.
     gossip_steps: Annotated[int, Meta(ge=0)] = 1
-    # Clusters try each other's models in every round divisible by this; 0 disables the exchange.
+    # Each cluster tries other clusters' models once in this many rounds; 0 disables the exchange.
     exchange_interval_rounds: Annotated[int, Meta(ge=0)] = 4
     # A voter that answers no wave for this long leaves the roster. A shorter timeout tolerates
     # faster permanent churn; a longer one changes the roster less often during cuts.
