@@ -53,15 +53,17 @@ class Membership:
         self._assigned_partition = epoch.record.partition_hash
         self._edges = None
         former = self.cluster_id if self.cluster_id in epoch.positions else None
+        is_new_partition = epoch.record.clusters[0].answered_count is None
         if self.signature is None:
             largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
             cluster_id, self.is_outlier = former or largest.head.cluster_id, False
         else:
-            cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, former)
+            # A partition's member counts assume the rule without hysteresis.
+            current = None if is_new_partition else former
+            cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, current)
         self.cluster_id = cluster_id
         self.position = epoch.positions[cluster_id]
         self.cluster_mask = 1 << self.position
-        is_new_partition = epoch.record.clusters[self.position].answered_count is None
         if former is not None and former != cluster_id and not is_new_partition:
             self.former_position = epoch.positions[former]
         return former != cluster_id

@@ -28,6 +28,9 @@ class Pacer:
         self._versionless_epoch_count = 0
         self._voter_count = 0
         self._growth_time = 0.0
+        # The number of present devices when it last changed notably, and that time.
+        self._present_count = 0
+        self._change_time = 0.0
 
     def is_complete(self, present_count: int, roster_size: int) -> bool:
         return present_count >= COMPLETE_SHARE * roster_size > 0
@@ -48,15 +51,18 @@ class Pacer:
         return delay_seconds
 
     def get_idle_delay(self, now: float, census_seconds: float) -> float:
-        heartbeat_seconds = min(max(1.0, census_seconds / IDLE_DUTY_CYCLE), self.max_idle_seconds)
-        return min(heartbeat_seconds, self._due_time - now)
+        """Return the pause before the next census. As in Trickle, it doubles up to a limit."""
+        interval_seconds = max(1.0, census_seconds / IDLE_DUTY_CYCLE, now - self._change_time)
+        return min(interval_seconds, self.max_idle_seconds, self._due_time - now)
 
     def is_round_due(self, now: float) -> bool:
         return now >= self._due_time - 1e-3
 
-    def add_census(self, tally: Tally) -> None:
+    def add_census(self, tally: Tally, now: float) -> None:
+        if abs(len(tally.present) - self._present_count) >= RESTARTED_SHARE * tally.roster_size:
+            self._present_count, self._change_time = len(tally.present), now
         if len(tally.present) - len(tally.confirmed) >= RESTARTED_SHARE * tally.roster_size:
-            self._due_time = -math.inf
+            self._due_time, self._change_time = -math.inf, now
 
     def start_round(self, now: float) -> None:
         self._round_start = now

@@ -1,10 +1,11 @@
 """The root of the tree drives one epoch after another. It holds no state that must survive it.
 
-    build -> census -> collect -> trial -> propose -> collect -> ...
+    build -> census -> collect -> trial -> propose -> trial -> collect -> ...
 
 Census waves repeat while there is no quorum or no round is due. A collect wave that finds an
-accepted record, or that leads to a new partition, skips the trial. A trial also certifies the
-current heads as saved; before a pause, one runs for that purpose alone.
+accepted record, or that leads to a new partition, skips the trials. The first trial stores and
+validates the candidates. The second stores the commit, which certifies the new heads as saved; if
+it is interrupted, the next epoch's first trial does so.
 """
 
 from __future__ import annotations
@@ -82,7 +83,6 @@ class Proposer:
         self._proposed_number = -1
         self._certified: dict[str, Version] = {}
         self._unannounced: dict[Version, tuple[str, ...]] = {}
-        self._last_attempt: _Attempt | None = None
 
     @property
     def _head(self) -> Epoch:
@@ -160,19 +160,9 @@ class Proposer:
         tally = self._count_quorum(answer)
         if tally is None:
             return
-        self._pacer.add_census(tally)
-        attempt, self._last_attempt = self._last_attempt, None
+        self._pacer.add_census(tally, self._now)
         if self._pacer.is_round_due(self._now):
             self._start_next_wave()
-        elif attempt is not None:
-            get_model = self._device.models.get_model
-            heads = enumerate(entry.head for entry in self._head.record.clusters)
-            contests = [
-                Contest(position, head, get_model(head.model_hash), [])
-                for position, head in heads
-                if position in attempt.winners
-            ]
-            self._start_trial(attempt, contests, TrialScope.SAMPLE, self._start_next_wave)
         else:
             delay_seconds = self._pacer.get_idle_delay(self._now, self.runner.census_seconds)
             self.runner.schedule_step(delay_seconds, self._start_next_wave)
@@ -260,8 +250,11 @@ class Proposer:
             for candidate in contest.candidates:
                 self._device.models.add_model(candidate)
         groups = tuple(contest.build_group() for contest in contests)
+        needs_scores = any(contest.candidates for contest in contests)
         domains = attempt.answer.domains if scope else self._device.responder.find_near_domains()
-        self._run_wave(Trial(self._build_header("trial"), scope, groups, domains), handle_trial)
+        self._run_wave(
+            Trial(self._build_header("trial"), scope, groups, domains, needs_scores), handle_trial
+        )
 
     def _settle_contest(
         self, attempt: _Attempt, contest: Contest, result: TrialResult | None
@@ -316,6 +309,13 @@ class Proposer:
             return
         self._device.port.record(describe_decision(epoch, head, self._ballot))
         self._device.replica.commit_epoch(epoch)
-        self._last_attempt = attempt
         delay_seconds = self._pacer.finish_epoch(epoch, is_recovered=attempt is None)
-        self.runner.schedule_step(delay_seconds, self._start_next_wave)
+        start_next_wave = partial(self.runner.schedule_step, delay_seconds, self._start_next_wave)
+        if attempt is None:
+            start_next_wave()
+            return
+        contests = [
+            Contest(position, epoch.record.clusters[position].head, model, [])
+            for position, (model, _) in attempt.winners.items()
+        ]
+        self._start_trial(attempt, contests, TrialScope.SAMPLE, start_next_wave)

@@ -217,7 +217,7 @@ class Responder:
         self._is_scoring, self._losses = False, None
         is_member = device.replica.acceptor.standing == CONFIRMED
         for group in trial.groups:
-            if is_member and group.position == device.membership.position:
+            if trial.needs_scores and is_member and group.position == device.membership.position:
                 models = tuple(filter(None, map(device.models.get_model, group.model_hashes)))
                 self._is_scoring = len(models) == len(group.model_hashes)
                 if self._is_scoring:

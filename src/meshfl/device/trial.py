@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import groupby
 
+from msgspec.structs import replace
+
 from meshfl.protocol.messages import (
     Answer,
     Beacon,
@@ -52,7 +54,7 @@ def route_trial(
             if quota or domains or is_in_scope:
                 groups.append(TrialGroup(group.position, quota, group.model_hashes))
         if groups:
-            yield child, Trial(trial.header, trial.scope, tuple(groups), domains)
+            yield child, replace(trial, groups=tuple(groups), domains=domains)
 
 
 def choose_domains(

@@ -229,16 +229,16 @@ class Host:
         for index in sorted(starting):
             self.start_device(index, now)
 
-    def advance(self, now: float) -> None:
+    def advance(self, now: float, event_count: int = SLICE_EVENT_COUNT) -> None:
         """Run one slice. Messages go before timeouts, and both before computations."""
         self._queues.now = now
         self._router.release_delayed(now)
         for index in self._workload.take_changed_devices():
             if device := self._devices.get(index):
                 device.refresh_signature()
-        budget = self._deliver_messages(SLICE_EVENT_COUNT)
+        budget = self._deliver_messages(event_count)
         budget = self._fire_timers(budget, now)
-        if budget == SLICE_EVENT_COUNT and not self._completions and self._jobs.batches:
+        if budget == event_count and not self._completions and self._jobs.batches:
             self._completions.extend(
                 (self._devices[index], callback, result)
                 for index, callback, result in self._jobs.run_batch()

@@ -8,13 +8,17 @@ long enough for that to arrive.
 
 from collections.abc import Iterable, Sequence
 from functools import partial
+from itertools import accumulate
 from typing import Protocol
 
 from meshfl.protocol.effects import Port
 from meshfl.protocol.messages import NO_DEVICE, Answer, Beacon, Flush, Reply, Request, Shed
 
-# Bounds what a relay sends per broadcast. A lower limit makes the tree deeper.
-MAX_CHILDREN = 3
+# A child costs its parent a record and one model per cluster of its subtree. In units of a model,
+# a relay sheds the children beyond MIN_CHILDREN that exceed this load. Less makes the tree deeper.
+MAX_LOAD = 14
+RECORD_LOAD = 2
+MIN_CHILDREN = 2
 # A late subtree is waited for if it holds at least 1 / LATE_RATIO of the relay's devices.
 LATE_RATIO = 16
 REPAIR_HOP_COUNT = 12
@@ -163,7 +167,7 @@ class Waves:
         elif beacon.sequence == self.sequence:
             self.pending.discard(child)
             self.reply_if_complete()
-        if not self.is_open and len(self.children) > MAX_CHILDREN:
+        if not self.is_open and len(self.children) > MIN_CHILDREN:
             self._shed_excess_children()
 
     def remove_child(self, child: int) -> None:
@@ -195,7 +199,7 @@ class Waves:
         else:
             answers = (*participant.take_early_answers(None), participant.take_answer())
             self._send_replies(answers, is_final=True)
-        if len(self.children) > MAX_CHILDREN:
+        if len(self.children) > MIN_CHILDREN:
             self._shed_excess_children()
 
     def measure_subtree(self) -> tuple[int, int, int]:
@@ -240,8 +244,11 @@ class Waves:
     def _shed_excess_children(self) -> None:
         """Ask the smallest subtrees to move. Each is asked once; some have no other parent."""
         children = self.children
-        by_size = sorted(children, key=lambda child: children[child].device_count)
-        excess = by_size[:-MAX_CHILDREN]
+        by_size = sorted(children, key=lambda child: -children[child].device_count)
+        loads = accumulate(
+            RECORD_LOAD + (children[child].cluster_mask.bit_count() or 2) for child in by_size
+        )
+        excess = by_size[max(MIN_CHILDREN, sum(load <= MAX_LOAD for load in loads)) :]
         if unasked := [child for child in excess if child not in self._shed_children]:
             self._shed_children = tuple(excess)
             self._port.multicast(unasked, Shed())

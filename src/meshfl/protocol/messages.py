@@ -112,6 +112,7 @@ class Trial(WireStruct, frozen=True, tag=6):
     groups: tuple[TrialGroup, ...]
     # Failure domains in the receiver's subtree that must get a copy of all groups.
     domains: tuple[int, ...]
+    needs_scores: bool = True
 
 
 class Propose(WireStruct, frozen=True, tag=7):
