@@ -19,6 +19,7 @@ from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.model import FederatedModel, flatten_parameters
 from meshfl.learning.optimizers import Sgd
 from meshfl.learning.signature import compute_signatures
+from meshfl.learning.training import retain_heap
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 
 INPUT_COUNT, UNIT_COUNT, OUTPUT_COUNT = 32, 32, 4
@@ -38,11 +39,12 @@ class PeerModel(FederatedModel):
 
     def create_parameters(self):
         generator = np.random.default_rng(2**32 + 1)
-        shapes = {"hidden": (UNIT_COUNT, INPUT_COUNT), "output": (OUTPUT_COUNT, UNIT_COUNT)}
-        # The padding is the column of biases.
+        hidden = 0.18 * generator.standard_normal((UNIT_COUNT, INPUT_COUNT), np.float32)
         return {
-            name: np.pad(0.18 * generator.standard_normal(shape, np.float32), [(0, 0), (0, 1)])
-            for name, shape in shapes.items()
+            # The padding is the column of biases.
+            "hidden": np.pad(hidden, [(0, 0), (0, 1)]),
+            "output": 0.18 * generator.standard_normal((OUTPUT_COUNT, UNIT_COUNT), np.float32),
+            "skip": np.zeros((OUTPUT_COUNT, 1), np.float32),
         }
 
 
@@ -58,7 +60,7 @@ class PeerWorkload:
 
     batch_size = 128
     # Devices per kernel call: their networks and one minibatch each fit the processor's cache.
-    kernel_batch_size = 16
+    kernel_batch_size = 32
 
     def __init__(self, settings: FleetSettings, specs: Sequence[DeviceSpec]) -> None:
         self.aggregation = ModelAggregation(PeerModel(settings))
@@ -66,6 +68,7 @@ class PeerWorkload:
         self._samples = np.empty((len(specs), *create_samples(0).shape), np.float32)
         for device, position in self._positions.items():
             self._samples[position] = create_samples(device)
+        retain_heap(len(specs))
         constant_load = SeriesBatch(np.ones((1, 672), np.float32), 0, 900, "UTC")
         (self._signature,) = compute_signatures(constant_load, settings.seed)
 
@@ -96,7 +99,7 @@ class PeerWorkload:
         inputs, targets = next(self._iterate_minibatches(devices, range(1)))
         losses = []
         for parameters in map(self.aggregation.decode_model, models):
-            outputs = network.compute_outputs(parameters["hidden"], parameters["output"], inputs)
+            outputs = network.compute_outputs(parameters, inputs)
             losses.append(np.square(outputs - targets).mean(axis=(1, 2)).tolist())
         return list(zip(*losses, strict=True)) or [()] * len(devices)
 

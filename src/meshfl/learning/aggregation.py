@@ -36,7 +36,7 @@ class ModelAggregation:
         with np.errstate(all="ignore"):
             norms = np.sqrt(np.vecdot(vectors, vectors))
             clipped = vectors * (max_norm / np.maximum(norms, max_norm))[:, None]
-            updates = codec.encode_updates(clipped, use_float16=self._model.use_float16)
+            updates = codec.encode_updates(clipped, quantize=self._model.quantize_updates)
         return [
             update if is_finite else None
             for update, is_finite in zip(updates, np.isfinite(norms).tolist(), strict=True)
@@ -46,12 +46,11 @@ class ModelAggregation:
         total, *others = _decode_operands(updates)
         for other in others:
             total = total + other
-        return encode_sum(total, updates)
+        return encode_sum(total, updates[0])
 
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
-        operands = current, sent, received
-        current_sum, sent_sum, received_sum = _decode_operands(operands)
-        return encode_sum(current_sum + (received_sum - sent_sum) * np.float32(0.5), operands)
+        current_sum, sent_sum, received_sum = _decode_operands([current, sent, received])
+        return encode_sum(current_sum + (received_sum - sent_sum) * np.float32(0.5), current)
 
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
         parameters = self.decode_model(model)

@@ -31,4 +31,10 @@ def solve_filters(autocovariances: Floats) -> Floats:
 
 def apply_filters(filters: Floats, series: Floats) -> Floats:
     """Return the forecasts of `series` from every origin, as [device, horizon, origin]."""
-    return filters @ np.ascontiguousarray(stack_lags(series, ORDER))
+    device_count, step_count = series.shape
+    filters = np.broadcast_to(filters, (device_count, *filters.shape[-2:]))
+    forecasts = np.empty((device_count, filters.shape[1], step_count), np.float32)
+    # BLAS needs a copy of the overlapping lags; one device's copy stays in the cache.
+    for device, lags in enumerate(stack_lags(series, ORDER)):
+        np.matmul(filters[device], lags.copy(), out=forecasts[device])
+    return forecasts

@@ -25,8 +25,8 @@ class Calendar:
     cells: NDArray[np.int64]
     # `cells`, as a slice if they are consecutive.
     cell_index: slice | NDArray[np.int64]
-    # Cosine and sine of the time of day, [2, step].
-    day_phase: NDArray[np.float32]
+    # Cosine and sine of the time of day with periods of 24 and of 12 hours, [4, step].
+    harmonics: NDArray[np.float32]
 
     @property
     def weekdays(self) -> NDArray[np.int64]:
@@ -61,7 +61,7 @@ def build_calendar(first_step: int, step_count: int, step_seconds: int, time_zon
     first_day = int(cells.min()) // slot_count
     cells -= first_day * slot_count
     is_consecutive = bool((np.diff(cells) == 1).all())
-    angles = cells * (2 * np.pi / slot_count)
+    angles = (cells % slot_count * (2 * np.pi / slot_count)).astype(np.float32)
     return Calendar(
         first_step=first_step,
         slot_count=slot_count,
@@ -69,7 +69,7 @@ def build_calendar(first_step: int, step_count: int, step_seconds: int, time_zon
         first_weekday=(first_day + _EPOCH_WEEKDAY) % 7,
         cells=cells,
         cell_index=slice(int(cells[0]), int(cells[-1]) + 1) if is_consecutive else cells,
-        day_phase=np.array([np.cos(angles), np.sin(angles)], np.float32),
+        harmonics=np.array([f(k * angles) for k in (1, 2) for f in (np.cos, np.sin)], np.float32),
     )
 
 

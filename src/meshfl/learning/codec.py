@@ -1,10 +1,13 @@
 """Byte formats of updates and models. Decoders raise ValueError for malformed bytes.
 
 An update is a 4-byte header (format version, encoding, two zero bytes), its weight as a
-little-endian float32, and the weighted sum of the devices' vectors in the named encoding.
+little-endian float32, and the weighted sum of the devices' vectors in the named encoding:
+0 is float32; 1 is a float32 unit followed by int16 multiples of it. The latter is as large as
+float16, more precise, and faster to convert (journal/update-encoding.md).
 """
 
-from collections.abc import Mapping, Sequence
+import struct
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -16,24 +19,30 @@ Parameters = Mapping[str, NDArray[Any]]
 
 UPDATE_FORMAT_VERSION = 1
 MODEL_FORMAT_VERSION = 1
-# Sums of more devices use float32: the 11 significant bits of float16 would round a single
-# device's contribution away.
-MAX_FLOAT16_WEIGHT = 16
+# Sums of more devices use float32, since 16 bits would round a single device's contribution away.
+MAX_QUANTIZED_WEIGHT = 256
 
 _FLOAT32_HEADER = bytes([UPDATE_FORMAT_VERSION, 0, 0, 0])
-_FLOAT16_HEADER = bytes([UPDATE_FORMAT_VERSION, 1, 0, 0])
+_INT16_HEADER = bytes([UPDATE_FORMAT_VERSION, 1, 0, 0])
 _FLOAT32 = np.dtype("<f4")
-_FLOAT16 = np.dtype("<f2")
-_UNIT_WEIGHT = np.ones(1, _FLOAT32).tobytes()
+_INT16 = np.dtype("<i2")
 _MODEL_METADATA = {"meshfl": str(MODEL_FORMAT_VERSION)}
 _MODEL_HEADER_PREFIX = b'{"__metadata__":{"meshfl":"%d"}' % MODEL_FORMAT_VERSION
 
 
-def encode_updates(vectors: NDArray[np.float32], *, use_float16: bool) -> list[bytes]:
-    """Encode each row of `vectors` as the update of one device, with weight 1."""
-    header, dtype = (_FLOAT16_HEADER, _FLOAT16) if use_float16 else (_FLOAT32_HEADER, _FLOAT32)
-    prefix = header + _UNIT_WEIGHT
-    return [prefix + row.tobytes() for row in vectors.astype(dtype, copy=False)]
+def encode_updates(
+    vectors: NDArray[np.float32], *, quantize: bool, weight: float = 1
+) -> list[bytes]:
+    """Encode each row of `vectors` as one update."""
+    if not quantize:
+        prefix = _FLOAT32_HEADER + struct.pack("<f", weight)
+        return [prefix + row.tobytes() for row in vectors.astype(_FLOAT32, copy=False)]
+    units = np.abs(vectors).max(axis=1, keepdims=True) / np.float32(32767) + np.float32(1e-30)
+    rows = np.rint(vectors / units).astype(_INT16)
+    return [
+        _INT16_HEADER + struct.pack("<ff", weight, unit) + row.tobytes()
+        for (unit,), row in zip(units.tolist(), rows, strict=True)
+    ]
 
 
 def decode_update(update: bytes) -> NDArray[np.float32]:
@@ -41,17 +50,20 @@ def decode_update(update: bytes) -> NDArray[np.float32]:
     header = update[:4]
     if header == _FLOAT32_HEADER and len(update) > 8:
         return np.frombuffer(update, _FLOAT32, -1, 4)
-    if header == _FLOAT16_HEADER and len(update) > 8:
-        parts = np.frombuffer(update, _FLOAT32, 1, 4), np.frombuffer(update, _FLOAT16, -1, 8)
-        return np.concatenate(parts, dtype=np.float32)
+    if header == _INT16_HEADER and len(update) > 12:
+        # Starting two bytes early leaves an element for the weight.
+        total = np.frombuffer(update, _INT16, -1, 10).astype(np.float32)
+        weight, unit = struct.unpack_from("<ff", update, 4)
+        total *= unit
+        total[0] = weight
+        return total
     raise ValueError(f"update of {len(update)} bytes is truncated or has unknown header {header!r}")
 
 
-def encode_sum(total: NDArray[np.float32], operands: Sequence[bytes]) -> bytes:
-    """Encode the result of arithmetic on decoded `operands`, in float16 only if they all were."""
-    if all(operand[1] for operand in operands) and total[0] <= MAX_FLOAT16_WEIGHT:
-        weight = total[:1].astype(_FLOAT32, copy=False)
-        return _FLOAT16_HEADER + weight.tobytes() + total[1:].astype(_FLOAT16).tobytes()
+def encode_sum(total: NDArray[np.float32], operand: bytes) -> bytes:
+    """Encode the result of arithmetic on decoded updates, of which `operand` was one."""
+    if operand[:4] == _INT16_HEADER and total[0] <= MAX_QUANTIZED_WEIGHT:
+        return encode_updates(total[None, 1:], quantize=True, weight=float(total[0]))[0]
     return _FLOAT32_HEADER + total.astype(_FLOAT32, copy=False).tobytes()
 
 

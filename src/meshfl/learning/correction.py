@@ -28,7 +28,7 @@ class _CorrectionFeatures:
         self._seasonal = [stack_shifts(series, window.horizon + 1) for series in seasonal_series]
         anomalies = (loads - terms.mean[:, :step_count])[:, None]
         lags = stack_lags(loads, 9)
-        phase = window.calendar.day_phase[None, :, :step_count].repeat(len(loads), axis=0)
+        phase = window.calendar.harmonics[None, :, :step_count].repeat(len(loads), axis=0)
         levels = [
             lags[:, :2].min(axis=1),
             lags[:, :4].min(axis=1),
@@ -92,7 +92,8 @@ def _fit_weights(features: Floats, errors: Floats, is_target: Floats, origins: F
         diagonal = np.einsum("...ii->...i", curvature)
         penalty = prior_share * diagonal
         diagonal += penalty
-        weights += regression.solve_step(curvature, descent - weights * penalty[:, None], 1e-3)
+        step = regression.solve_step(curvature, descent - weights * penalty[:, None], 1e-3)
+        weights += regression.RELAXATION * step
     return weights
 
 

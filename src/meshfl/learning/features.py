@@ -6,7 +6,7 @@ from meshfl.learning.window import Floats, LoadWindow, stack_lags
 
 # Leads are forecast in blocks of this size. The leads of a block share one feature vector.
 BLOCK_SIZE = 4
-STATE_FEATURE_COUNT = 13
+STATE_FEATURE_COUNT = 12
 
 
 def count_features(horizon: int) -> int:
@@ -78,7 +78,7 @@ def create_default_weights(horizon: int) -> Floats:
     size = min(horizon, BLOCK_SIZE)
     parts = [np.tri(size), np.tri(size), np.zeros((size, STATE_FEATURE_COUNT))]
     weights = np.concatenate(parts, axis=1, dtype=np.float32)
-    # An isolated excess does not persist.
+    # The last feature is a spike, which mostly does not persist.
     weights[:, -1] = -0.7
     return weights
 
@@ -88,20 +88,15 @@ def _write_state_features(
 ) -> None:
     loads = window.typical_loads
     lags = stack_lags(loads, 8)
-    np.subtract(lags[:, :2], lags[:, 1:3], out=state[:, :2])
-    state[:, 2] = anomalies
-    state[:, 3] = compute_moving_mean(anomalies, window.calendar.slot_count)
+    np.subtract(loads, lags[:, 1], out=state[:, 0])
+    state[:, 1] = anomalies
+    np.abs(anomalies, out=state[:, 2])
     # Anomalies persist longer at some times of day, as cloud cover does in the morning.
-    np.multiply(anomalies[:, None], window.calendar.day_phase[:, : loads.shape[1]], state[:, 4:6])
+    np.multiply(anomalies[:, None], window.calendar.harmonics[:, : loads.shape[1]], state[:, 3:7])
     # Order statistics let a linear layer ignore short peaks, as a median forecast should.
     low, high = np.minimum(lags[:, 1], lags[:, 2]), np.maximum(lags[:, 1], lags[:, 2])
-    np.subtract(np.maximum(low, np.minimum(high, loads)), loads, out=state[:, 6])
-    np.subtract(lags.min(axis=1), loads, out=state[:, 7])
-    np.abs(anomalies, out=state[:, 8])
+    np.subtract(np.maximum(low, np.minimum(high, loads)), loads, out=state[:, 7])
+    np.subtract(lags.min(axis=1), loads, out=state[:, 8])
     np.multiply(baseline, 0.1, out=state[:, 9])
     state[:, 10] = 0.1
-    # An excess over the typical range, split into the part that has lasted two steps and the rest.
-    excess, previous = stack_lags(window.loads - loads, 2).swapaxes(0, 1)
-    np.minimum(np.abs(excess), np.abs(previous), out=state[:, 11])
-    np.copysign(state[:, 11], excess, out=state[:, 11])
-    np.subtract(excess, state[:, 11], out=state[:, 12])
+    np.subtract(window.loads, loads, out=state[:, 11])

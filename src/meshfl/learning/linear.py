@@ -1,7 +1,7 @@
 """The default model: four linear stages, each solved in closed form from summed statistics.
 
 1. The cluster's profile of a working day and of a weekend day (baseline.py).
-2. The blend of same-weekday and recent deviations in the baseline.
+2. The blend of same-weekday, recent and previous-day deviations in the baseline.
 3. An autoregression of the anomaly, which is the load minus the baseline (autoregression.py).
 4. An output layer that minimizes the absolute error (features.py, regression.py).
 
@@ -31,6 +31,7 @@ MAX_AUTOCOVARIANCE_NORM = 4.0
 MAX_OUTPUT_NORM = 8.0
 BLEND_DAMPING = 0.003
 OUTPUT_DAMPING = 1e-3
+# Ridge penalty toward the default weights, relative to the median curvature.
 OUTPUT_PENALTY = 1e-3
 # The `moments` tensor holds the profile's unit, prior_days, the blend and the autocovariances.
 _PRIOR_DAYS = slice(1, 1 + DAY_TYPE_COUNT)
@@ -48,13 +49,13 @@ class _Stages:
 class LinearModel(ForecastModel):
     # Each stage is clipped by itself, so this bound is never reached.
     max_update_norm = 1e5
-    use_float16 = False
+    quantize_updates = False
 
     def __init__(self, settings: FleetSettings) -> None:
         super().__init__(settings)
         self._groups = group_blocks(settings.horizon)
         self._slot_count = count_slots(settings.step_seconds)
-        self.batch_size = 64 // len(self._groups)
+        self.batch_size = 40 // len(self._groups)
 
     def create_parameters(self) -> Parameters:
         horizon = self.settings.horizon
@@ -65,7 +66,7 @@ class LinearModel(ForecastModel):
         }
 
     def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
-        builder = run_stages(parameters, window).builder
+        builder = _run_stages(parameters, window).builder
         device_count, step_count = window.loads.shape
         changes = np.empty((device_count, window.horizon, step_count), np.float32)
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
@@ -77,7 +78,7 @@ class LinearModel(ForecastModel):
     def compute_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int
     ) -> Floats:
-        stages = run_stages(parameters, window, with_statistics=True)
+        stages = _run_stages(parameters, window, with_statistics=True)
         statistics = stages.statistics
         targets, is_target = window.get_targets()
         # Secret weights keep the difference of two rounds' updates from isolating the new origins.
@@ -136,7 +137,7 @@ def _is_initial(parameters: Parameters) -> bool:
     return not parameters["moments"].any()
 
 
-def run_stages(
+def _run_stages(
     parameters: Parameters, window: LoadWindow, *, with_statistics: bool = False
 ) -> _Stages:
     """Run the stages that precede the output layer."""

@@ -38,14 +38,15 @@ class MlpModel(ForecastModel):
         input_count = LAG_COUNT + len(self._input_leads) + _TRAILING_INPUT_COUNT
         generator = np.random.default_rng(self.settings.seed % 2**64)
         hidden = generator.normal(0, input_count**-0.5, (UNIT_COUNT, input_count))
-        output = np.zeros((self.settings.horizon, UNIT_COUNT + input_count), np.float32)
+        output = np.zeros((self.settings.horizon, UNIT_COUNT), np.float32)
+        skip = np.zeros((self.settings.horizon, input_count), np.float32)
         # The skip path starts as an exponential decay of the newest anomaly.
-        output[:, UNIT_COUNT] = 0.8 ** np.arange(1, self.settings.horizon + 1)
-        return {"hidden": hidden.astype(np.float32), "output": output}
+        skip[:, 0] = 0.8 ** np.arange(1, self.settings.horizon + 1)
+        return {"hidden": hidden.astype(np.float32), "output": output, "skip": skip}
 
     def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
         inputs, baselines, units = self._build_inputs(window)
-        anomalies = network.compute_outputs(parameters["hidden"], parameters["output"], inputs)
+        anomalies = network.compute_outputs(parameters, inputs)
         return baselines + anomalies * units
 
     def compute_updates(
@@ -81,7 +82,7 @@ class MlpModel(ForecastModel):
             stack_lags(anomalies, LAG_COUNT) / units,
             (baselines[:, self._input_leads] - baselines[:, :1]) / (2 * units),
             window.loads[:, None],
-            window.calendar.day_phase[None, :, :step_count].repeat(device_count, axis=0),
+            window.calendar.harmonics[None, :2, :step_count].repeat(device_count, axis=0),
             np.ones_like(units),
         ]
         return np.concatenate(parts, axis=1).clip(-MAX_INPUT, MAX_INPUT), baselines[:, 1:], units

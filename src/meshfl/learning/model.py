@@ -14,9 +14,9 @@ class FederatedModel(ABC):
 
     # A device's update is scaled down to this Euclidean norm.
     max_update_norm = 1.0
-    # Whether sums of a few devices travel as float16. It suits parameter deltas, and does not
+    # Whether updates travel with 16 bits per value. It suits parameter deltas, and does not
     # suit statistics that enter a matrix inverse.
-    use_float16 = True
+    quantize_updates = True
 
     def __init__(self, settings: FleetSettings) -> None:
         self.settings = settings

@@ -1,22 +1,24 @@
 """Batched kernel for networks with one ReLU layer: one network per device, trained together.
 
 Inputs are [device, input, sample], and their last row is the constant 1, so that biases are
-ordinary weights. `hidden` is [device, unit, input]. `output` is [device, output, unit + k]: it sees
-the hidden units and the last k inputs. k = 1 is a bias; k = all inputs is a linear skip path.
+ordinary weights. `hidden` is [device, unit, input]. `output` is [device, output, unit]. `skip` is
+[device, output, k] on the last k inputs: k = 1 is a bias, and k = all inputs a linear skip path.
 """
 
 from collections.abc import Callable, Iterable
+from functools import lru_cache
 
 import numpy as np
 
 from meshfl.learning.codec import Parameters
-from meshfl.learning.model import unflatten_parameters
+from meshfl.learning.model import flatten_parameters, unflatten_parameters
 from meshfl.learning.optimizers import Optimizer
 from meshfl.learning.window import Floats
 
 
-def compute_outputs(hidden: Floats, output: Floats, inputs: Floats) -> Floats:
-    return output @ _compute_activations(hidden, output.shape[-1], inputs)
+def compute_outputs(parameters: Parameters, inputs: Floats) -> Floats:
+    hidden, output, skip = parameters.values()
+    return np.asarray(output @ _compute_units(hidden, inputs) + skip @ inputs[:, -skip.shape[1] :])
 
 
 def train_deltas(
@@ -31,26 +33,36 @@ def train_deltas(
     `deltas` and the result are [device, value]: each network minus the flattened `parameters`.
     `differentiate_loss` maps errors, output minus target, to the derivative of the loss.
     """
-    start = unflatten_parameters(deltas, parameters)
-    hidden, output = (parameters[name] + start[name] for name in ("hidden", "output"))
-    unit_count = hidden.shape[1]
-    hidden_optimizer, output_optimizer = create_optimizer(), create_optimizer()
+    origin = flatten_parameters(parameters)
+    tensors = [part.copy() for part in unflatten_parameters(origin + deltas, parameters).values()]
+    optimizers = [create_optimizer() for _ in tensors]
+    hidden, output, skip = tensors
     for inputs, targets in minibatches:
-        activations = _compute_activations(hidden, output.shape[-1], inputs)
-        output_gradient = differentiate_loss(output @ activations - targets)
-        output_gradient *= np.float32(output_optimizer.gradient_scale / targets[0].size)
-        unit_gradient = output[:, :, :unit_count].mT @ output_gradient
-        unit_gradient *= activations[:, :unit_count] > 0
-        output -= output_optimizer.compute_step(output_gradient @ activations.mT)
-        hidden -= hidden_optimizer.compute_step(unit_gradient @ inputs.mT)
-    changes = hidden - parameters["hidden"], output - parameters["output"]
-    return np.concatenate([change.reshape(len(deltas), -1) for change in changes], axis=1)
+        units, skipped = _compute_units(hidden, inputs), inputs[:, -skip.shape[2] :]
+        errors = output @ units
+        errors += skip if skip.shape[2] == 1 else skip @ skipped
+        errors -= targets
+        output_gradient = differentiate_loss(errors)
+        output_gradient *= np.float32(optimizers[0].gradient_scale / targets[0].size)
+        unit_gradient = output.mT @ output_gradient
+        unit_gradient *= units > 0
+        gradients = (
+            unit_gradient @ inputs.mT,
+            output_gradient @ units.mT,
+            output_gradient @ skipped.mT,
+        )
+        for tensor, optimizer, gradient in zip(tensors, optimizers, gradients, strict=True):
+            tensor -= optimizer.compute_step(gradient)
+    return np.hstack([tensor.reshape(len(deltas), -1) for tensor in tensors]) - origin
 
 
-def _compute_activations(hidden: Floats, width: int, inputs: Floats) -> Floats:
-    unit_count = hidden.shape[-2]
-    activations = np.empty((len(inputs), width, inputs.shape[2]), np.float32)
-    units = np.matmul(hidden, inputs, out=activations[:, :unit_count])
-    np.maximum(units, 0, out=units)
-    activations[:, unit_count:] = inputs[:, unit_count - width :]
-    return activations
+def _compute_units(hidden: Floats, inputs: Floats) -> Floats:
+    units = hidden @ inputs
+    # With a scalar 0, NumPy would not use its vectorized loop.
+    np.maximum(units, _get_zeros(units.shape[-2:]), out=units)
+    return units
+
+
+@lru_cache(maxsize=8)
+def _get_zeros(shape: tuple[int, ...]) -> Floats:
+    return np.zeros(shape, np.float32)

@@ -30,10 +30,19 @@ def compute_newton_statistics(
     weights = np.divide(shares[:, None], magnitudes, out=magnitudes)
     lead_totals = weights.sum(axis=2, keepdims=True) + np.float32(1e-20)
     lead_factors = lead_totals.mean(axis=1, keepdims=True) / lead_totals
-    shared_weights = (lead_factors.mT / errors.shape[1]) @ weights
-    curvature = (features * shared_weights) @ features.mT
+    roots = np.sqrt((lead_factors.mT / errors.shape[1]) @ weights)
+    # One symmetric product yields both results, in half the time of two general ones.
+    device_count, size, origin_count = features.shape
+    rows = np.empty((size + errors.shape[1], origin_count), np.float32)
+    products = np.empty((device_count, len(rows), len(rows)), np.float32)
     weights *= errors
-    return curvature, lead_factors * (weights @ features.mT)
+    weights /= roots + np.float32(1e-20)
+    # One device's rows stay in the cache.
+    for device in range(device_count):
+        np.multiply(features[device], roots[device], out=rows[:size])
+        rows[size:] = weights[device]
+        np.matmul(rows, rows.T, out=products[device])
+    return products[:, :size, :size], lead_factors * products[:, size:, :size]
 
 
 def solve_step(curvature: Floats, descent: Floats, damping: float) -> Floats:

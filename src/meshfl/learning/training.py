@@ -10,9 +10,11 @@ from meshfl.learning.window import WINDOW_STEPS, Floats, LoadWindow, build_windo
 
 # Two days with a quarter of the readings missing.
 MIN_HISTORY_DAYS = 1.5
+# The lower bound keeps ratios of losses meaningful for constant loads.
+MIN_VALIDATION_LOSS = 0.002
 MAX_VALIDATION_LOSS = 4.0
 # Readings per window, over all its devices. Larger windows fall out of the processor's cache.
-_WINDOW_READING_COUNT = 8 * WINDOW_STEPS
+_WINDOW_READING_COUNT = 16 * WINDOW_STEPS
 
 
 def split_training_windows(batch: SeriesBatch, horizon: int) -> Iterator[tuple[slice, LoadWindow]]:
@@ -20,11 +22,20 @@ def split_training_windows(batch: SeriesBatch, horizon: int) -> Iterator[tuple[s
     device_count, step_count = batch.values.shape
     if step_count == 0:
         return
+    retain_heap(device_count)
     row_count = _WINDOW_READING_COUNT // min(step_count, WINDOW_STEPS)
     for start in range(0, device_count, row_count):
         rows = slice(start, start + row_count)
         recent = slice_batch(batch, rows, step_count - WINDOW_STEPS, step_count)
         yield rows, build_window(recent, horizon, is_training=True)
+
+
+def retain_heap(device_count: int) -> None:
+    """Allocate and free one untouched block, which raises glibc's trim threshold to twice its size.
+
+    Otherwise the heap shrinks after each batch, and page faults triple the cost of the next.
+    """
+    np.empty(min(device_count + 1, 24) << 19, np.uint8)
 
 
 def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:
@@ -40,4 +51,4 @@ def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
     weights = is_target[:, :, origins] * window.observed[:, None, origins]
     errors = np.abs(forecasts[:, :, origins] - targets[:, :, origins]) * weights
     losses = errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
-    return np.asarray(np.fmin(losses, MAX_VALIDATION_LOSS))
+    return np.asarray(np.fmax(np.fmin(losses, MAX_VALIDATION_LOSS), MIN_VALIDATION_LOSS))

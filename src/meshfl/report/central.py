@@ -8,12 +8,19 @@ from meshfl.data.series import SeriesBatch
 from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.model import ForecastModel
+from meshfl.learning.registry import load_model
 from meshfl.learning.training import has_enough_history, measure_losses, split_training_windows
 from meshfl.learning.window import LoadWindow
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.held_out import DeviceErrors, HeldOutBatch
+from meshfl.report.ridge import Ridge, fit_pooled_ridge
 
 MAX_ROUND_COUNT = 128
 # Training has converged when doubling the number of rounds gains less than this fraction.
 CONVERGENCE_TOLERANCE = 0.002
+
+# "model" is the fleet's model, and "ridge" the pooled ridge model.
+CentralModels = dict[str, Forecaster | Ridge]
 
 
 def iterate_rounds(model: ForecastModel, windows: Sequence[LoadWindow]) -> Iterator[Forecaster]:
@@ -45,3 +52,23 @@ def train_to_convergence(model: ForecastModel, batches: Sequence[SeriesBatch]) -
                 break
             previous_loss = loss
     return forecaster
+
+
+def train_central_models(settings: FleetSettings, batches: Sequence[HeldOutBatch]) -> CentralModels:
+    return {
+        "model": train_to_convergence(load_model(settings), [batch.training for batch in batches]),
+        "ridge": fit_pooled_ridge(batch.build_training_window() for batch in batches),
+    }
+
+
+def evaluate_central_models(
+    settings: FleetSettings, batches: list[HeldOutBatch]
+) -> dict[str, DeviceErrors]:
+    """Train on `batches`, then empty that list while measuring each model's held-out errors."""
+    models = train_central_models(settings, batches)
+    errors: dict[str, DeviceErrors] = {name: {} for name in models}
+    while batches:
+        batch = batches.pop()
+        for name, model in models.items():
+            errors[name] |= batch.measure_errors(batch.forecast_loads(model.predict_scaled_loads))
+    return errors

@@ -13,25 +13,20 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from joblib import Parallel, cpu_count, delayed
 from threadpoolctl import threadpool_limits
 
 from meshfl.data.fleet import Fleet
-from meshfl.learning.aggregation import ModelAggregation
-from meshfl.learning.correction import apply_correction
-from meshfl.learning.forecaster import Forecaster
-from meshfl.learning.registry import load_model
-from meshfl.learning.window import Floats
 from meshfl.protocol.settings import FleetSettings
-from meshfl.report.central import train_to_convergence
-from meshfl.report.held_out import HeldOutBatch, count_training_steps, load_batches
+from meshfl.report.batch_evaluation import BatchEvaluator, load_forecaster
+from meshfl.report.central import CentralModels, evaluate_central_models, train_central_models
+from meshfl.report.held_out import DeviceErrors, count_training_steps, load_batches
 from meshfl.report.predictions import PredictionWriter
-from meshfl.report.ridge import Ridge, fit_local_ridge, fit_pooled_ridge
 
-# The global baselines train on a uniform sample of this size; more devices do not change them.
+# The global baselines train on a uniform sample of this size.
 GLOBAL_TRAINING_DEVICE_COUNT = 600
-
-# Error by row of the fleet. Rows whose error is undefined are absent.
-DeviceErrors = dict[int, float]
+MIN_PARALLEL_READING_COUNT = 1_200_000
+MAX_WORKER_COUNT = 12
 
 
 @dataclass(frozen=True)
@@ -139,10 +134,10 @@ def evaluate_models(
     count_training_steps(fleet, settings)
     sample = sample_devices(fleet, None if predictions_path else max_devices)
     rows = [row for row in sample.weights if row in served]
-    heads = {head: key for key, head in enumerate(dict.fromkeys(served[row] for row in rows))}
-    keys = [heads[served[row]] for row in rows]
-    model = load_model(settings)
-    aggregation = ModelAggregation(model)
+    heads = list(dict.fromkeys(served[row] for row in rows))
+    keys = [heads.index(served[row]) for row in rows]
+    for cluster_id, encoded_model in heads:
+        load_forecaster(settings, cluster_id, encoded_model)
     errors: defaultdict[str, DeviceErrors] = defaultdict(dict)
     clusters: defaultdict[str, list[int]] = defaultdict(list)
     with threadpool_limits(1), ExitStack() as stack:
@@ -150,21 +145,18 @@ def evaluate_models(
             closing(PredictionWriter(predictions_path))
         )
         global_models = _train_global_models(fleet, settings) if baselines and rows else None
-        for positions, batch in load_batches(fleet, settings, rows, keys):
-            batch_rows = [rows[position] for position in positions]
-            cluster_id, encoded_model = served[batch_rows[0]]
-            clusters[cluster_id] += batch_rows
-            forecaster = Forecaster(model, aggregation.decode_model(encoded_model))
-            forecasts = _forecast_methods(
-                batch, forecaster, global_models, correction or writer is not None
-            )
-            for method, loads in forecasts.items():
-                errors[method] |= _measure_rows(batch, batch_rows, loads)
+        evaluator = BatchEvaluator(settings, global_models, correction, writer is not None)
+        tasks = (
+            delayed(evaluator.evaluate_batch)(batch, *served[batch.rows[0]])
+            for batch in load_batches(fleet, settings, rows, keys)
+        )
+        for result in _create_workers(len(rows) * fleet.step_count)(tasks):
+            for method, batch_errors in result.errors.items():
+                errors[method] |= batch_errors
             if writer:
-                device_ids = [fleet.device_ids[row] for row in batch_rows]
-                writer.add_forecasts(
-                    batch, device_ids, cluster_id, forecasts["cluster"], forecasts["served"]
-                )
+                writer.add_rows(result.predictions)
+    for row in rows:
+        clusters[served[row][0]].append(row)
     return Evaluation(
         sample.average_methods(errors, rows),
         {name: sample.average_methods(errors, part) for name, part in sorted(clusters.items())},
@@ -184,63 +176,29 @@ def compute_reference(
     sample = sample_devices(fleet, max_devices)
     best_errors: DeviceErrors = {}
     candidates = {}
+    tasks = (
+        delayed(evaluate_central_models)(settings, list(load_batches(fleet, settings, rows)))
+        for rows in sample.groups.values()
+    )
     with threadpool_limits(1):
-        for name, rows in sample.groups.items():
-            batches = list(load_batches(fleet, settings, rows, [0] * len(rows)))
-            model, ridge = _train_centrally(settings, [batch for _, batch in batches])
-            predictors: dict[str, Forecaster | Ridge] = {"model": model, "ridge": ridge}
-            errors: dict[str, DeviceErrors] = {"model": {}, "ridge": {}}
-            while batches:
-                positions, batch = batches.pop()
-                for method, predictor in predictors.items():
-                    loads = batch.forecast_loads(predictor.predict_scaled_loads)
-                    errors[method] |= _measure_rows(batch, [rows[i] for i in positions], loads)
-            if means := sample.average_methods(errors, rows):
-                candidates[name] = means
-                best_errors |= errors[min(means, key=means.__getitem__)]
+        results = list(_create_workers(len(sample.weights) * fleet.step_count)(tasks))
+    for (name, rows), errors in zip(sample.groups.items(), results, strict=True):
+        if means := sample.average_methods(errors, rows):
+            candidates[name] = means
+            best_errors |= errors[min(means, key=means.__getitem__)]
     error_by_group = {name: min(means.values()) for name, means in candidates.items()}
     error = sample.average_errors(best_errors, sample.weights)
     return Reference(error, error_by_group, candidates, best_errors, sample)
 
 
-def _train_centrally(
-    settings: FleetSettings, batches: Sequence[HeldOutBatch]
-) -> tuple[Forecaster, Ridge]:
-    forecaster = train_to_convergence(load_model(settings), [batch.training for batch in batches])
-    return forecaster, fit_pooled_ridge(batch.build_training_window() for batch in batches)
+def _create_workers(reading_count: int) -> Parallel:
+    """Return a process pool, or for little work a loop in this process."""
+    worker_count = min(cpu_count(), MAX_WORKER_COUNT)
+    is_parallel = reading_count >= MIN_PARALLEL_READING_COUNT
+    return Parallel(worker_count if is_parallel else 1, return_as="generator", max_nbytes=None)
 
 
-def _train_global_models(fleet: Fleet, settings: FleetSettings) -> tuple[Forecaster, Ridge]:
+def _train_global_models(fleet: Fleet, settings: FleetSettings) -> CentralModels:
     shuffled_rows = np.random.default_rng(0).permutation(len(fleet.device_ids))
     rows = sorted(shuffled_rows[:GLOBAL_TRAINING_DEVICE_COUNT].tolist())
-    batches = [batch for _, batch in load_batches(fleet, settings, rows, [0] * len(rows))]
-    return _train_centrally(settings, batches)
-
-
-def forecast_served_loads(batch: HeldOutBatch, forecaster: Forecaster) -> Floats:
-    """Return held-out forecasts with a correction that has seen the training range only."""
-    weights = forecaster.fit_correction(batch.training)
-    return batch.forecast_loads(
-        lambda window: apply_correction(weights, window, forecaster.predict_scaled_loads(window))
-    )
-
-
-def _forecast_methods(
-    batch: HeldOutBatch,
-    forecaster: Forecaster,
-    global_models: tuple[Forecaster, Ridge] | None,
-    with_correction: bool,
-) -> dict[str, Floats]:
-    forecasts = {"served": forecast_served_loads(batch, forecaster)} if with_correction else {}
-    predictors: dict[str, Forecaster | Ridge] = {"cluster": forecaster}
-    if global_models:
-        predictors["local"] = fit_local_ridge(batch.build_training_window())
-        predictors["global"], predictors["global_ridge"] = global_models
-    for method, predictor in predictors.items():
-        forecasts[method] = batch.forecast_loads(predictor.predict_scaled_loads)
-    return forecasts | {"persistence": batch.forecast_persistence()}
-
-
-def _measure_rows(batch: HeldOutBatch, rows: Sequence[int], forecasts: Floats) -> DeviceErrors:
-    errors = zip(rows, batch.measure_errors(forecasts).tolist(), strict=True)
-    return {row: error for row, error in errors if not math.isnan(error)}
+    return train_central_models(settings, list(load_batches(fleet, settings, rows)))

@@ -3,9 +3,9 @@
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
+from itertools import compress
 
 import numpy as np
-from numpy.typing import NDArray
 
 from meshfl.data.fleet import Fleet
 from meshfl.data.series import SeriesBatch
@@ -26,7 +26,10 @@ from meshfl.protocol.settings import FleetSettings
 _SEGMENT_STEPS = 1024
 # Readings per HeldOutBatch, and per call to Fleet.load_series.
 _BATCH_READING_COUNT = 16 * WINDOW_STEPS
-_LOAD_READING_COUNT = 1 << 25
+_LOAD_READING_COUNT = 1 << 23
+
+# Error by row of the fleet. Rows whose error is undefined are absent.
+DeviceErrors = dict[int, float]
 
 
 class HeldOutBatch:
@@ -35,7 +38,16 @@ class HeldOutBatch:
     Origins run from the last training step to the last step that has a full horizon after it.
     """
 
-    def __init__(self, series: SeriesBatch, train_step_count: int, horizon: int) -> None:
+    def __init__(
+        self,
+        rows: list[int],
+        device_ids: list[str],
+        series: SeriesBatch,
+        train_step_count: int,
+        horizon: int,
+    ) -> None:
+        self.rows = rows
+        self.device_ids = device_ids
         self.training = slice_batch(series, slice(None), 0, train_step_count)
         self._series = series
         self._horizon = horizon
@@ -73,8 +85,8 @@ class HeldOutBatch:
     def forecast_persistence(self) -> Floats:
         return self._readings[:, :1]
 
-    def measure_errors(self, forecasts: Floats) -> NDArray[np.float64]:
-        """Return each device's normalized MAE, or NaN where it is undefined."""
+    def measure_errors(self, forecasts: Floats) -> DeviceErrors:
+        """Return each device's normalized MAE."""
         targets = self._readings[:, 1:]
         is_scored = find_readings(targets) & self.has_reading[:, None]
         is_training = find_readings(self.training.values)
@@ -82,7 +94,8 @@ class HeldOutBatch:
             errors = np.where(is_scored, np.abs(forecasts - targets), 0).sum((1, 2), np.float64)
             loads = np.where(is_training, np.abs(self.training.values), 0).sum(1, np.float64)
             normalized = errors / is_scored.sum(axis=(1, 2)) / (loads / is_training.sum(axis=1))
-        return np.where(loads > 0, normalized, np.nan)
+        pairs = zip(self.rows, normalized.tolist(), strict=True)
+        return dict(compress(pairs, (loads > 0) & is_scored.any(axis=(1, 2))))
 
 
 def count_training_steps(fleet: Fleet, settings: FleetSettings) -> int:
@@ -97,9 +110,10 @@ def count_training_steps(fleet: Fleet, settings: FleetSettings) -> int:
 
 
 def load_batches(
-    fleet: Fleet, settings: FleetSettings, rows: Sequence[int], keys: Sequence[int]
-) -> Iterator[tuple[NDArray[np.intp], HeldOutBatch]]:
-    """Yield positions in `rows` with their readings. The rows of a batch have equal `keys`."""
+    fleet: Fleet, settings: FleetSettings, rows: Sequence[int], keys: Sequence[int] = ()
+) -> Iterator[HeldOutBatch]:
+    """Yield the readings of `rows`. The rows of a batch have equal `keys`, if those are given."""
+    keys = keys or [0] * len(rows)
     train_step_count = count_training_steps(fleet, settings)
     load_size = max(_LOAD_READING_COUNT // fleet.step_count, 1)
     batch_size = max(_BATCH_READING_COUNT // fleet.step_count, 1)
@@ -110,4 +124,8 @@ def load_batches(
             members = np.flatnonzero(loaded_keys == key)
             for positions in np.split(members, range(batch_size, len(members), batch_size)):
                 series = replace(loaded, values=loaded.values[positions])
-                yield first + positions, HeldOutBatch(series, train_step_count, settings.horizon)
+                batch_rows = [rows[first + position] for position in positions]
+                device_ids = [fleet.device_ids[row] for row in batch_rows]
+                yield HeldOutBatch(
+                    batch_rows, device_ids, series, train_step_count, settings.horizon
+                )

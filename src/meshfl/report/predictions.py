@@ -1,6 +1,5 @@
 """Writes the `--predictions` file."""
 
-from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -27,25 +26,8 @@ class PredictionWriter:
         self._writer = pq.ParquetWriter(path, _SCHEMA, use_dictionary=_SCHEMA.names[:3])
         self._pending: list[pa.RecordBatch] = []
 
-    def add_forecasts(
-        self,
-        batch: HeldOutBatch,
-        device_ids: Sequence[str],
-        cluster_id: str,
-        cluster_kw: Floats,
-        served_kw: Floats,
-    ) -> None:
-        """Add one row per device and origin that has a reading."""
-        devices, origins = np.nonzero(batch.has_reading)
-        offsets = np.arange(len(devices) + 1, dtype=np.int32) * cluster_kw.shape[1]
-        columns = [
-            pa.array(device_ids, pa.string()).take(devices),
-            pa.repeat(cluster_id, len(devices)),
-            pa.array(batch.origin_timestamps[origins] * 1_000_000, _SCHEMA.field("origin").type),
-            pa.ListArray.from_arrays(offsets, cluster_kw[devices, :, origins].ravel()),
-            pa.ListArray.from_arrays(offsets, served_kw[devices, :, origins].ravel()),
-        ]
-        self._pending.append(pa.record_batch(columns, schema=_SCHEMA))
+    def add_rows(self, rows: pa.RecordBatch) -> None:
+        self._pending.append(rows)
         if sum(map(len, self._pending)) >= _ROW_GROUP_SIZE:
             self._write_pending()
 
@@ -56,3 +38,19 @@ class PredictionWriter:
     def _write_pending(self) -> None:
         self._writer.write_table(pa.Table.from_batches(self._pending, _SCHEMA))
         self._pending = []
+
+
+def build_prediction_rows(
+    batch: HeldOutBatch, cluster_id: str, cluster_kw: Floats, served_kw: Floats
+) -> pa.RecordBatch:
+    """Return one row per device and origin that has a reading."""
+    devices, origins = np.nonzero(batch.has_reading)
+    offsets = np.arange(len(devices) + 1, dtype=np.int32) * cluster_kw.shape[1]
+    columns = [
+        pa.array(batch.device_ids, pa.string()).take(devices),
+        pa.repeat(cluster_id, len(devices)),
+        pa.array(batch.origin_timestamps[origins] * 1_000_000, _SCHEMA.field("origin").type),
+        pa.ListArray.from_arrays(offsets, cluster_kw[devices, :, origins].ravel()),
+        pa.ListArray.from_arrays(offsets, served_kw[devices, :, origins].ravel()),
+    ]
+    return pa.record_batch(columns, schema=_SCHEMA)

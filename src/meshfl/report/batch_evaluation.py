@@ -1,0 +1,72 @@
+"""Evaluates every method on one batch of devices. Worker processes run this."""
+
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from meshfl.errors import InputError
+from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.correction import apply_correction
+from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.registry import load_model
+from meshfl.learning.training import retain_heap
+from meshfl.learning.window import Floats
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.central import CentralModels
+from meshfl.report.held_out import DeviceErrors, HeldOutBatch
+from meshfl.report.predictions import build_prediction_rows
+from meshfl.report.ridge import Ridge, fit_local_ridge
+
+
+@dataclass(frozen=True)
+class BatchResult:
+    errors: dict[str, DeviceErrors]
+    predictions: pa.RecordBatch | None
+
+
+@dataclass(frozen=True)
+class BatchEvaluator:
+    settings: FleetSettings
+    # None omits the local baseline too.
+    global_models: CentralModels | None
+    with_correction: bool = True
+    with_predictions: bool = False
+
+    def evaluate_batch(self, batch: HeldOutBatch, cluster_id: str, model: bytes) -> BatchResult:
+        retain_heap(len(batch.rows) * 2)
+        forecaster = load_forecaster(self.settings, cluster_id, model)
+        forecasts = {}
+        if self.with_correction or self.with_predictions:
+            forecasts["served"] = _forecast_served_loads(batch, forecaster)
+        predictors: dict[str, Forecaster | Ridge] = {"cluster": forecaster}
+        if self.global_models:
+            predictors["local"] = fit_local_ridge(batch.build_training_window())
+            predictors["global"] = self.global_models["model"]
+            predictors["global_ridge"] = self.global_models["ridge"]
+        for method, predictor in predictors.items():
+            forecasts[method] = batch.forecast_loads(predictor.predict_scaled_loads)
+        forecasts["persistence"] = batch.forecast_persistence()
+        errors = {method: batch.measure_errors(loads) for method, loads in forecasts.items()}
+        if not self.with_predictions:
+            return BatchResult(errors, None)
+        rows = build_prediction_rows(batch, cluster_id, forecasts["cluster"], forecasts["served"])
+        return BatchResult(errors, rows)
+
+
+def load_forecaster(settings: FleetSettings, cluster_id: str, encoded_model: bytes) -> Forecaster:
+    model = load_model(settings)
+    try:
+        return Forecaster(model, ModelAggregation(model).decode_model(encoded_model))
+    except ValueError as error:
+        raise InputError(
+            f"cluster {cluster_id} was trained with other settings or another release ({error}): "
+            "evaluate it with those, or train again in a new state directory"
+        ) from error
+
+
+def _forecast_served_loads(batch: HeldOutBatch, forecaster: Forecaster) -> Floats:
+    """Return held-out forecasts with a correction that has seen the training range only."""
+    weights = forecaster.fit_correction(batch.training)
+    return batch.forecast_loads(
+        lambda window: apply_correction(weights, window, forecaster.predict_scaled_loads(window))
+    )
