@@ -20,6 +20,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pyarrow as pa
+import pyarrow.compute as compute
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as parquet
 
@@ -39,7 +40,10 @@ def build_rows(first_row, row_count, interval_seconds=1):
 
 
 def append_csv(path, rows):
-    rows = rows.set_column(1, "load_kw", [rows["load_kw"].to_numpy().round(3)])
+    # PyArrow formats timestamps without a zone many times faster.
+    times = rows["timestamp"].cast(pa.timestamp("s")).cast(pa.string())
+    times = compute.binary_join_element_wise(times, "Z", "")
+    rows = pa.table([times, rows["load_kw"].to_numpy().round(3)], SCHEMA.names)
     with path.open("ab") as file:
         arrow_csv.write_csv(rows, file, arrow_csv.WriteOptions(include_header=not file.tell()))
 

@@ -25,8 +25,15 @@ def parse_text(column: pa.Array) -> pa.Array:
 
 def encode_text(column: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
     """Return the distinct texts of `column`, and each cell's index among them."""
-    encoded = parse_text(column).dictionary_encode()
-    return encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
+    raw = column if pa.types.is_dictionary(column.type) else column.cast(pa.string())
+    raw = raw.dictionary_encode()
+    # The extra last entry stands for nulls.
+    texts = pa.concat_arrays(
+        [parse_text(raw.dictionary), pa.array([""] if raw.null_count else [], pa.string())]
+    )
+    encoded = texts.dictionary_encode()
+    indexes = encoded.indices.take(raw.indices.fill_null(len(raw.dictionary)))
+    return encoded.dictionary.to_pylist(), indexes.to_numpy()
 
 
 def clean_numbers(column: pa.Array) -> pa.Array:

@@ -19,6 +19,8 @@ Indexes = NDArray[np.integer]
 
 # Length of the impulse response of the correlated noise; it divides DAY_STEPS.
 _FILTER_STEPS = 32
+# Odd, because sections of a congruential sequence a power of two apart are correlated.
+_STREAM_DISTANCE = 0x9E3779B97F4A7C15
 _STEP_HOURS = 24 / DAY_STEPS
 _HOURS = np.arange(DAY_STEPS, dtype=np.float32) * _STEP_HOURS
 # Variation within a kind: the standard deviation of the logarithm of each LoadKind field.
@@ -40,14 +42,15 @@ class DeviceStreams:
 
     def __init__(self, *seed: int) -> None:
         self._generator = np.random.PCG64DXSM(seed)
-        self._origin = self._generator.state
+        self._position = 0
 
     def draw_integers(self, numbers: Sequence[int], count: int) -> NDArray[np.uint16]:
         """Return the first `count` uniform 16-bit integers of each device's stream."""
         words = np.empty((len(numbers), -(-count // 4)), "<u8")
         for index, number in enumerate(numbers):
-            self._generator.state = self._origin
-            self._generator.advance(number * 0x9E3779B97F4A7C15)
+            start = number * _STREAM_DISTANCE
+            self._generator.advance(start - self._position)
+            self._position = start + words.shape[1]
             words[index] = self._generator.random_raw(words.shape[1])
         return words.view("<u2")[:, :count]
 
@@ -89,13 +92,14 @@ class LoadModel:
 
         loads = self._compute_pulses(groups, pulse_draws)
         loads += parameters["base"]
-        loads += parameters["heating"] * self._weather.heating[zones]
-        loads += parameters["cooling"] * self._weather.cooling[zones]
+        _add_weather(loads, parameters["heating"], self._weather.heating, zones)
+        _add_weather(loads, parameters["cooling"], self._weather.cooling, zones)
         factors = _filter_noise(innovations, parameters)
-        factors += parameters["white_noise"] * white_noise
+        white_noise *= parameters["white_noise"]
+        factors += white_noise
         factors += 1
-        loads *= np.abs(factors)
-        loads += parameters["solar"] * self._weather.solar[zones]
+        loads *= np.abs(factors, out=factors)
+        _add_weather(loads, parameters["solar"], self._weather.solar, zones)
         loads *= parameters["scale_kw"]
         return loads
 
@@ -111,6 +115,13 @@ class LoadModel:
         day_weights = self._day_weights[groups] * (1 + 0.08 * draws[:, 4:])
         loads: Floats = (day_weights @ shapes).reshape(len(groups), -1)
         return loads
+
+
+def _add_weather(loads: Floats, weights: Floats, driver: Floats, zones: Indexes) -> None:
+    if weights.any():
+        term = driver[zones]
+        term *= weights
+        loads += term
 
 
 def _filter_noise(innovations: Floats, parameters: dict[str, Floats]) -> Floats:

@@ -87,7 +87,7 @@ def _scan_parquet(
         groups = [group for group in groups if _find_group_end(table, group) > offset]
     # Rewriting a file with more rows usually extends its last row group: checkpoint before it too.
     for part in filter(None, (groups[:-1], groups[-1:])):
-        for chunk in table.read_row_groups(columns, part):
+        for chunk in table.read_row_groups(columns, part, columns[2:]):
             _add_parquet_chunk(table, chunk, averagers)
         cache.save_checkpoint(_find_group_end(table, part[-1]))
 

@@ -20,8 +20,8 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 __all__ = ["SCENARIOS", "format_device_id", "generate_fleet"]
 
-# A cluster needs three members to save a version.
-MIN_GROUP_SIZE = 3
+# A cluster needs three members to save a version, and a fourth to do so after one failure.
+MIN_GROUP_SIZE = 4
 
 
 def generate_fleet(

@@ -22,6 +22,9 @@ CSV_BLOCK_BYTES = 2 << 20
 MAX_LINE_BYTES = 16 << 20
 PARQUET_BATCH_ROWS = 1 << 17
 
+# Otherwise each read_csv call starts a signal thread, which costs more than a small block.
+pa.enable_signal_handlers(False)
+
 # Receives the cells of a line and of the next line that is not blank.
 HeaderPredicate = Callable[[list[str], list[str]], bool]
 
@@ -72,17 +75,29 @@ class TableFile:
         return [pa.concat_arrays(arrays) for arrays in zip(*chunks, strict=True)]
 
     def read_row_groups(
-        self, columns: Sequence[int], row_groups: Sequence[int] | None = None
+        self,
+        columns: Sequence[int],
+        row_groups: Sequence[int] | None = None,
+        dictionary_columns: Sequence[int] = (),
     ) -> Iterator[list[pa.Array]]:
+        """Yield Parquet chunks. Only `dictionary_columns` may stay dictionary-encoded."""
         names = [self.names[index] for index in columns]
+        encoded = [self.names[index] for index in dictionary_columns]
         try:
             with parquet.ParquetFile(
-                self.path, metadata=self.metadata, buffer_size=1 << 20, pre_buffer=False
+                self.path,
+                metadata=self.metadata,
+                read_dictionary=encoded,
+                buffer_size=1 << 20,
+                pre_buffer=False,
             ) as file:
                 for batch in file.iter_batches(
                     PARQUET_BATCH_ROWS, row_groups, names, use_threads=False
                 ):
-                    yield [_decode_dictionary(batch.column(name)) for name in names]
+                    yield [
+                        batch[name] if name in encoded else _decode_dictionary(batch[name])
+                        for name in names
+                    ]
         except (pa.ArrowException, OSError) as error:
             raise InputError(f"{self.path}: unreadable Parquet data: {error}") from None
 

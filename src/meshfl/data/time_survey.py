@@ -128,12 +128,13 @@ def _read_samples(table: TableFile, columns: list[int], count: int) -> Iterator[
         yield from table.read_chunks(columns)
         return
     last_offset = size - CSV_SAMPLE_BYTES
+    runs = []
     with table.path.open("rb") as file:
         for offset in _spread_indexes(last_offset + 1, count):
             file.seek(table.data_offset + offset)
             lines = file.read(CSV_SAMPLE_BYTES).splitlines()
-            whole_lines = lines[1 if offset else 0 : None if offset == last_offset else -1]
-            yield table.parse_block(b"\n".join(whole_lines), columns)
+            runs += lines[1 if offset else 0 : None if offset == last_offset else -1]
+    yield table.parse_block(b"\n".join(runs), columns)
 
 
 def _spread_indexes(length: int, count: int) -> list[int]:
