@@ -5,6 +5,7 @@ python benchmarks/fault_campaign.py --seed 17 --history case.jsonl
 """
 
 import argparse
+import logging
 import os
 import sys
 import time
@@ -40,6 +41,10 @@ def explain_seed(arguments):
     return not result.failures
 
 
+def format_counts(counter):
+    return ", ".join(f"{key} {count:,}" for key, count in counter.most_common())
+
+
 def print_coverage(results):
     counts = defaultdict(Counter)
     for fault in (fault for result in results for _, fault in result.started_faults):
@@ -50,7 +55,7 @@ def print_coverage(results):
         if isinstance(fault, Outage):
             counts["disk"][fault.disk] += 1
     for name, counter in counts.items():
-        print(f"Faults by {name}:", ", ".join(f"{key} {n:,}" for key, n in counter.most_common()))
+        print(f"Faults by {name}:", format_counts(counter))
     recovery = np.percentile([result.recovery_seconds for result in results], [50, 99, 100])
     print("Recovery (simulated): p50 {:.1f} s, p99 {:.1f} s, max {:.1f} s".format(*recovery))
     slowest = sorted(results, key=lambda result: -result.recovery_seconds)[:5]
@@ -58,10 +63,28 @@ def print_coverage(results):
     print(f"Saved versions checked: {sum(result.saved_version_count for result in results):,}")
 
 
+def print_unpromised_outcomes(results):
+    outcomes = defaultdict(Counter)
+    for result in results:
+        case = draw_case(result.seed, beyond_model=True)
+        outages = (fault for fault in case.options.faults.faults if isinstance(fault, Outage))
+        damaged_count = sum(isinstance(outage.targets[0], int) for outage in outages)
+        if case.has_reachable_evidence():
+            group = "An intact disk is always reachable"
+        else:
+            comparison = "at least" if 4 * damaged_count >= 3 * case.fleet.node_count else "under"
+            group = f"Otherwise, {comparison} three quarters of the disks replaced at once"
+        outcomes[group].update(["schedules", *result.unpromised_rules])
+    for group, counter in sorted(outcomes.items()):
+        print(f"{group}:", format_counts(counter))
+
+
 def run_campaign(arguments):
     start_time = time.monotonic()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     results, failed_seeds = [], defaultdict(list)
+    # Device errors appear in the results; --seed prints their tracebacks.
+    logging.disable()
     compute_signature_pool()
     with ProcessPoolExecutor(arguments.workers) as executor:
         for result in executor.map(partial(run_seed, beyond_model=arguments.beyond_model), seeds):
@@ -73,6 +96,8 @@ def run_campaign(arguments):
             if len(results) % PROGRESS_INTERVAL == 0:
                 print(f"{len(results):,} of {len(seeds):,} schedules", file=sys.stderr)
     print_coverage(results)
+    if arguments.beyond_model:
+        print_unpromised_outcomes(results)
     for rule, rule_seeds in failed_seeds.items():
         print(f"{rule}: {len(rule_seeds)} failed, seeds", *rule_seeds[:50])
     failed_count = sum(bool(result.failures) for result in results)

@@ -109,7 +109,7 @@ def describe_rounds(simulation, fleet):
     summary = build_summary(observer, fleet)
     durations = (f"{done.elapsed_seconds - done.start_seconds:.1f} s" for done in observer.rounds)
     return [
-        f"{len(summary['clusters'])} clusters, adjusted Rand index {summary['adjusted_rand_index']}",
+        f"{len(observer.heads)} clusters, adjusted Rand index {summary['adjusted_rand_index']}",
         f"Bootstrap: {observer.bootstrap_seconds:.1f} s",
         f"Rounds: {', '.join(durations)}",
         *(
@@ -139,7 +139,7 @@ def run_benchmark(arguments, fleet):
     print(f"Timed-out waves: {sum(wave.timed_out for _, wave in observer.waves)}")
     print(f"Longest radio queue: {fields.get('longest_radio_queue_seconds', 0):.1f} s")
     print(
-        f"Wall time for the bootstrap and {arguments.rounds} rounds (measured): {wall_seconds:.0f} s "
+        f"Wall time up to round {arguments.rounds} (measured): {wall_seconds:.0f} s "
         f"on {simulation.plan.options.worker_count} workers; {fields['message_count']:,} messages",
         flush=True,
     )

@@ -74,7 +74,7 @@ class FaultSampler:
         kinds = random.sample(kinds, random.randint(2, len(kinds)))
         faults += [random.choice(kinds)() for _ in range(random.randint(2, MAX_FAULT_COUNT))]
         if self._beyond_model:
-            faults += self._draw_mass_disk_loss()
+            return random.choice([[], faults]) + self._draw_mass_disk_loss()
         return faults
 
     def _draw_timing(self, min_rounds: float = 0.02, max_rounds: float = 12) -> dict[str, Any]:

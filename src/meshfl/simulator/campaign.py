@@ -8,7 +8,7 @@ from random import Random
 from meshfl.checker.verify import verify_entries
 from meshfl.data.scenarios import Territory
 from meshfl.faults.random_schedule import draw_schedule
-from meshfl.faults.schedule import Fault
+from meshfl.faults.schedule import Fault, PowerLoss
 from meshfl.protocol.history import Entry, Propose, Save
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -30,12 +30,21 @@ class Case:
     fleet: LightFleet
     options: SimulationOptions
 
+    def has_reachable_evidence(self) -> bool:
+        """Return whether the only fault is one simultaneous power loss that spares some node."""
+        faults = self.options.faults.faults
+        return len(faults) < self.fleet.node_count and all(
+            isinstance(fault, PowerLoss) and isinstance(fault.targets[0], int) for fault in faults
+        )
+
 
 @dataclass
 class CaseResult:
     seed: int
     # (rule, description) of each failed check.
     failures: list[tuple[str, str]] = field(default_factory=list)
+    # The rules that failed where no promise applies, beyond the fault model.
+    unpromised_rules: list[str] = field(default_factory=list)
     started_faults: list[tuple[float, Fault]] = field(default_factory=list)
     faults_end_time: float = 0.0
     # From the end of the faults until the fleet is live.
@@ -79,8 +88,18 @@ def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
 
 
 def run_seed(seed: int, *, beyond_model: bool = False) -> CaseResult:
+    """Beyond the fault model, only safety is required, and only with a reachable intact disk."""
     case = draw_case(seed, beyond_model=beyond_model)
-    return run_case(Simulation(plan_light_fleet(case.fleet, case.options)))
+    result = run_case(Simulation(plan_light_fleet(case.fleet, case.options)))
+    if beyond_model:
+        rules = {rule for rule, _ in result.failures} - {"exception", "device_error"}
+        result.unpromised_rules = sorted(
+            rules & {"stuck"} if case.has_reachable_evidence() else rules
+        )
+        result.failures = [
+            pair for pair in result.failures if pair[0] not in result.unpromised_rules
+        ]
+    return result
 
 
 def run_case(simulation: Simulation) -> CaseResult:
@@ -96,8 +115,8 @@ def run_case(simulation: Simulation) -> CaseResult:
             is_live = liveness.run_until_live(LIVENESS_PHASE_ROUNDS * round_seconds)
             result.recovery_seconds = simulation.time - result.faults_end_time
             states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
-    except Exception as error:
-        result.failures.append((type(error).__name__, traceback.format_exc()))
+    except Exception:
+        result.failures.append(("exception", traceback.format_exc()))
         return result
     verdict = verify_entries(
         simulation.entries,

@@ -1,0 +1,27 @@
+from pathlib import Path
+
+import pytest
+
+from meshfl.simulator.campaign import draw_case, run_seed
+
+SEED_COUNT = 200
+FAILED_SEEDS = [
+    int(seed)
+    for line in Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
+    for seed in line.partition("#")[0].split()
+]
+
+
+@pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), *FAILED_SEEDS}))
+def test_promises_hold_and_the_fleet_recovers(seed):
+    result = run_seed(seed)
+    assert result.failures == []
+    assert result.saved_version_count > 0
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [seed for seed in range(60) if draw_case(seed, beyond_model=True).has_reachable_evidence()],
+)
+def test_one_reachable_intact_disk_prevents_a_fork_beyond_the_fault_model(seed):
+    assert run_seed(seed, beyond_model=True).failures == []
