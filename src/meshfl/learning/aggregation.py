@@ -7,12 +7,13 @@ import numpy as np
 
 from meshfl.learning import codec
 from meshfl.learning.codec import Parameters, decode_update, encode_sum
-from meshfl.learning.model import FederatedModel, flatten_parameters
+from meshfl.learning.model import FederatedModel, flatten_parameters, interpolate_parameters
 from meshfl.learning.window import Floats
 
 # Shares of the donor in the two blends: the nearest donor, and the mean of all donors.
 NEAREST_DONOR_FRACTION = 0.5
 MEAN_DONOR_FRACTION = 0.25
+MAX_HALVING_COUNT = 12
 
 
 class ModelAggregation:
@@ -65,6 +66,11 @@ class ModelAggregation:
                 return None
             return self._encode_finite_model(successor)
 
+    def build_damped_candidate(self, model: bytes, candidate: bytes, retry_count: int) -> bytes:
+        fraction = 0.5 ** ((retry_count - 1) % MAX_HALVING_COUNT + 1)
+        start, end = self.decode_model(model), self.decode_model(candidate)
+        return self._encode_finite_model(interpolate_parameters(start, end, fraction)) or model
+
     def build_blends(self, candidate: bytes, update: bytes, donors: Sequence[bytes]) -> list[bytes]:
         own = self.decode_model(candidate)
         others = [self.decode_model(donor) for donor in donors]
@@ -84,10 +90,10 @@ class ModelAggregation:
         return [blend for blend in blends if blend is not None and blend != candidate]
 
     def _encode_finite_model(self, parameters: Parameters) -> bytes | None:
-        tensors = {
-            name: np.asarray(parameters[name], initial.dtype).reshape(initial.shape)
-            for name, initial in self._initial_parameters.items()
-        }
+        tensors = {}
+        for name, initial in self._initial_parameters.items():
+            values = parameters[name] if initial.dtype.kind == "f" else np.rint(parameters[name])
+            tensors[name] = np.asarray(values, initial.dtype).reshape(initial.shape)
         return codec.encode_model(tensors) if codec.is_finite(tensors) else None
 
 

@@ -19,14 +19,28 @@ def compute_autocovariances(series: Floats, horizon: int) -> Floats:
     return np.concatenate([np.vecdot(series, series)[:, None], products], axis=1)
 
 
+def compute_correlations(autocovariances: Floats) -> Floats:
+    """Divide by the variance. A constant series counts as white noise."""
+    correlations: Floats = autocovariances / np.maximum(autocovariances[..., :1], 1e-20)
+    correlations[..., 0] = 1
+    return correlations
+
+
 def solve_filters(autocovariances: Floats) -> Floats:
     """Return [..., horizon, ORDER]: the least-squares weights of the lags for each lead."""
-    correlations = autocovariances.astype(np.float64)
-    correlations /= np.maximum(correlations[..., :1], 1e-20)
+    correlations = compute_correlations(autocovariances)
     leads = np.arange(1, correlations.shape[-1] - ORDER + 1)
     gram = correlations[..., _TOEPLITZ_INDEXES] + _RELATIVE_RIDGE
     filters = np.linalg.solve(gram, correlations[..., _LAGS[:, None] + leads])
     return np.ascontiguousarray(filters.mT, np.float32)
+
+
+def compare_errors(old_correlations: Floats, new_correlations: Floats) -> float:
+    """Return the squared one-step error of the old filter over that of the new, on the new data."""
+    filters = solve_filters(np.array([old_correlations, new_correlations])[:, : ORDER + 1])[:, 0]
+    gram = new_correlations[_TOEPLITZ_INDEXES] + _RELATIVE_RIDGE
+    errors = 1 + np.vecdot(filters, filters @ gram - 2 * new_correlations[1 : ORDER + 1])
+    return float(errors[0] / errors[1])
 
 
 def apply_filters(filters: Floats, series: Floats) -> Floats:

@@ -55,8 +55,13 @@ def compute_baseline_terms(
     any_day, same_type, blend_kernels = _build_day_kernels(
         calendar.first_weekday, calendar.day_count, window.is_training
     )
-    observed = calendar.fold_series(window.observed)
-    loads = calendar.fold_series(window.typical_loads * window.observed)
+    is_usable = window.observed
+    if not isinstance(calendar.cell_index, slice):
+        # When clocks move forward, a slot can recur in fewer than `horizon` steps.
+        spans = calendar.cells[window.horizon - 1 : -1] - calendar.cells[: -window.horizon]
+        is_usable = is_usable * (spans < calendar.slot_count)
+    observed = calendar.fold_series(is_usable)
+    loads = calendar.fold_series(window.typical_loads * is_usable)
     day_types = _get_day_types(calendar.weekdays)
     prior = any_day @ loads / (any_day @ observed + 1e-6) if profile is None else profile[day_types]
     day_weights = prior_days[day_types, None].repeat(calendar.slot_count, axis=1)

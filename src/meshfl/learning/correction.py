@@ -11,11 +11,11 @@ from meshfl.learning.baseline import compute_baseline_terms
 from meshfl.learning.features import compute_moving_mean, group_blocks
 from meshfl.learning.window import Floats, LoadWindow, stack_lags, stack_shifts
 
-NEWTON_STEP_COUNT = 3
+NEWTON_STEP_COUNT = 2
 # The ridge penalty, as a number of origins at which the cluster model had no error.
 PRIOR_ORIGINS = 200.0
 _FOLD_COUNT = 2
-_SHRINKAGE_FACTORS = np.linspace(0, 1.25, 6, dtype=np.float32)
+_SHRINKAGE_FACTORS = np.linspace(0, 1, 4, dtype=np.float32)
 
 
 class _CorrectionFeatures:

@@ -26,17 +26,19 @@ from meshfl.protocol.settings import FleetSettings
 # Profile statistics change once a day, so only rounds 1, 17, 33 and so on carry them.
 PROFILE_INTERVAL_ROUNDS = 16
 # Bounds on one device's statistics for each stage.
-MAX_BLEND_NORM = 0.5
-MAX_AUTOCOVARIANCE_NORM = 4.0
-MAX_OUTPUT_NORM = 8.0
+MAX_BLEND_NORM = 0.1
+MAX_AUTOCOVARIANCE_NORM = 0.4
+MAX_OUTPUT_NORM = 2.0
+# The output layer restarts if a new autoregression cuts the squared error by more than this factor.
+RESTART_ERROR_RATIO = 1.5
 BLEND_DAMPING = 0.003
 OUTPUT_DAMPING = 1e-3
 # Ridge penalty toward the default weights, relative to the median curvature.
 OUTPUT_PENALTY = 1e-3
-# The `moments` tensor holds the profile's unit, prior_days, the blend and the autocovariances.
+# The `moments` tensor holds the profile's unit, prior_days, the blend and the autocorrelations.
 _PRIOR_DAYS = slice(1, 1 + DAY_TYPE_COUNT)
 _BLEND = slice(_PRIOR_DAYS.stop, _PRIOR_DAYS.stop + BLEND_SIZE)
-_AUTOCOVARIANCES = slice(_BLEND.stop, None)
+_CORRELATIONS = slice(_BLEND.stop, None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,19 +115,21 @@ class LinearModel(ForecastModel):
         moments = parameters["moments"].copy()
         gram, products = unpack_statistics(blend, BLEND_SIZE)
         moments[_BLEND] = regression.solve_nonnegative(gram[None], products[None], BLEND_DAMPING)[0]
-        moments[_AUTOCOVARIANCES] = autocovariances
+        moments[_CORRELATIONS] = autoregression.compute_correlations(autocovariances)
+        default_weights = create_default_weights(self.settings.horizon)
         for weights, layer in zip(output, layers, strict=True):
-            curvature, descent = unpack_statistics(layer, feature_count)
-            # The weight of a feature that hardly varies stays at its default instead of drifting.
-            penalty = OUTPUT_PENALTY * np.median(curvature.diagonal())
-            curvature += penalty * np.eye(feature_count)
-            descent = descent - penalty * (weights - create_default_weights(self.settings.horizon))
-            weights += regression.RELAXATION * solve_step(curvature, descent, OUTPUT_DAMPING)
+            weights += _solve_output_step(layer, weights - default_weights)
+        error_ratio = autoregression.compare_errors(
+            parameters["moments"][_CORRELATIONS], moments[_CORRELATIONS]
+        )
+        if error_ratio > RESTART_ERROR_RATIO and not _is_initial(parameters):
+            # The layer has learned to compensate for an autoregression that is now replaced.
+            output[:] = default_weights
         quantized_profile = parameters["profile"]
         if len(profile) and (solution := baseline.solve_profile(profile)):
             loads, moments[_PRIOR_DAYS] = solution
             moments[0] = max(np.abs(loads).max() / 127, 1e-9)
-            quantized_profile = np.rint(loads / moments[0])
+            quantized_profile = loads / moments[0]
         return {"profile": quantized_profile, "moments": moments, "output": output}
 
     def blend_parameters(self, own: Parameters, donor: Parameters, fraction: float) -> Parameters:
@@ -135,6 +139,15 @@ class LinearModel(ForecastModel):
 
 def _is_initial(parameters: Parameters) -> bool:
     return not parameters["moments"].any()
+
+
+def _solve_output_step(statistics: Floats, offsets_from_default: Floats) -> Floats:
+    curvature, descent = unpack_statistics(statistics, offsets_from_default.shape[1])
+    # The weight of a feature that hardly varies stays at its default instead of drifting.
+    penalty = OUTPUT_PENALTY * np.median(curvature.diagonal())
+    curvature += penalty * np.eye(len(curvature))
+    step = solve_step(curvature, descent - penalty * offsets_from_default, OUTPUT_DAMPING)
+    return regression.RELAXATION * step
 
 
 def _run_stages(
@@ -149,7 +162,7 @@ def _run_stages(
         terms = baseline.compute_baseline_terms(window, profile, prior_days)
     else:
         terms = baseline.compute_baseline_terms(window)
-    blend, autocovariances = moments[_BLEND], moments[_AUTOCOVARIANCES]
+    blend, autocovariances = moments[_BLEND], moments[_CORRELATIONS]
     statistics = []
     if with_statistics or is_initial:
         gram, products, device_weights = _compute_blend_statistics(window, terms)

@@ -34,7 +34,7 @@ class FederatedModel(ABC):
 
     def blend_parameters(self, own: Parameters, donor: Parameters, fraction: float) -> Parameters:
         """Move `own` by `fraction` of the way toward another cluster's parameters."""
-        return {name: (1 - fraction) * own[name] + fraction * donor[name] for name in own}
+        return interpolate_parameters(own, donor, fraction)
 
 
 class ForecastModel(FederatedModel):
@@ -66,6 +66,10 @@ class ForecastModel(FederatedModel):
     ) -> Floats:
         """Continue training from `updates`, which have been averaged with a neighbor's."""
         return updates
+
+
+def interpolate_parameters(start: Parameters, end: Parameters, fraction: float) -> Parameters:
+    return {name: (1 - fraction) * start[name] + fraction * end[name] for name in start}
 
 
 def flatten_parameters(parameters: Parameters) -> Floats:

@@ -18,7 +18,7 @@ LAG_COUNT = 24
 HARMONIC_COUNT = 6
 # Penalties, as numbers of origins. The local one is the best of a grid on real and generated data.
 POOLED_PENALTY = 10.0
-LOCAL_PENALTY = 100.0
+LOCAL_PENALTY = 300.0
 
 
 @dataclass(frozen=True, slots=True)

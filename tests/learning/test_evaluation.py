@@ -1,0 +1,81 @@
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.forecast_accuracy import list_served, load_workload
+from meshfl.data.synthetic import generate_fleet
+from meshfl.errors import InputError
+from meshfl.report import evaluation as evaluation_module
+from meshfl.report.evaluation import compute_reference, evaluate_models, sample_devices
+from tests.learning.support import train_model
+
+
+@pytest.fixture(scope="module")
+def trained(tmp_path_factory):
+    fleet = generate_fleet(tmp_path_factory.mktemp("evaluation") / "fleet", 200, seed=5)
+    settings, workload = load_workload(fleet)
+    groups = sample_devices(fleet, None).groups
+    models = {name: train_model(workload, rows) for name, rows in groups.items()}
+    return fleet, settings, list_served(groups, models)
+
+
+def test_one_round_meets_the_reference_and_a_wrong_model_does_not(trained):
+    fleet, settings, served = trained
+    reference = compute_reference(fleet, settings)
+
+    def is_met(assignment):
+        options = {"baselines": False, "correction": False}
+        return reference.is_met_by(evaluate_models(fleet, settings, assignment, **options))
+
+    assert is_met(served)
+    assert not is_met(dict.fromkeys(served, served[0]))
+    assert not is_met({row: head for row, head in served.items() if head != served[0]})
+    assert not is_met({})
+
+
+def test_served_models_beat_every_baseline(trained):
+    error = evaluate_models(*trained).error
+    assert error["served"] < error["cluster"] < min(error["local"], error["global"])
+    assert error["local"] < error["global_ridge"] < error["persistence"]
+
+
+def test_the_predictions_file_reproduces_the_reported_error(trained, tmp_path):
+    fleet, settings, served = trained
+    path = tmp_path / "predictions.parquet"
+    subset = {row: served[row] for row in range(0, 200, 20)}
+    evaluation = evaluate_models(fleet, settings, subset, predictions_path=path, baselines=False)
+    errors = {"cluster": [], "served": []}
+    for row, loads in zip(subset, fleet.load_series(subset).values, strict=True):
+        table = pq.read_table(path, filters=[("device_id", "=", fleet.device_ids[row])]).to_pydict()
+        assert set(table["cluster_id"]) == {served[row][0]}
+        origins = np.array([int(time.timestamp()) // 900 for time in table["origin"]])
+        actual = loads[origins[:, None] - fleet.first_step + np.arange(1, 5)]
+        scale = np.nanmean(np.abs(loads[: fleet.get_train_step_count(0.8)]))
+        for method, values in errors.items():
+            values.append(np.nanmean(np.abs(table[f"{method}_kw"] - actual)) / scale)
+    for method, values in errors.items():
+        assert evaluation.error[method] == pytest.approx(np.mean(values), rel=1e-5)
+
+
+def test_worker_processes_give_the_same_errors(trained, monkeypatch):
+    expected = evaluate_models(*trained, baselines=False, max_devices=40)
+    monkeypatch.setattr(evaluation_module, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(evaluation_module, "MAX_WORKER_COUNT", 2)
+    actual = evaluate_models(*trained, baselines=False, max_devices=40)
+    assert actual.error == pytest.approx(expected.error)
+
+
+def test_a_sample_covers_every_group_and_stands_for_the_whole_fleet(trained):
+    sample = sample_devices(trained[0], 40)
+    assert all(sample.groups.values())
+    assert len(sample.weights) <= 40 + len(sample.groups)
+    assert sum(sample.weights.values()) == pytest.approx(200)
+
+
+def test_evaluation_refuses_a_missing_held_out_range_and_a_foreign_model(trained):
+    fleet, settings, served = trained
+    with pytest.raises(InputError, match="--train-fraction"):
+        evaluate_models(fleet, replace(settings, train_fraction=1.0), served)
+    with pytest.raises(InputError, match="other settings"):
+        evaluate_models(fleet, replace(settings, horizon=8), served)
