@@ -12,12 +12,15 @@ from meshfl.client.results import is_results_archive, read_results
 from meshfl.data.fleet import Fleet
 from meshfl.errors import InputError
 from meshfl.launcher.stored_models import StoredModels
-from meshfl.protocol.history import Boot, Entry, Persist, Provision, Stop, Vote
+from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Vote
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader
 from meshfl.runtime.config import CONFIG_FILE, read_config
 from meshfl.runtime.data_directory import STATE_FILE
+
+# Archives date entries slightly late, which must not move the last round after the shutdown.
+FINAL_STOP_DELAY_SECONDS = 0.25
 
 
 @dataclass(frozen=True)
@@ -58,17 +61,21 @@ def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> RunObse
     """Replay one history per node. Devices that are in no history count as stopped."""
     observer = RunObserver(fleet.device_ids, fleet.links)
     unrecorded_devices = set(range(len(fleet.device_ids)))
+    last_initial_index = 0
     for entry in (entry for history in histories for entry in history):
         if isinstance(entry.event, Provision):
             observer.provision_devices(entry.node, entry.devices, entry.event.device_ids)
             unrecorded_devices.difference_update(entry.devices)
-    if len(unrecorded_devices) != (observer.topology.row_indexes < 0).sum():
+        elif entry.event == Start(epoch=0):
+            last_initial_index = max([last_initial_index, *entry.devices])
+    unnamed_count = (observer.topology.row_indexes < 0).sum()
+    if len(unrecorded_devices) != unnamed_count or last_initial_index >= len(fleet.device_ids):
         raise InputError(
             f"the histories name devices that are not in {fleet.path}; "
             "pass the fleet directory that the nodes ran on"
         )
     observer.stop_devices(list(unrecorded_devices))
-    completed_histories = (_add_crashes(history, observer) for history in histories)
+    completed_histories = (_mark_process_ends(history, observer) for history in histories)
     observer.add_entries(heapq.merge(*completed_histories, key=attrgetter("time")))
     return observer
 
@@ -82,13 +89,15 @@ def _read_histories(paths: Iterable[Path], histories: dict[str, list[Entry]]) ->
             yield entry
 
 
-def _add_crashes(history: list[Entry], observer: RunObserver) -> Iterator[Entry]:
-    """Follow the last entry of each process with a Stop entry, which a crash does not write."""
+def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[Entry]:
+    """End each process with a Stop entry of its node, whether it crashed or wrote its own."""
     for entry, following in zip(history, [*history[1:], None], strict=True):
-        yield entry
+        if not (isinstance(entry.event, Stop) and len(entry.devices) > 1):
+            yield entry
         is_last = following is None or isinstance(following.event, Boot)
         if is_last and entry.node in observer.node_devices:
-            yield Entry(entry.time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
+            time = entry.time + (FINAL_STOP_DELAY_SECONDS if following is None else 0.0)
+            yield Entry(time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
 
 
 def _select_settings(

@@ -15,7 +15,7 @@ SETTING_VALUES = {"round_interval_seconds": 1.0, "train_fraction": 0.8}
 FAULT_TIMEOUT_SECONDS = 45.0
 
 RUN_OPTIONS = RunOptions(
-    rounds=12,
+    rounds=14,
     faults=FaultSchedule(
         (
             Crash(
@@ -26,7 +26,7 @@ RUN_OPTIONS = RunOptions(
             ),
             Partition(
                 sides=((0, 1),),
-                at_round=8,
+                at_round=10,
                 duration_rounds=2,
                 duration_seconds=FAULT_TIMEOUT_SECONDS,
             ),

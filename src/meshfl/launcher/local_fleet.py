@@ -81,6 +81,10 @@ class LocalFleet:
     def history_paths(self) -> list[Path]:
         return [node.history_path for node in self.nodes if node.history_path.exists()]
 
+    def has_running_nodes(self) -> bool:
+        """Include nodes that someone else restarted, which only their histories reveal."""
+        return any(node.pid for node in self.nodes) or self.observer.get_running_count() > 0
+
     def build_model_reader(self) -> ModelReader:
         """Return a reader of the models that the nodes have stored so far."""
         nodes = sorted(self.nodes, key=lambda node: node.name != self.observer.proposer_node)

@@ -75,7 +75,7 @@ def run_fleet(
             if driver is not None:
                 driver.apply_due_actions()
             has_pending_faults = driver is not None and not driver.injector.is_finished
-            if not has_pending_faults and not any(node.pid for node in local_fleet.nodes):
+            if not has_pending_faults and not local_fleet.has_running_nodes():
                 raise MeshflError("all nodes have ended; run the same command again to resume")
             display.refresh(local_fleet.elapsed_seconds)
             stall_reporter.report_stall()

@@ -81,6 +81,8 @@ class RunObserver:
         self.heads: tuple[history.HeadSummary, ...] = ()
         self.proposer_node: str | None = None
         self.proposer_device: int | None = None
+        # When the last node had loaded its readings and first started its devices.
+        self.startup_seconds: float | None = None
         self.bootstrap_seconds: float | None = None
         self.completed_round = 0
         self.rounds: list[CompletedRound] = []
@@ -235,7 +237,9 @@ class RunObserver:
 
     def _record_start(self, devices: Indexes, event: history.Start) -> None:
         restarted = devices[self._devices["has_started"][devices]]
-        self._is_resumed |= event.epoch > 0 and len(restarted) < len(devices)
+        if len(restarted) < len(devices):
+            self.startup_seconds = self.elapsed_seconds
+            self._is_resumed |= event.epoch > 0
         self._devices["has_started"][devices] = True
         self._update_devices(devices, cleared=_STOPPED | _PAUSED | _ISOLATED, served_round=0)
         self._is_topology_stale = True

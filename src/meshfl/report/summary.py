@@ -79,6 +79,7 @@ def build_summary(observer: RunObserver, fleet: Fleet) -> dict[str, Any]:
             for head in observer.heads
         ],
         "adjusted_rand_index": score_clusters(observer, fleet),
+        "startup_seconds": observer.startup_seconds,
         "bootstrap_seconds": observer.bootstrap_seconds,
         "rounds": [
             {
@@ -149,10 +150,7 @@ def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
 
 def format_summary(summary: Mapping[str, Any]) -> str:
     """Return the lines that a command prints at the end of a run."""
-    lines = [
-        f"{summary['device_count']:,} devices, {len(summary['clusters'])} clusters, "
-        f"epoch {summary['epoch']}"
-    ]
+    lines = ["Clusters of {device_count:,} devices at epoch {epoch}:".format(**summary)]
     lines += [
         "  {cluster_id}: {member_count:,} members, round {round}, version {version}".format(**entry)
         for entry in summary["clusters"]
@@ -162,7 +160,8 @@ def format_summary(summary: Mapping[str, Any]) -> str:
             f"Adjusted Rand index against the labels: {summary['adjusted_rand_index']:.3f}"
         )
     if summary["bootstrap_seconds"] is not None:
-        lines.append(f"Bootstrap: {summary['bootstrap_seconds']:.2f} s")
+        text = "Bootstrap: {bootstrap_seconds:.2f} s, including {startup_seconds:.2f} s of startup"
+        lines.append(text.format(**summary))
     if summary["rounds"]:
         lines.append("Round: p50 {p50:.2f} s, p99 {p99:.2f} s".format(**summary["round_seconds"]))
         traffic = summary["bytes_per_device_round"]

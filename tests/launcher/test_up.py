@@ -1,0 +1,106 @@
+import json
+import signal
+import socket
+
+import pytest
+
+from meshfl.checker.files import read_history
+from meshfl.checker.verify import verify_histories
+from meshfl.data.synthetic import generate_fleet
+from meshfl.errors import InputError
+from meshfl.protocol.history import Stop
+from meshfl.runtime.addresses import parse_address
+from meshfl.runtime.config import read_node_list
+from meshfl.runtime.discovery import connect_fleet
+from tests.support.commands import run_command
+from tests.support.running_fleet import wait_for_new_version
+
+
+@pytest.fixture
+def state(tmp_path):
+    return tmp_path / "state with spaces"
+
+
+@pytest.fixture
+def start_up(start_command, uniform_fleet, state):
+    return lambda *options: start_command("up", uniform_fleet, "--state", state, *options)
+
+
+def test_ctrl_c_stops_all_nodes_cleanly_and_a_second_up_resumes(tmp_path, state, start_up):
+    up = start_up("--round-interval", 0.3, "--report", "first.json")
+    up.wait_for_output("round 3 served")
+    assert "in use by another process" in start_up().wait_for_exit(2)
+    up.signal_group(signal.SIGINT)
+    assert "Traceback" not in up.wait_for_exit()
+    assert not up.has_processes()
+    last_events = [list(read_history(path))[-1].event for path in state.glob("*/history.jsonl")]
+    assert last_events == [Stop()] * 3
+
+    [before] = json.loads((tmp_path / "first.json").read_text())["clusters"]
+    start_up("--rounds", before["round"] + 3, "--report", "second.json").wait_for_exit()
+    report = json.loads((tmp_path / "second.json").read_text())
+    assert report["clusters"][0]["cluster_id"] == before["cluster_id"]
+    assert report["rounds"][0]["round"] >= before["round"]
+    assert verify_histories([state]).passed
+
+
+def test_nodes_outlive_a_killed_launcher_until_the_next_up(state, start_up):
+    killed = start_up("--round-interval", 0.3)
+    killed.wait_for_output("round 1 served")
+    killed.process.kill()
+    killed.wait_for_exit(-signal.SIGKILL)
+    wait_for_new_version(connect_fleet(state).nodes)
+
+    up = start_up()
+    up.wait_for_output("served")
+    up.process.terminate()
+    assert "restarting 3 nodes" in up.wait_for_exit()
+    assert not up.has_processes()
+    assert verify_histories([state]).passed
+
+
+def test_node_that_cannot_start_is_reported_with_its_cause(uniform_fleet, state, start_up):
+    run_command("init", uniform_fleet, "--state", state, "--nodes", 3)
+    address = read_node_list(state)[1].mesh_address
+    with socket.create_server(tuple(parse_address(address))):
+        up = start_up()
+        message = up.wait_for_exit(2).splitlines()[-1]
+    assert message.startswith("error: node-1 failed")
+    assert f"cannot listen on {address}" in message
+    assert not up.has_processes()
+
+
+def test_options_that_conflict_with_the_state_are_refused(tmp_path, uniform_fleet, state):
+    run_command("init", uniform_fleet, "--state", state, "--nodes", 3)
+    with pytest.raises(InputError, match=r"horizon=4 \(requested: 8\), nodes=3 \(requested: 4\)"):
+        run_command("up", uniform_fleet, "--state", state, "--nodes", 4, "--horizon", 8)
+    other_fleet = generate_fleet(tmp_path / "other", 60, days=7)
+    with pytest.raises(InputError, match="was created for the fleet"):
+        run_command("up", other_fleet.path, "--state", state)
+    generate_fleet(uniform_fleet, 70, days=7)
+    with pytest.raises(InputError, match="have changed since"):
+        run_command("up", uniform_fleet, "--state", state)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ("--train-fraction 0", "train_fraction"),
+        ("--train-fraction 1 --predictions p.parquet", "held-out range"),
+        ("--train-fraction 0.9999 --report r.json", "held out"),
+        ("--train-fraction 1 --replay 4", "--replay needs"),
+        ("--round-interval inf", "finite"),
+        ("--set colour=red", "gossip_steps"),
+        ("--model nonsense", "unknown"),
+        ("--nodes 61", "between 1 and 60"),
+        ("--faults absent.toml", "fault schedule"),
+        ("--report .", "is a directory"),
+    ],
+)
+def test_invalid_options_are_refused_before_any_state_is_written(
+    tmp_path, monkeypatch, uniform_fleet, state, options, expected_message
+):
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(InputError, match=expected_message):
+        run_command("up", uniform_fleet, "--state", state, *options.split())
+    assert not state.exists()

@@ -1,0 +1,20 @@
+"""Polling for a condition."""
+
+import time
+from contextlib import suppress
+
+from meshfl.client.node import NodeError
+
+# Only a failing test waits this long, so it can be generous enough for two loaded cores.
+TIMEOUT_SECONDS = 240
+
+
+def wait_until(condition):
+    """Return the first true result of `condition`. A failed request counts as false."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with suppress(NodeError):
+            if result := condition():
+                return result
+        time.sleep(0.05)
+    raise AssertionError(f"the condition still gives {condition()!r} after {TIMEOUT_SECONDS} s")
