@@ -70,6 +70,14 @@ def test_node_that_cannot_start_is_reported_with_its_cause(uniform_fleet, state,
     assert not up.has_processes()
 
 
+def test_rounds_that_no_device_can_train_end_with_the_reason(uniform_fleet, state, start_up):
+    generate_fleet(uniform_fleet, 2, scenario="uniform")
+    with pytest.raises(InputError, match="use a larger fleet"):
+        run_command("up", uniform_fleet, "--state", state)
+    generate_fleet(uniform_fleet, 6, days=1, scenario="uniform")
+    assert "2 days of readings" in start_up("--rounds", 1).wait_for_exit(2)
+
+
 def test_options_that_conflict_with_the_state_are_refused(tmp_path, uniform_fleet, state):
     run_command("init", uniform_fleet, "--state", state, "--nodes", 3)
     with pytest.raises(InputError, match=r"horizon=4 \(requested: 8\), nodes=3 \(requested: 4\)"):

@@ -13,15 +13,12 @@ from meshfl.errors import MeshflError
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher.fault_driver import FaultDriver
 from meshfl.launcher.local_fleet import LocalFleet
+from meshfl.launcher.stalls import StallReporter
 from meshfl.report.progress import ProgressDisplay
-from meshfl.runtime.discovery import connect_fleet
 
 POLL_INTERVAL_SECONDS = 0.05
 # Faults that are aimed at a phase need a quicker reaction.
 FAULT_POLL_INTERVAL_SECONDS = 0.005
-# Once an epoch is this much overdue, the nodes are asked what they wait for.
-STALL_TIMEOUT_SECONDS = 30.0
-STATUS_TIMEOUT_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -66,7 +63,9 @@ def run_fleet(
         stop_requested = stack.enter_context(catch_stop_signals())
         display = stack.enter_context(ProgressDisplay(observer, options.rounds))
         stack.enter_context(local_fleet)
-        stall_reporter = StallReporter(local_fleet, display)
+        stall_reporter = StallReporter(
+            local_fleet, display, awaits_readings=not options.rounds or options.replay_steps > 0
+        )
         while not stop_requested.is_set():
             local_fleet.poll_nodes()
             on_poll(local_fleet)
@@ -98,25 +97,3 @@ def catch_stop_signals() -> Iterator[threading.Event]:
             previous_handler = signal.signal(signal_number, lambda *_: stop_requested.set())
             stack.callback(signal.signal, signal_number, previous_handler)
         yield stop_requested
-
-
-class StallReporter:
-    """Logs what most devices are waiting for, when rounds have stopped."""
-
-    def __init__(self, local_fleet: LocalFleet, display: ProgressDisplay) -> None:
-        self._fleet = local_fleet
-        self._display = display
-        self._report_seconds = 0.0
-
-    def report_stall(self) -> None:
-        fleet, rounds = self._fleet, self._fleet.observer.rounds
-        last_seconds = max(self._report_seconds, rounds[-1].elapsed_seconds if rounds else 0.0)
-        timeout_seconds = fleet.settings.round_interval_seconds + STALL_TIMEOUT_SECONDS
-        if fleet.elapsed_seconds < last_seconds + timeout_seconds:
-            return
-        self._report_seconds = fleet.elapsed_seconds
-        client = connect_fleet(fleet.state_directory, timeout_seconds=STATUS_TIMEOUT_SECONDS)
-        if waiting := client.get_status().waiting:
-            group = max(waiting, key=lambda group: group.device_count)
-            text = f"{group.device_count:,} devices report {group.state}: {group.reason}"
-            self._display.log_line(self._report_seconds, text)
