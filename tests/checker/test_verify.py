@@ -146,6 +146,12 @@ def test_votes_lost_with_a_history_tail_are_unverified():
     assert "no_quorum" in get_rules(verify_entries(entries, assume_complete=True))
 
 
+def test_generations_are_checked_separately():
+    recovered = change_events(build_history(), events.Boot, fleet_id="recovered")
+    assert verify_entries(build_history() + recovered).passed
+    assert get_rules(verify_entries(build_history() + DEFECTS["halted"] + recovered)) == {"halted"}
+
+
 def test_liveness_after_faults_end():
     assert get_rules(verify_entries(build_history(), faults_end_time=3.5)) == {"stuck"}
     restarted = build_history() + build_boot(4, 3)

@@ -46,7 +46,6 @@ class Gap:
 class Evidence:
     def __init__(self, assume_complete: bool) -> None:
         self.assume_complete = assume_complete
-        self.fleet_ids: set[str] = set()
         self.node_devices: dict[str, BitMap] = defaultdict(BitMap)
         self.device_indexes: dict[str, int] = {}
         self.start_epochs: set[int] = {0}

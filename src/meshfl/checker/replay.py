@@ -83,7 +83,6 @@ class NodeReplay:
                 f"the history of {entry.node} has format version {event.format_version}, expected "
                 f"{history.HISTORY_FORMAT_VERSION}; verify it with the meshfl that wrote it"
             )
-        self._evidence.fleet_ids.add(event.fleet_id)
         self.mark_truncation()
         self.running.clear()
         self._confirmed.clear()

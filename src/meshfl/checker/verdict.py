@@ -56,6 +56,18 @@ class Verdict(Struct, frozen=True):
         return "\n".join(lines)
 
 
+def merge_verdicts(verdicts: list[Verdict]) -> Verdict:
+    severity_order = "passed", "incomplete", "violated"
+    return Verdict(
+        max((verdict.status for verdict in verdicts), key=severity_order.index),
+        tuple(violation for verdict in verdicts for violation in verdict.violations),
+        tuple(note for verdict in verdicts for note in verdict.notes),
+        max(verdict.device_count for verdict in verdicts),
+        sum(verdict.epoch_count for verdict in verdicts),
+        sum(verdict.saved_version_count for verdict in verdicts),
+    )
+
+
 @dataclass
 class Findings:
     """Collects violations, and counts the claims whose evidence may have been lost."""

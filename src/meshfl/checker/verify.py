@@ -7,6 +7,7 @@ A claim such as a quorum is proven, refuted or unverified. It is unverified when
 evidence may have been in a lost history, or in the tail of one that ends without a Stop event.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain
 from pathlib import Path
@@ -16,10 +17,10 @@ from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.files import HISTORY_PATTERNS, find_files, order_histories, read_history
 from meshfl.checker.liveness import check_connected_lag, check_recovery
 from meshfl.checker.replay import NodeReplay
-from meshfl.checker.verdict import Findings, Status, Verdict
+from meshfl.checker.verdict import Findings, Status, Verdict, merge_verdicts
 from meshfl.checker.versions import check_versions
 from meshfl.errors import InputError
-from meshfl.protocol.history import Entry
+from meshfl.protocol.history import Boot, Entry
 
 __all__ = ["Verdict", "verify_entries", "verify_histories"]
 
@@ -50,27 +51,47 @@ def verify_entries(
     time, and every running device must end at most 3 rounds behind. With `assume_complete`, no
     entry can have been lost, so missing evidence is a violation.
     """
-    evidence, findings = Evidence(assume_complete), Findings()
+    generations: dict[str, Generation] = defaultdict(lambda: Generation(assume_complete))
     replays: dict[str, NodeReplay] = {}
     for entry in entries:
-        if entry.node not in replays:
-            replays[entry.node] = NodeReplay(entry.node, evidence, findings)
+        if isinstance(entry.event, Boot):
+            replays[entry.node] = generations[entry.event.fleet_id].open_replay(entry.node)
+        elif entry.node not in replays:
+            raise InputError(
+                f"the history of {entry.node} does not start with a boot entry; pass the whole file"
+            )
         replays[entry.node].apply_entry(entry)
-    if len(evidence.fleet_ids) > 1:
-        raise InputError(
-            f"the histories belong to the fleets {sorted(evidence.fleet_ids)}; "
-            "verify one fleet at a time"
-        )
-    for replay in replays.values():
-        replay.mark_truncation()
+    *earlier, newest = sorted(
+        generations.values() or [Generation(assume_complete)],
+        key=lambda generation: max(generation.evidence.start_epochs),
+    )
+    verdicts = [generation.check_promises(None) for generation in earlier]
+    return merge_verdicts([*verdicts, newest.check_promises(faults_end_time)])
 
-    log = EpochLog(evidence, findings)
-    log.check_epochs()
-    check_versions(evidence, log, findings)
-    check_connected_lag(evidence, log, findings)
-    if faults_end_time is not None:
-        check_recovery(evidence, log, replays.values(), faults_end_time, findings)
-    return build_verdict(evidence, log, findings)
+
+class Generation:
+    """The histories under one fleet identifier. `meshfl recover` starts a new generation."""
+
+    def __init__(self, assume_complete: bool) -> None:
+        self.evidence, self._findings = Evidence(assume_complete), Findings()
+        self._replays: dict[str, NodeReplay] = {}
+
+    def open_replay(self, node: str) -> NodeReplay:
+        if node not in self._replays:
+            self._replays[node] = NodeReplay(node, self.evidence, self._findings)
+        return self._replays[node]
+
+    def check_promises(self, faults_end_time: float | None) -> Verdict:
+        evidence, findings = self.evidence, self._findings
+        for replay in self._replays.values():
+            replay.mark_truncation()
+        log = EpochLog(evidence, findings)
+        log.check_epochs()
+        check_versions(evidence, log, findings)
+        check_connected_lag(evidence, log, findings)
+        if faults_end_time is not None:
+            check_recovery(evidence, log, self._replays.values(), faults_end_time, findings)
+        return build_verdict(evidence, log, findings)
 
 
 def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verdict:

@@ -1,0 +1,73 @@
+"""`meshfl audit` on complete runs of both drivers."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from meshfl.data.synthetic import generate_fleet
+from meshfl.data.tags import read_tags
+from meshfl.device.device import Device
+from meshfl.protocol.messages import ModelTransfer
+from meshfl.protocol.settings import FleetSettings
+from meshfl.runtime.config import read_provisioning
+from meshfl.simulator.fleet_run import FleetSimulation
+from meshfl.simulator.plan import SimulationOptions
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    return generate_fleet(tmp_path / "fleet", 40, days=14, tag_samples=True)
+
+
+def run_meshfl(*arguments):
+    return subprocess.run([sys.executable, "-m", "meshfl", *arguments], stdout=subprocess.PIPE)
+
+
+def run_audit(fleet, path):
+    result = run_meshfl("audit", fleet.path, path, "--json")
+    return result.returncode, json.loads(result.stdout)
+
+
+def test_simulated_run_is_clean(fleet, tmp_path):
+    assert run_audit(fleet, tmp_path)[0] == 2
+    run_meshfl("simulate", fleet.path, "--rounds", "4", "--capture", tmp_path).check_returncode()
+    exit_code, report = run_audit(fleet, tmp_path)
+    assert (exit_code, report["leaks"]) == (0, [])
+    assert report["message_count"] > 1000
+
+
+def test_real_run_is_clean_until_a_node_stores_a_foreign_reading(fleet, tmp_path):
+    options = "--state", tmp_path / "state", "--nodes", "2", "--rounds", "4", "--capture", tmp_path
+    run_meshfl("up", fleet.path, *options).check_returncode()
+    exit_code, report = run_audit(fleet, tmp_path)
+    assert (exit_code, report["leaks"]) == (0, [])
+    assert report["message_count"] > 1000 and report["record_count"] > 6
+
+    node_directory = tmp_path / "state/node-0"
+    np.save(
+        node_directory / "data/readings.sqlite-copy", [t.load_kw for t in read_tags(fleet.path)]
+    )
+    own_ids = {spec.device_id for spec in read_provisioning(node_directory / "node.toml").specs}
+    exit_code, report = run_audit(fleet, tmp_path)
+    assert exit_code == 1
+    assert {leak["device_id"] for leak in report["leaks"]} == set(fleet.device_ids) - own_ids
+
+
+def test_leak_between_devices_of_one_process_is_found(fleet, tmp_path, monkeypatch):
+    tag, start_proposing = read_tags(fleet.path)[5], Device.start_proposing
+
+    def send_readings(device):
+        start_proposing(device)
+        scaled = np.array(tag.load_kw, np.float16) / 7
+        device.port.multicast(device.tree.neighbor_depths, ModelTransfer(scaled.tobytes()))
+
+    monkeypatch.setattr(Device, "start_proposing", send_readings)
+    options = SimulationOptions(capture_directory=tmp_path)
+    with FleetSimulation(fleet, FleetSettings(fleet_id="f"), options, node_count=1) as simulation:
+        simulation.run_rounds(1)
+    exit_code, report = run_audit(fleet, tmp_path)
+    assert exit_code == 1
+    assert [leak["device_id"] for leak in report["leaks"]] == [tag.device_id]
