@@ -2,40 +2,19 @@
 
 import subprocess
 import sys
-import time
-from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
-from typer.testing import CliRunner
 
 from meshfl.checker.verify import verify_histories
-from meshfl.cli.main import build_application
-from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.node import NodeClient
 from meshfl.client.schema import Reading
 from meshfl.data.synthetic import generate_fleet
 from meshfl.runtime.config import read_node_list
 from meshfl.runtime.fault_commands import encode_command
-
-TIMEOUT_SECONDS = 30
-
-
-def wait_until(condition):
-    """Return the first true result of `condition`. A failed request counts as false."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        with suppress(NodeError):
-            if result := condition():
-                return result
-        time.sleep(0.05)
-    raise AssertionError(f"the condition still gives {condition()!r} after {TIMEOUT_SECONDS} s")
-
-
-def run_command(*arguments):
-    """Run a command in this process."""
-    application = build_application(arguments[:1])
-    return CliRunner().invoke(application, list(map(str, arguments)), catch_exceptions=False)
+from tests.support.commands import run_command
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 def get_metric(client, name, **labels):
@@ -78,6 +57,9 @@ class ProcessFleet:
     def start_node(self, node, *options, config=None):
         command = [sys.executable, "-m", "meshfl", "node", config or self.get_entry(node).config]
         command += ["--history", self.directory / f"node-{node}.jsonl", "--fault-control", *options]
+        self.start_process(node, command)
+
+    def start_process(self, node, command):
         with (self.directory / f"node-{node}.log").open("ab") as log:
             process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log, bufsize=0)
         assert node not in self.processes or self.processes[node].poll() is not None

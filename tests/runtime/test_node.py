@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from meshfl.checker.capture import read_capture
 from meshfl.client.node import NodeError
 from meshfl.faults.actions import NodeConditions
 from meshfl.faults.links import LinkConditions
@@ -19,7 +20,8 @@ from meshfl.runtime.fault_commands import (
     StopDevices,
 )
 from meshfl.runtime.options import ExitCode
-from tests.runtime.harness import get_metric, post_next_reading, wait_until
+from tests.runtime.harness import get_metric, post_next_reading
+from tests.support.waiting import wait_until
 
 
 def test_node_rejoins_with_the_same_a_corrupt_and_a_blank_disk(create_fleet):
@@ -102,6 +104,34 @@ def test_node_survives_failing_and_stalled_writes(create_fleet):
         assert isinstance(stalled_post.exception(), NodeError)
     fleet.wait_for_exit(0)
     fleet.check_histories()
+
+
+def test_node_runs_another_workload_with_churn_and_a_capture(create_fleet, tmp_path):
+    fleet = create_fleet(4, 1)
+    script = """if True:
+        import sys
+        from pathlib import Path
+        from meshfl.data.buffer import load_buffer
+        from meshfl.learning.workload import ForecastWorkload
+        from meshfl.runtime.node import NodeOptions, run_node
+
+        config, fleet, capture = map(Path, sys.argv[1:])
+
+        def create_workload(settings, specs):
+            devices = {spec.index: spec.device_id for spec in specs}
+            options = {"train_fraction": 1, "step_seconds": 900, "time_zone": "UTC"}
+            return ForecastWorkload(settings, load_buffer(fleet, devices, **options))
+
+        options = NodeOptions(config, capture_directory=capture, churn_per_hour=0.2)
+        sys.exit(run_node(options, create_workload))
+    """
+    arguments = [fleet.get_entry(0).config, fleet.directory / "fleet", tmp_path]
+    fleet.start_process(0, [sys.executable, "-c", script, *arguments])
+    wait_until(fleet.get_client(0).list_versions)
+    with pytest.raises(NodeError, match="501"):
+        fleet.get_client(0).get_forecast(fleet.get_device_id(0))
+    fleet.stop_node(0)
+    assert {source for source, _, _ in read_capture(*tmp_path.glob("*.capture"))} == {0, 1, 2, 3}
 
 
 def test_node_refuses_the_data_directory_of_another_node(create_fleet):

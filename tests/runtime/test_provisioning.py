@@ -10,7 +10,7 @@ from meshfl.host.archive import read_newest_epoch
 from meshfl.runtime.addresses import allocate_ports
 from meshfl.runtime.config import read_config, read_node_list
 from meshfl.runtime.store import SqliteStore
-from tests.runtime.harness import run_command
+from tests.support.commands import run_command
 
 
 @pytest.fixture(scope="module")

@@ -93,6 +93,24 @@ def test_random_damage_loses_only_some_rows(tmp_path, damage):
     assert max(kept_counts) > len(rows) / 2
 
 
+def test_destroyed_first_page_loses_no_reading(tmp_path):
+    rows = {b"readings/%d" % number: bytes(100 * number) for number in range(100)}
+    with open_directory(tmp_path, IDENTITY) as stores:
+        stores.readings.write_batch(rows)
+    with (tmp_path / "readings.sqlite").open("r+b") as file:
+        file.write(random.Random(0).randbytes(4096))
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert dict(stores.readings.scan_prefix(b"readings/")) == rows
+
+
+def test_state_that_refers_to_a_missing_row_is_set_aside(tmp_path):
+    format_directory(tmp_path, IDENTITY, [0], build_epoch(0, range(3)))
+    with open_directory(tmp_path, IDENTITY) as stores:
+        stores.state.write_batch({stores.state.scan_prefix(b"host/part/")[0][0]: None})
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert read_newest_epoch(stores.state) is NO_EPOCH
+
+
 def test_directory_refuses_other_owners_and_a_second_user(tmp_path):
     with (
         open_directory(tmp_path, IDENTITY),

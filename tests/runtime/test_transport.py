@@ -19,7 +19,7 @@ from meshfl.runtime.credentials import Credentials
 from meshfl.runtime.life_cycle import replace_device
 from meshfl.runtime.registry import open_operator_state
 from meshfl.runtime.transport import Greeting, Transport
-from tests.runtime.harness import TIMEOUT_SECONDS
+from tests.support.waiting import TIMEOUT_SECONDS
 
 
 async def await_condition(condition):

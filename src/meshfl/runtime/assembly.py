@@ -81,6 +81,8 @@ class Node:
         self.driver = HostDriver(
             self.host, self.state_writer, flush_functions, options.churn_per_hour, replay
         )
+        if self.forecasting:
+            self.driver.is_pacing = self.forecasting.workload.is_pacing
         self.host.start(self.driver.get_time())
 
     def request_stop(self, error: BaseException | None = None) -> None:

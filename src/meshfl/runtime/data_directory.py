@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec import Struct, json
 
 from meshfl.errors import InputError, StorageError
-from meshfl.host.archive import ARCHIVE_PREFIXES, format_store
+from meshfl.host.archive import ARCHIVE_PREFIXES, format_store, read_states
 from meshfl.host.store import Store
 from meshfl.protocol.records import Epoch
 from meshfl.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_path
@@ -58,7 +58,7 @@ def format_directory(
     epoch: Epoch,
     models: Sequence[bytes] = (),
 ) -> None:
-    """Write the first epoch of a fleet into a data directory that no node has used."""
+    """Write the first epoch of a fleet into an unused data directory. The caller syncs it."""
     with _create_and_lock(path):
         for pattern in (f"{STATE_FILE}*", f"{READINGS_FILE}*", f"{QUARANTINE_PREFIX}*"):
             if used_path := next(path.glob(pattern), None):
@@ -66,7 +66,7 @@ def format_directory(
                     f"{path} is already a data directory (it contains {used_path.name}); "
                     "start the node on it as it is, or choose an empty directory"
                 )
-        with SqliteStore(path / STATE_FILE) as store:
+        with SqliteStore(path / STATE_FILE, sync_writes=False) as store:
             write_identity(store, identity)
             format_store(store, devices, epoch, models)
 
@@ -101,12 +101,23 @@ def open_store(path: Path, identity: Identity) -> SqliteStore:
             store = cleanup.enter_context(SqliteStore(path))
             store.verify_content()
             _check_identity(path, store.read_value(IDENTITY_KEY), identity)
+            _verify_host_state(store)
             cleanup.pop_all()
             return store
     except CorruptStoreError as error:
         logger.error("%s", error)
     _replace_corrupt_store(path, identity)
     return SqliteStore(path)
+
+
+def _verify_host_state(store: Store) -> None:
+    """Rows can be intact and still refer to rows that are gone."""
+    try:
+        read_states(store)
+    except StorageError as error:
+        if "corrupt" not in str(error):
+            raise
+        raise CorruptStoreError(str(error)) from None
 
 
 def _check_identity(path: Path, encoded_owner: bytes | None, expected: Identity) -> None:

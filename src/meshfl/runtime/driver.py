@@ -9,9 +9,10 @@ from collections.abc import Callable, Sequence
 from meshfl.faults.churn import Churn
 from meshfl.faults.clock import SkewedClock
 from meshfl.faults.replay import Replay
-from meshfl.host.host import Host
+from meshfl.host.host import SLICE_EVENT_COUNT, Host
 from meshfl.runtime.store_writer import StoreWriter
 
+PACED_EVENT_COUNT = 100
 LONG_SLICE_SECONDS = 0.002
 # A request on a new connection takes about seven iterations of the event loop, and would wait for
 # a slice between each two. So after a long slice, the loop runs until it is idle, within a budget.
@@ -34,6 +35,8 @@ class HostDriver:
         self.clock = SkewedClock()
         self.churn = Churn(host, churn_per_hour, secrets.randbits(64), self.get_time())
         self.busy_seconds = 0.0
+        # While this is true, slices are short, for the latency of forecasts.
+        self.is_pacing: Callable[[], bool] = lambda: False
         self._writer, self._flush_functions, self._replay = writer, flush_functions, replay
         self._wakeup = asyncio.Event()
         self._write_result: asyncio.Future[bool] | None = None
@@ -68,7 +71,7 @@ class HostDriver:
         if self._write_result and self._write_result.done():
             host.complete_write(self._write_result.result(), now)
             self._write_result = None
-        host.advance(now)
+        host.advance(now, PACED_EVENT_COUNT if self.is_pacing() else SLICE_EVENT_COUNT)
         self.churn.advance(now)
         if host.newest_epoch.number != self._epoch_number:
             self._epoch_number = host.newest_epoch.number

@@ -2,12 +2,15 @@
 
 import fcntl
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 from meshfl.errors import InputError
 
+SYNC_THREAD_COUNT = 32
+PUBLIC_FILE_MODE = 0o644
 PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 
@@ -25,13 +28,24 @@ def sync_directory(path: Path) -> None:
     sync_path(path)
 
 
-def write_file(path: Path, content: bytes, mode: int = 0o644) -> None:
+def sync_trees(directories: Iterable[Path]) -> None:
+    """Sync `directories` and their content. Concurrent calls of fsync share journal commits."""
+    paths = [path for directory in directories for path in (*directory.rglob("*"), directory)]
+    with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+        list(executor.map(sync_path, paths))
+
+
+def create_file(path: Path, content: bytes, mode: int = PUBLIC_FILE_MODE) -> None:
+    """Write `path` without syncing it."""
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        file.write(content)
+
+
+def write_file(path: Path, content: bytes, mode: int = PUBLIC_FILE_MODE) -> None:
     """Replace `path` atomically. The new name is durable after `sync_directory(path.parent)`."""
     temporary_path = path.with_name(f".{path.name}.tmp")
-    with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
-        file.write(content)
-        file.flush()
-        os.fsync(file.fileno())
+    create_file(temporary_path, content, mode)
+    sync_path(temporary_path)
     temporary_path.replace(path)
 
 

@@ -27,6 +27,7 @@ from meshfl.runtime.changes import (
     sign_change,
 )
 from meshfl.runtime.config import NodeEntry, Provisioning
+from meshfl.runtime.files import sync_trees, write_file
 from meshfl.runtime.provisioning import Site, plan_sites
 from meshfl.runtime.registry import NodeRecord, OperatorState
 
@@ -139,7 +140,9 @@ def renew_certificates(
     directories = [Path(record.entry.config).parent for record in records]
     for directory, record in zip(directories, records, strict=True):
         directory.mkdir(exist_ok=True)
-        state.write_certificate(directory, record, validity_days)
+        write_file(
+            directory / files.CERTIFICATE_FILE, state.issue_certificate(record, validity_days)
+        )
     return [directory / files.CERTIFICATE_FILE for directory in directories]
 
 
@@ -264,3 +267,4 @@ def _write_node(state: OperatorState, record: NodeRecord, directory_name: str) -
     peers = log.get_peers(record.config.name, record.config.peers)
     record.config = replace(record.config, peers=peers)
     state.write_node_directory(directory, record, provisioning)
+    sync_trees([directory])

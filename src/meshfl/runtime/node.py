@@ -61,6 +61,18 @@ def run_node(options: NodeOptions, workload_factory: WorkloadFactory | None = No
     return ExitCode.STOPPED
 
 
+def _install_signal_handlers(node: Node) -> None:
+    """Unlike the loop's own handlers, these outlive it, so a second signal changes nothing."""
+    loop = asyncio.get_running_loop()
+
+    def handle_signal(*_: object) -> None:
+        if not node.stopped.done() and not loop.is_closed():
+            loop.call_soon_threadsafe(node.request_stop)
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, handle_signal)
+
+
 async def _collect_old_garbage() -> None:
     while True:
         await asyncio.sleep(FULL_COLLECTION_INTERVAL_SECONDS)
@@ -76,8 +88,7 @@ async def _serve(
     workload_factory: WorkloadFactory | None,
 ) -> None:
     with closing(Node(options, config, stores, workload_factory)) as node:
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, node.request_stop)
+        _install_signal_handlers(node)
         if options.fault_control:
             FaultControl(node, options.churn_per_hour).read_commands(sys.stdin.fileno())
         gc.freeze()

@@ -7,7 +7,7 @@ from meshfl.data.buffer import ReadingBuffer
 from meshfl.learning.workload import Forecast, ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 
-TARGET_BATCH_SECONDS = 0.015
+TARGET_BATCH_SECONDS = 0.012
 # Small batches cost more per device, so full ones return this long after the last forecast.
 PACING_SECONDS = 10.0
 MIN_BATCH_FRACTION = 0.125
@@ -21,6 +21,9 @@ class PacedWorkload(ForecastWorkload):
         self._full_batch_size = self.batch_size
         self._pacing_end_time = 0.0
 
+    def is_pacing(self) -> bool:
+        return time.monotonic() < self._pacing_end_time
+
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
         self._pacing_end_time = time.monotonic() + PACING_SECONDS
         return super().compute_forecast(device, model)
@@ -30,7 +33,7 @@ class PacedWorkload(ForecastWorkload):
     ) -> list[bytes | None]:
         start_time = time.monotonic()
         updates = super().compute_updates(devices, model, round_number)
-        if start_time > self._pacing_end_time:
+        if not self.is_pacing():
             self.batch_size = self._full_batch_size
         elif len(devices) == self.batch_size:
             size = len(devices) * TARGET_BATCH_SECONDS / (time.monotonic() - start_time)

@@ -5,7 +5,6 @@ import secrets
 import shutil
 from collections import Counter
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -20,11 +19,8 @@ from meshfl.runtime.addresses import LOOPBACK_HOST, Address, allocate_ports, par
 from meshfl.runtime.authority import create_authority, encode_private_key
 from meshfl.runtime.config import NodeConfig, NodeEntry, Provisioning
 from meshfl.runtime.data_directory import Identity, format_directory
-from meshfl.runtime.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, write_file
+from meshfl.runtime.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, sync_trees, write_file
 from meshfl.runtime.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
-
-# Node directories are written concurrently, because most of the time goes to fsync.
-WRITER_THREAD_COUNT = 8
 
 
 class FleetTopology(Topology, Protocol):
@@ -137,6 +133,7 @@ def format_node(config_path: Path, data_directory: Path) -> None:
         [spec.index for spec in provisioning.specs],
         build_epoch(0, range(provisioning.initial_device_count)),
     )
+    sync_trees([data_directory])
 
 
 def _list_state_paths(state_directory: Path) -> list[Path]:
@@ -198,9 +195,7 @@ def _write_nodes(
 ) -> None:
     device_count, node_count = len(placement.device_ids), len(placement.node_ranges)
     epoch = build_epoch(0, range(device_count))
-
-    def write_node(node: int) -> None:
-        record = state.registry.nodes[node]
+    for node, record in enumerate(state.registry.nodes):
         directory = state.state_directory / record.config.name
         specs = placement.build_specs(node)
         record.initial_specs = Raw(msgpack.encode(specs))
@@ -209,7 +204,5 @@ def _write_nodes(
         identity = Identity(record.config.settings.fleet_id, record.config.name)
         devices = placement.node_ranges[node]
         format_directory(directory / files.DATA_DIRECTORY, identity, devices, epoch)
-
-    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
-        for written_count, _ in enumerate(executor.map(write_node, range(node_count)), 1):
-            report_progress(written_count, node_count)
+        report_progress(node + 1, node_count)
+    sync_trees(state.state_directory / entry.name for entry in state.entries)

@@ -30,10 +30,14 @@ class ReadingLog:
     def restore_readings(self, devices: Container[int]) -> None:
         """Add the stored readings of `devices` to the buffer."""
         rows = self._writer.store.scan_prefix(KEY_PREFIX)
-        for device, device_rows in groupby(rows, lambda row: _get_device(row[0])):
-            if device in devices:
-                records = np.frombuffer(b"".join(value for _, value in device_rows), RECORD_TYPE)
-                self._buffer.add_readings(device, records["timestamp"], records["load_kw"])
+        stored = {
+            device: np.frombuffer(b"".join(value for _, value in device_rows), RECORD_TYPE)
+            for device, device_rows in groupby(rows, lambda row: _get_device(row[0]))
+            if device in devices
+        }
+        self._buffer.load_histories(stored)
+        for device, records in stored.items():
+            self._buffer.add_readings(device, records["timestamp"], records["load_kw"])
 
     async def append_readings(self, device: int, readings: Sequence[Reading]) -> None:
         """Store all of `readings` durably and then use them, or raise and store none."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Raw, Struct, msgpack, toml
 
 from meshfl.runtime import config as files
 from meshfl.runtime.addresses import parse_address
@@ -19,7 +19,13 @@ from meshfl.runtime.authority import (
     generate_key,
 )
 from meshfl.runtime.config import NodeConfig, NodeEntry, Provisioning, decode_file
-from meshfl.runtime.files import PRIVATE_FILE_MODE, lock_directory, sync_directory, write_file
+from meshfl.runtime.files import (
+    PRIVATE_FILE_MODE,
+    create_file,
+    lock_directory,
+    sync_directory,
+    write_file,
+)
 
 AUTHORITY_KEY_FILE = "ca.key"
 REGISTRY_FILE = "registry.msgpack"
@@ -69,20 +75,20 @@ class OperatorState:
     def write_node_directory(
         self, directory: Path, record: NodeRecord, provisioning: Provisioning
     ) -> None:
-        """Write a node's configuration and a new key, certified under `record.serial`."""
+        """Write a node's configuration and a new, certified key. The caller syncs them."""
         key = generate_key()
         record.public_key = encode_public_key(key)
         directory.mkdir(exist_ok=True)
-        write_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
-        write_file(directory / files.CA_CERTIFICATE_FILE, self.authority.encode_certificate())
-        write_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
-        files.write_config(directory / files.CONFIG_FILE, record.config)
-        self.write_certificate(directory, record)
+        create_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
+        create_file(directory / files.CERTIFICATE_FILE, self.issue_certificate(record))
+        create_file(directory / files.CA_CERTIFICATE_FILE, self.authority.encode_certificate())
+        create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
+        create_file(directory / files.CONFIG_FILE, toml.encode(record.config))
 
-    def write_certificate(
-        self, directory: Path, record: NodeRecord, validity_days: float = DEFAULT_VALIDITY_DAYS
-    ) -> None:
-        certificate = self.authority.issue_certificate(
+    def issue_certificate(
+        self, record: NodeRecord, validity_days: float = DEFAULT_VALIDITY_DAYS
+    ) -> bytes:
+        return self.authority.issue_certificate(
             record.config.name,
             record.public_key,
             serial=record.serial,
@@ -90,8 +96,6 @@ class OperatorState:
             host=parse_address(record.entry.mesh_address).host,
             validity_days=validity_days,
         )
-        write_file(directory / files.CERTIFICATE_FILE, certificate)
-        sync_directory(directory)
 
     def save_registry(self) -> None:
         directory = self.state_directory / files.OPERATOR_DIRECTORY

@@ -44,6 +44,9 @@ ENVIRONMENT_ERROR_CODES = {
     sqlite3.SQLITE_TOOBIG,
 }
 MIN_ROW_BYTES = 32
+PAGE_BYTES = 4096
+# Of the file header. Zero makes SQLite use the file's size.
+PAGE_COUNT_FIELD = slice(28, 32)
 
 
 class CorruptStoreError(StorageError):
@@ -56,7 +59,8 @@ class SqliteStore:
     Reads have their own connection, so they never wait for an fsync.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, sync_writes: bool = True) -> None:
+        """Without `sync_writes`, the caller must sync the file after closing the store."""
         self.path = path
         self._connections: list[sqlite3.Connection] = []
         # After a crash, the log can hold a commit that is readable but was never synced.
@@ -65,9 +69,11 @@ class SqliteStore:
         try:
             with self._translate_errors():
                 self._writer = self._connect()
-                self._writer.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL")
+                level = "FULL" if sync_writes else "OFF"
+                self._writer.executescript(f"PRAGMA synchronous={level}; PRAGMA journal_mode=WAL")
                 if not self._writer.execute("SELECT 1 FROM sqlite_master").fetchall():
                     self._writer.executescript(SCHEMA)
+                if sync_writes:
                     sync_directory(path.parent)
                 self._reader = self._connect()
         except StorageError:
@@ -156,15 +162,29 @@ class StorePage:
 
 def salvage_rows(path: Path) -> dict[bytes, bytes]:
     """Return the rows of a corrupt store that are still reachable and match their checksums."""
+    with closing(sqlite3.connect(path)) as connection:
+        if rows := _read_intact_rows(connection, path):
+            return rows
+    # The first page holds only the header and the schema, which are the same in every store.
+    with closing(sqlite3.connect(":memory:")) as connection:
+        connection.executescript(SCHEMA)
+        content = bytearray(connection.serialize()[:PAGE_BYTES] + path.read_bytes()[PAGE_BYTES:])
+        content[PAGE_COUNT_FIELD] = bytes(4)
+        connection.deserialize(content)
+        return _read_intact_rows(connection, path)
+
+
+def _read_intact_rows(connection: sqlite3.Connection, path: Path) -> dict[bytes, bytes]:
     rows: dict[bytes, bytes] = {}
     read_errors = sqlite3.DatabaseError, UnicodeDecodeError, MemoryError
-    with closing(sqlite3.connect(path)) as connection, suppress(*read_errors):
+    with suppress(*read_errors):
         # With this setting SQLite reads on despite a truncated file or a damaged schema entry.
         connection.execute("PRAGMA writable_schema=ON")
         connection.execute(f"{SELECT_ROWS} LIMIT 0")
         # Row identifiers are dense, since an update keeps its row. A lookup by identifier skips
         # the damaged pages, at the first of which a scan would end.
-        last_row_id = path.stat().st_size // MIN_ROW_BYTES
+        total_bytes = sum(file.stat().st_size for file in path.parent.glob(f"{path.name}*"))
+        last_row_id = total_bytes // MIN_ROW_BYTES
         with suppress(*read_errors):
             query = "SELECT rowid FROM entries NOT INDEXED ORDER BY rowid DESC LIMIT 1"
             for (row_id,) in connection.execute(query):
