@@ -68,6 +68,13 @@ def build_contests(
             base_model = contest.head_model or cluster_sum.base_model
             if candidate := aggregation.build_candidate(base_model, cluster_sum.update):
                 contest.candidates.append(candidate)
+                # Training is deterministic, so a rejected candidate would be rejected for ever.
+                if contest.head_model and (retry_count := epoch.number - entry.head.version):
+                    contest.candidates.append(
+                        aggregation.build_damped_candidate(
+                            contest.head_model, candidate, retry_count
+                        )
+                    )
     plain = {contest.position: contest.candidates[0] for contest in contests if contest.candidates}
     for contest in contests:
         # Clusters take turns, which spreads the larger trials over the rounds.

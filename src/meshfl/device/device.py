@@ -202,5 +202,6 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     ),
     messages.ModelTransfer: Device._handle_model_transfer,
     messages.ModelMissing: Device._handle_model_missing,
+    messages.Wake: lambda device, *_: device.waves.wake_root(),
     messages.Gossip: Device._handle_gossip,
 }

@@ -16,6 +16,8 @@ RESTARTED_SHARE = 0.03
 MIN_RETRY_SECONDS = 0.02
 # An idle fleet spends at most this share of the time on census waves.
 IDLE_DUTY_CYCLE = 0.005
+# Each wake restarts the doubling of the idle interval, which costs about 1 kB per device.
+MAX_WAKES_PER_ROUND = 1
 
 
 class Pacer:
@@ -24,6 +26,7 @@ class Pacer:
         self.max_idle_seconds = max(0.25, round_interval_seconds / 8)
         self._retry_seconds = MIN_RETRY_SECONDS
         self._round_start = 0.0
+        self._wake_count = 0
         self._due_time = -math.inf
         self._versionless_epoch_count = 0
         self._voter_count = 0
@@ -36,6 +39,8 @@ class Pacer:
         return present_count >= COMPLETE_SHARE * roster_size > 0
 
     def may_proceed(self, tally: Tally, now: float, census_seconds: float) -> bool:
+        if abs(len(tally.present) - self._present_count) >= RESTARTED_SHARE * tally.roster_size:
+            self._present_count, self._change_time = len(tally.present), now
         if tally.has_confirmed_majority() or not tally.has_quorum():
             self._voter_count = 0
             return tally.has_quorum()
@@ -55,17 +60,25 @@ class Pacer:
         interval_seconds = max(1.0, census_seconds / IDLE_DUTY_CYCLE, now - self._change_time)
         return min(interval_seconds, self.max_idle_seconds, self._due_time - now)
 
+    def get_pause_delay(self, now: float, census_seconds: float) -> float:
+        """Return the additional pause between census waves on a side without a quorum."""
+        return min(census_seconds + (now - self._change_time) / 8, self.max_idle_seconds)
+
+    def admit_wake(self, now: float) -> bool:
+        self._wake_count += 1
+        if self._wake_count <= MAX_WAKES_PER_ROUND:
+            self._change_time = now
+        return self._wake_count <= MAX_WAKES_PER_ROUND
+
     def is_round_due(self, now: float) -> bool:
         return now >= self._due_time - 1e-3
 
     def add_census(self, tally: Tally, now: float) -> None:
-        if abs(len(tally.present) - self._present_count) >= RESTARTED_SHARE * tally.roster_size:
-            self._present_count, self._change_time = len(tally.present), now
         if len(tally.present) - len(tally.confirmed) >= RESTARTED_SHARE * tally.roster_size:
             self._due_time, self._change_time = -math.inf, now
 
     def start_round(self, now: float) -> None:
-        self._round_start = now
+        self._round_start, self._wake_count = now, 0
 
     def finish_epoch(self, epoch: Epoch, *, is_recovered: bool) -> float:
         """Set the time of the next round, and return the delay before the next wave."""

@@ -77,6 +77,7 @@ class Proposer:
         # The last wave found a quorum, which entitles this root to supersede one rival tree.
         self.has_quorum = False
         self._shortfall: tuple[int, int] | None = device.responder.get_shortfall()
+        self._is_idle = False
         self._ballot = NO_BALLOT
         self._highest_ballot = NO_BALLOT
         # The newest epoch number proposed under _ballot; no second record may be.
@@ -93,8 +94,17 @@ class Proposer:
         return self._device.port.get_time()
 
     def await_tree(self) -> None:
-        self.has_quorum = False
+        self.has_quorum = self._is_idle = False
         self.runner.await_wave("census", self._handle_tree)
+
+    def handle_wake(self) -> None:
+        if self._pacer.admit_wake(self._now) and self._is_idle:
+            self._schedule_idle_wave()
+
+    def _schedule_idle_wave(self) -> None:
+        self._is_idle = True
+        delay_seconds = self._pacer.get_idle_delay(self._now, self.runner.census_seconds)
+        self.runner.schedule_step(delay_seconds, self._start_next_wave)
 
     def _handle_tree(self, _: Answer) -> None:
         device_count = self._device.waves.measure_subtree()[0]
@@ -104,6 +114,7 @@ class Proposer:
             self._start_census()
 
     def _start_next_wave(self) -> None:
+        self._is_idle = False
         if self.runner.needs_rebuild():
             self._device.tree.build_tree()
         elif self._pacer.is_round_due(self._now):
@@ -150,7 +161,7 @@ class Proposer:
         retry = self._device.tree.build_tree if self.runner.is_tree_broken else self._start_census
         delay_seconds = self._pacer.take_retry_delay()
         if self._shortfall is not None and self._head.partition:
-            delay_seconds += self.runner.census_seconds
+            delay_seconds += self._pacer.get_pause_delay(self._now, self.runner.census_seconds)
         self.runner.schedule_step(delay_seconds, retry)
 
     def _start_census(self) -> None:
@@ -164,8 +175,7 @@ class Proposer:
         if self._pacer.is_round_due(self._now):
             self._start_next_wave()
         else:
-            delay_seconds = self._pacer.get_idle_delay(self._now, self.runner.census_seconds)
-            self.runner.schedule_step(delay_seconds, self._start_next_wave)
+            self._schedule_idle_wave()
 
     def _start_collect(self) -> None:
         device, head = self._device, self._head

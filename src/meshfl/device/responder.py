@@ -156,6 +156,10 @@ class Responder:
         if self._device.proposer is not None:
             self._device.proposer.runner.handle_progress(is_complete)
 
+    def handle_root_wake(self) -> None:
+        if self._device.proposer is not None:
+            self._device.proposer.handle_wake()
+
     def handle_parent_change(self) -> None:
         self._device.models.repeat_requests()
         self.continue_catch_up()

@@ -179,7 +179,10 @@ class Tree:
             waves.open_build_wave(self.tree_id, self.neighbor_depths.keys() - {parent})
         self._port.multicast(self.neighbor_depths, self._build_beacon())
         self._renew_lease(self._listener.get_build_lease_seconds())
-        waves.reply_if_complete()
+        if is_building:
+            waves.reply_if_complete()
+        else:
+            waves.wake_root()
 
     def _rejoin(self, parent: int, sequence: int) -> None:
         if sequence == self._waves.sequence:

@@ -12,7 +12,7 @@ from itertools import accumulate
 from typing import Protocol
 
 from meshfl.protocol.effects import Port
-from meshfl.protocol.messages import NO_DEVICE, Answer, Beacon, Flush, Reply, Request, Shed
+from meshfl.protocol.messages import NO_DEVICE, Answer, Beacon, Flush, Reply, Request, Shed, Wake
 
 # A child costs its parent a record and one model per cluster of its subtree. In units of a model,
 # a relay sheds the children beyond MIN_CHILDREN that exceed this load. Less makes the tree deeper.
@@ -47,11 +47,14 @@ class Participant(Protocol):
 
     def handle_root_progress(self, is_complete: bool) -> None: ...
 
+    def handle_root_wake(self) -> None: ...
+
     def handle_parent_change(self) -> None: ...
 
 
 class Waves:
     __slots__ = (
+        "_has_sent_wake",
         "_is_flushed",
         "_port",
         "_request",
@@ -85,7 +88,7 @@ class Waves:
         self.pending: set[int] = set()
         # The parent, or at the root the proposer, expects a final reply.
         self.is_open = False
-        self._is_flushed = False
+        self._is_flushed = self._has_sent_wake = False
         self.wave_id = 0
         self._request: Request | None = None
         self._shed_children: tuple[int, ...] = ()
@@ -103,7 +106,7 @@ class Waves:
         self.wave_id = header.wave_id
         self.hop_seconds = header.hop_microseconds * 1e-6
         self.is_open = True
-        self._is_flushed = False
+        self._is_flushed = self._has_sent_wake = False
         self.pending = pending = {_OWN_ANSWER}
         if routes is not None:
             self._request = None
@@ -150,6 +153,15 @@ class Waves:
             self.pending -= {_OWN_ANSWER, _REPAIR_HOLD}
             self._port.multicast(sorted(self.pending), flush)
             self.reply_if_complete()
+
+    def wake_root(self) -> None:
+        """Tell the root, at most once per wave, that a device has joined."""
+        if not self._has_sent_wake:
+            self._has_sent_wake = True
+            if self.parent == NO_DEVICE:
+                self.participant.handle_root_wake()
+            else:
+                self._port.send(self.parent, Wake())
 
     def release_parent(self, source: int, wave_id: int) -> None:
         """Tell `source` not to wait for this device in wave `wave_id`, unless a reply is due."""

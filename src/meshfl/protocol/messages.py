@@ -249,6 +249,10 @@ class LinkDown(WireStruct, frozen=True, tag=18):
     """Sent by hosts, not devices: the source device stopped."""
 
 
+class Wake(WireStruct, frozen=True, tag=19):
+    """A device joined the sender's subtree. An idle proposer then takes a census early."""
+
+
 Request = Census | Collect | Trial | Propose
 Message = (
     Beacon
@@ -264,6 +268,7 @@ Message = (
     | ModelTransfer
     | ModelMissing
     | Gossip
+    | Wake
     | LinkUp
     | LinkDown
 )

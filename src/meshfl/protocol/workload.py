@@ -24,6 +24,9 @@ class Aggregation(Protocol):
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
         """Return the successor of `model` for a cluster's sum, or None if it is not finite."""
 
+    def build_damped_candidate(self, model: bytes, candidate: bytes, retry_count: int) -> bytes:
+        """Return a shorter step from `model` toward `candidate`. It halves with each retry."""
+
     def build_blends(self, candidate: bytes, update: bytes, donors: Sequence[bytes]) -> list[bytes]:
         """Return at most two mixtures of `candidate` with other clusters' models."""
 

@@ -92,6 +92,9 @@ class LightAggregation:
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes:
         return hashlib.sha256((model or b"") + update).digest()
 
+    def build_damped_candidate(self, model: bytes, candidate: bytes, retry_count: int) -> bytes:
+        return candidate
+
     def build_blends(self, candidate: bytes, update: bytes, donors: Sequence[bytes]) -> list[bytes]:
         return [self.build_candidate(candidate, donor) for donor in donors[:2]]
 
