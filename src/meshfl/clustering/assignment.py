@@ -1,29 +1,52 @@
-"""The assignment rule: a device joins the cluster of the landmark nearest to its signature."""
+"""The assignment rule: a device joins the cluster of the landmark nearest to its signature.
+
+All distances are sums of products of small integers, which float32 holds exactly. Every device
+therefore computes the same cluster for a signature, whatever its processor or BLAS.
+"""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from meshfl.clustering.coarsening import compute_squared_distances
-from meshfl.clustering.encoding import DIMENSION, RESOLUTION, decode_signatures
+from meshfl.clustering.encoding import RESOLUTION, decode_signatures
 from meshfl.clustering.partition import decode_partition
+
+# A device leaves its cluster only if that reduces its squared distance by more than this.
+MOVE_MARGIN = 0.7 * RESOLUTION**2
 
 
 def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> tuple[str, bool]:
+    """Return the cluster for `signature`, and whether it is far from its nearest landmark.
+
+    `current` is the device's cluster under this same partition, which it keeps in a near tie.
+    Pass None under a new partition, whose member counts assume the nearest landmark.
+    """
     rule = decode_partition(partition)
-    landmarks = np.frombuffer(rule.landmarks, np.int8).reshape(-1, DIMENSION).astype(np.float32)
-    distances = compute_squared_distances(decode_signatures([signature]), landmarks)[0]
-    row = int(distances.argmin())
-    return rule.cluster_ids[rule.labels[row]], bool(distances[row] > rule.radii[row] ** 2)
+    point = decode_signatures([signature])[0]
+    scores = rule.score_landmarks(point)
+    nearest = scores.argmin()
+    cluster_id = rule.cluster_ids[rule.labels[nearest]]
+    if current != cluster_id and current in rule.cluster_ids:
+        current_score = scores[rule.labels == rule.cluster_ids.index(current)].min()
+        if current_score - scores[nearest] <= MOVE_MARGIN:
+            cluster_id = current
+    return cluster_id, bool(scores[nearest] + point.dot(point) > rule.squared_radii[nearest])
 
 
 def measure_edges(
     partition: bytes, signature: bytes, cluster_id: str, neighbor_signatures: Sequence[bytes]
 ) -> tuple[float, float, list[int]]:
+    """Weight a device's mesh links by similarity.
+
+    Return the weight of the links that leave `cluster_id`, the weight of all links, and the
+    positions in `neighbor_signatures` of the neighbors in `cluster_id`.
+    """
+    rule = decode_partition(partition)
     points = decode_signatures([signature, *neighbor_signatures])
-    weights = np.exp(-compute_squared_distances(points[:1], points[1:])[0] / (2 * RESOLUTION**2))
-    same = np.array(
-        [assign_cluster(partition, other, None)[0] == cluster_id for other in neighbor_signatures],
-        bool,
-    )
-    return float(weights[~same].sum()), float(weights.sum()), np.flatnonzero(same).tolist()
+    offsets = points[1:] - points[0]
+    weights = np.exp(np.vecdot(offsets, offsets) * (-0.5 / RESOLUTION**2)).tolist()
+    labels = rule.labels[rule.score_landmarks(points[1:]).argmin(axis=1)].tolist()
+    own_label = rule.cluster_ids.index(cluster_id)
+    positions = [position for position, label in enumerate(labels) if label == own_label]
+    volume = sum(weights, 0.0)
+    return volume - sum([weights[position] for position in positions]), volume, positions

@@ -1,7 +1,7 @@
 """In-network coarsening: each relay contracts the similarity graph of its subtree.
 
 Summaries are concatenated until they exceed MAX_SUPERNODES, then contracted to
-CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 32 devices.
+CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 28 devices.
 """
 
 from collections.abc import Sequence
@@ -21,7 +21,7 @@ from meshfl.clustering.encoding import (
     check_signature,
 )
 
-MAX_SUPERNODES = 100
+MAX_SUPERNODES = 96
 CONTRACTED_SUPERNODES = 68
 # Ward's cost has exponent 1. A lower one keeps a rare group apart from a very large one.
 SIZE_EXPONENT = 0.5
@@ -68,7 +68,10 @@ def merge_summaries(summaries: Sequence[bytes]) -> bytes:
 
 def decode_summary(summary: bytes) -> Supernodes:
     _check_summary(summary)
-    return _decode_records(summary[1:], np.float64)
+    nodes = _decode_records(summary[1:], np.float64)
+    if nodes.counts.sum() > _MAX_COUNT:
+        raise ValueError(f"summary counts {nodes.counts.sum():.0f} devices, over {_MAX_COUNT}")
+    return nodes
 
 
 def compute_squared_distances(first: Floats, second: Floats) -> Floats:

@@ -11,9 +11,22 @@ SIGNATURE_HEADER = bytes([SIGNATURE_FORMAT_VERSION])
 SUMMARY_HEADER = bytes([SUMMARY_FORMAT_VERSION])
 
 # Coordinate count of each block of a signature, in wire order.
-BLOCK_SIZES = {"daily": 16, "weekend": 6, "weekday": 7, "dynamics": 9, "level": 2, "moments": 4}
+BLOCK_SIZES = {
+    "daily": 16,
+    "weekend": 6,
+    "weekday": 7,
+    "dynamics": 9,
+    "level": 2,
+    "moments": 4,
+    "history": 2,
+}
 BLOCK_COUNT = len(BLOCK_SIZES)
 DIMENSION = sum(BLOCK_SIZES.values())
+# The history block: the standard error of the daily profile, and how unevenly the readings cover
+# the days of the week (0 to 1).
+UNCERTAINTY_INDEX, IMBALANCE_INDEX = DIMENSION - 2, DIMENSION - 1
+# The uncertainty of a sensor that reports one constant, in units of RESOLUTION.
+MAX_UNCERTAINTY = 5.0
 SIGNATURE_BYTES = 1 + DIMENSION
 # [coordinate, block]: 1 where the coordinate belongs to the block.
 BLOCK_MEMBERSHIP = np.repeat(np.eye(BLOCK_COUNT, dtype=np.float32), [*BLOCK_SIZES.values()], axis=0)

@@ -1,44 +1,191 @@
-"""Recursive spectral partitioning of the coarse graph. The number of groups is a result."""
+"""Recursive spectral partitioning of the coarse graph. The number of clusters is a result.
 
+1. Fiedler sweep cuts divide the graph down to single supernodes. As the recursion returns, parts
+   that fail the separation test are joined, so a cut through a group is undone.
+2. If the largest group is too heterogeneous for one model, the fleet is a continuum, as real
+   meters are. It is then cut further, without density valleys.
+3. The supernodes of parts that are too small join the nearest cluster.
+"""
+
+from dataclasses import dataclass
 from functools import cache
 from itertools import combinations
 
 import numpy as np
 
+from meshfl.clustering.certificates import CutCertificate, Verdict, build_certificate
 from meshfl.clustering.coarsening import Supernodes, compute_squared_distances
-from meshfl.clustering.encoding import Indexes
-from meshfl.clustering.separation import Part, SeparationTest
-from meshfl.clustering.spectral import SweepCut, build_graph, find_sweep_cut
+from meshfl.clustering.encoding import MAX_UNCERTAINTY, RESOLUTION, UNCERTAINTY_INDEX, Indexes
+from meshfl.clustering.separation import Part, PartBuilder, measure_radius, measure_separation
+from meshfl.clustering.spectral import SweepCut, build_graph, build_mass_graph, find_sweep_cut
 
+# A version is saved on three members.
 MIN_MEMBER_COUNT = 3
-MIN_MEMBER_SHARE = 0.002
+MIN_MEMBER_SHARE = 0.0025
+# In a smaller fleet a new cluster needs a fourth member. Otherwise many devices would be in
+# clusters that a single failure pauses.
+SMALL_FLEET_DEVICES = 100
+MAX_CLUSTER_COUNT = 40
+# A part with a larger radius, in units of RESOLUTION, is cut if both sides are large enough.
+MAX_RADIUS = 1.6
+MIN_SIDE_COUNT = 16
+MIN_SIDE_SHARE = 0.03
+# Factor by which evidence must exceed a threshold to change the previous partition.
+HYSTERESIS = 1.2
 
 
-def find_groups(nodes: Supernodes) -> tuple[Indexes, list[SweepCut]]:
-    graph, test = build_graph(nodes), SeparationTest(nodes)
-    measure = cache(test.measure_separation)
-    cuts = []
+@dataclass(frozen=True, slots=True)
+class Grouping:
+    # Cluster of each supernode, numbered from 0.
+    labels: Indexes
+    is_continuum: bool
+    certificates: tuple[CutCertificate, ...] = ()
 
-    def split_rows(rows: Indexes) -> list[Part]:
-        if len(rows) == 1:
-            return [test.build_part(rows)]
-        cut = find_sweep_cut(graph, rows)
-        cuts.append(cut)
-        parts = split_rows(cut.first) + split_rows(cut.second)
-        while len(parts) > 1:
-            pair = min(combinations(parts, 2), key=lambda pair: measure(*pair))
-            if measure(*pair) > 1:
-                break
-            parts = [part for part in parts if part not in pair]
-            parts.append(test.build_part(np.concatenate([part.rows for part in pair])))
-        return parts
 
-    parts = split_rows(np.arange(len(nodes)))
-    minimum = max(MIN_MEMBER_COUNT, MIN_MEMBER_SHARE * float(nodes.counts.sum()))
-    labels = np.full(len(nodes), -1)
-    parts.sort(key=lambda part: -part.count)
-    for label, part in enumerate(parts):
-        if label == 0 or part.count >= minimum:
-            labels[part.rows] = label
-    distances = compute_squared_distances(nodes.centroids, nodes.centroids[labels >= 0])
-    return labels[labels >= 0][distances.argmin(axis=1)], cuts
+def find_groups(nodes: Supernodes, previous: Grouping | None) -> Grouping:
+    """Partition `nodes`. `previous` holds their clusters under the previous partition."""
+    return _Partitioner(nodes, previous).find_groups()
+
+
+def _get_count(part: Part) -> float:
+    return part.count
+
+
+class _Partitioner:
+    def __init__(self, nodes: Supernodes, previous: Grouping | None) -> None:
+        self._nodes = nodes
+        self._previous = previous
+        self._device_count = float(nodes.counts.sum())
+        self._graph = build_graph(nodes)
+        self._build_part = PartBuilder(nodes).build_part
+        self._measure_separation = cache(measure_separation)
+        # Every cut tried, by the rows of its sides.
+        self._cuts: dict[tuple[bytes, bytes], tuple[SweepCut, Verdict]] = {}
+
+    def find_groups(self) -> Grouping:
+        rows, previous = np.arange(len(self._nodes)), self._previous
+        parts = self._split_at_valleys(rows, 1.0)
+        radius = measure_radius(max(parts, key=_get_count))
+        is_continuum = radius > MAX_RADIUS
+        if previous and previous.is_continuum and radius > MAX_RADIUS / HYSTERESIS**2:
+            # A continuum has no natural boundaries, so the previous ones stay.
+            is_continuum, parts = True, []
+            for label in np.unique(previous.labels):
+                groups = self._split_at_valleys(rows[previous.labels == label], HYSTERESIS)
+                parts += self._split_continuum(groups, MAX_RADIUS * HYSTERESIS)
+        elif is_continuum:
+            parts = self._split_continuum(parts, MAX_RADIUS)
+        elif previous:
+            parts = self._split_at_valleys(rows, HYSTERESIS)
+        parts = [part for part in parts if self._is_viable(part)] or [max(parts, key=_get_count)]
+        if self._device_count < SMALL_FLEET_DEVICES:
+            self._add_spare_members(parts)
+        parts = sorted(parts, key=_get_count, reverse=True)[:MAX_CLUSTER_COUNT]
+        return Grouping(self._label_supernodes(parts), is_continuum, self._certify_cuts(parts))
+
+    def _split_at_valleys(self, rows: Indexes, hysteresis: float) -> list[Part]:
+        @cache
+        def score_pair(pair: tuple[Part, Part]) -> float:
+            score = self._measure_separation(*pair)
+            if not 1 / hysteresis < score < hysteresis:
+                return score
+            if all(map(self._continues_cluster, pair)):
+                return score * hysteresis
+            return score if self._were_apart(*pair) else score / hysteresis
+
+        def split_rows(rows: Indexes) -> list[Part]:
+            if len(rows) == 1:
+                return [self._build_part(rows)]
+            cut = find_sweep_cut(self._graph, rows)
+            self._record_cut(cut, "separated")
+            parts = split_rows(cut.first) + split_rows(cut.second)
+            while len(parts) > 1:
+                pair = min(combinations(parts, 2), key=score_pair)
+                if score_pair(pair) > 1:
+                    break
+                parts = [*(part for part in parts if part not in pair), self._join_parts(*pair)]
+            return parts
+
+        return split_rows(rows)
+
+    def _split_continuum(self, groups: list[Part], max_radius: float) -> list[Part]:
+        # The sparse tail of a continuum has valleys by chance, which differ from day to day.
+        largest = max(groups, key=_get_count)
+        joined = [group for group in groups if group is largest or group.count < MIN_SIDE_COUNT]
+        groups = [self._join_parts(*joined), *(group for group in groups if group not in joined)]
+        return [part for group in groups for part in self._bisect_part(group, max_radius)]
+
+    def _bisect_part(self, part: Part, max_radius: float) -> list[Part]:
+        if len(part.rows) == 1 or measure_radius(part) <= max_radius:
+            return [part]
+        cut = find_sweep_cut(build_mass_graph(self._nodes, part.spreads.sum()), part.rows)
+        sides = self._build_part(cut.first), self._build_part(cut.second)
+        if min(map(_get_count, sides)) < max(MIN_SIDE_COUNT, MIN_SIDE_SHARE * self._device_count):
+            return [part]
+        self._record_cut(cut, "heterogeneous")
+        return [result for side in sides for result in self._bisect_part(side, max_radius)]
+
+    def _is_viable(self, part: Part) -> bool:
+        is_constant = part.mean[UNCERTAINTY_INDEX] > MAX_UNCERTAINTY * RESOLUTION / 2
+        share = MIN_MEMBER_SHARE / 2 if self._continues_cluster(part) else MIN_MEMBER_SHARE
+        return not is_constant and part.count >= max(MIN_MEMBER_COUNT, share * self._device_count)
+
+    def _add_spare_members(self, parts: list[Part]) -> None:
+        """Join each new cluster of exactly MIN_MEMBER_COUNT members with the nearest other one."""
+        for part in tuple(parts):
+            lacks_spare = part.count == MIN_MEMBER_COUNT and not self._continues_cluster(part)
+            if lacks_spare and part in parts and len(parts) > 1:
+                parts.remove(part)
+                costs = [
+                    (self._were_apart(part, other), float(np.linalg.norm(part.mean - other.mean)))
+                    for other in parts
+                ]
+                parts.append(self._join_parts(part, parts.pop(costs.index(min(costs)))))
+
+    def _join_parts(self, *parts: Part) -> Part:
+        return self._build_part(np.concatenate([part.rows for part in parts]))
+
+    def _find_previous_label(self, part: Part) -> int | None:
+        """Return the previous cluster that holds the most members of `part`."""
+        if self._previous is None:
+            return None
+        counts = np.bincount(self._previous.labels[part.rows], self._nodes.counts[part.rows])
+        return int(counts.argmax())
+
+    def _were_apart(self, first: Part, second: Part) -> bool:
+        return self._find_previous_label(first) != self._find_previous_label(second)
+
+    def _continues_cluster(self, part: Part) -> bool:
+        """Return whether `part` holds over half of the members of its previous cluster."""
+        if self._previous is None:
+            return False
+        counts = self._nodes.counts * (self._previous.labels == self._find_previous_label(part))
+        return bool(2 * counts[part.rows].sum() > counts.sum())
+
+    def _label_supernodes(self, parts: list[Part]) -> Indexes:
+        rows = np.concatenate([part.rows for part in parts])
+        part_labels = np.repeat(np.arange(len(parts)), [len(part.rows) for part in parts])
+        distances = compute_squared_distances(self._nodes.centroids, self._nodes.centroids[rows])
+        labels: Indexes = part_labels[distances.argmin(axis=1)]
+        labels[rows] = part_labels
+        return labels
+
+    def _record_cut(self, cut: SweepCut, verdict: Verdict) -> None:
+        self._cuts[cut.first.tobytes(), cut.second.tobytes()] = cut, verdict
+
+    def _certify_cuts(self, parts: list[Part]) -> tuple[CutCertificate, ...]:
+        """Return the cuts that divide the clusters, then the best remaining cut inside each."""
+        counts = self._nodes.counts
+        # Each cluster is represented by its largest supernode.
+        cores = {part.rows[counts[part.rows].argmax()] for part in parts}
+        cuts: list[tuple[SweepCut, Verdict]] = []
+        # Innermost cuts first: those of a continuum, then the others in reverse order of recursion.
+        # Once a cut has divided two cores, one of them represents both.
+        tried = sorted(reversed(self._cuts.values()), key=lambda entry: entry[1] == "separated")
+        for cut, verdict in tried:
+            if cores & set(cut.first) and (second_cores := cores & set(cut.second)):
+                cores -= second_cores
+                cuts.insert(0, (cut, verdict))
+        divisible = [part.rows for part in parts if len(part.rows) > 1]
+        cuts += [(find_sweep_cut(self._graph, rows), "rejected") for rows in divisible]
+        return tuple(build_certificate(cut, counts, verdict) for cut, verdict in cuts)

@@ -1,96 +1,152 @@
-"""The partition that an epoch stores: clusters, assignment rule and cut certificates."""
+"""The partition that an epoch stores: clusters, landmarks for assignment, and cut certificates."""
 
+from dataclasses import dataclass
 from functools import lru_cache
+from typing import Annotated
 
 import numpy as np
-from msgspec import Struct, msgpack, structs
+from msgspec import Meta, MsgspecError, Struct, msgpack, structs
 
-from meshfl.clustering.coarsening import compute_squared_distances, decode_summary
-from meshfl.clustering.encoding import DIMENSION, RESOLUTION
-from meshfl.clustering.grouping import MIN_MEMBER_COUNT, find_groups
+from meshfl.clustering.certificates import CutCertificate, decode_certificates, encode_certificates
+from meshfl.clustering.coarsening import MAX_SUPERNODES, Supernodes, decode_summary
+from meshfl.clustering.encoding import DIMENSION, RESOLUTION, Floats, Indexes
+from meshfl.clustering.grouping import MIN_MEMBER_COUNT, Grouping, find_groups
+
+__all__ = ["CutCertificate", "Partition", "decode_partition", "plan_partition", "rename_clusters"]
 
 PARTITION_FORMAT_VERSION = 1
+# The previous partition stays while each cluster shares this fraction of its members with its
+# counterpart in a new one, and at most MAX_OUTLIER_SHARE of the fleet is far from all landmarks.
+MIN_AGREEMENT = 0.9
+MAX_OUTLIER_SHARE = 0.02
 
 
-class CutCertificate(Struct, frozen=True):
-    """A Fiedler sweep cut: lower_bound <= conductance <= upper_bound."""
-
-    member_counts: tuple[int, int]
-    lower_bound: float
-    conductance: float
-    upper_bound: float
-    verdict: str
-
-
-class Partition(Struct, frozen=True, array_like=True):
-    format_version: int
+class _PartitionRecord(Struct, frozen=True, array_like=True):
+    format_version: Annotated[int, Meta(ge=PARTITION_FORMAT_VERSION, le=PARTITION_FORMAT_VERSION)]
+    # A cluster's identifier is `prefix` followed by its number.
     prefix: str
     next_number: int
+    cluster_numbers: tuple[int, ...]
+    member_counts: tuple[int, ...]
+    certificates: bytes
+    is_continuum: bool
+    # Per landmark: DIMENSION signed bytes; its cluster's position; its outlier radius.
+    landmarks: bytes
+    labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_SUPERNODES)]
+    radii: bytes
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Partition:
     cluster_ids: tuple[str, ...]
     member_counts: tuple[int, ...]
     certificates: tuple[CutCertificate, ...]
-    landmarks: bytes
-    labels: bytes
-    radii: tuple[int, ...]
+    # Per landmark: the position of its cluster, and the squared distance of an outlier.
+    labels: Indexes
+    squared_radii: Floats
+    # -2 * landmarks.T and the landmarks' squared norms.
+    weights: Floats
+    biases: Floats
+
+    def score_landmarks(self, points: Floats) -> Floats:
+        """Return each point's squared distance to each landmark, minus its own squared norm."""
+        scores: Floats = points.dot(self.weights) + self.biases
+        return scores
 
 
 @lru_cache(maxsize=16)
 def decode_partition(partition: bytes) -> Partition:
-    return msgpack.decode(partition, type=Partition)
+    record = _decode_record(partition)
+    landmarks = np.frombuffer(record.landmarks, np.int8).reshape(-1, DIMENSION).astype(np.float32)
+    return Partition(
+        cluster_ids=tuple(f"{record.prefix}{number}" for number in record.cluster_numbers),
+        member_counts=record.member_counts,
+        certificates=decode_certificates(record.certificates),
+        labels=np.frombuffer(record.labels, np.uint8).astype(np.intp),
+        squared_radii=np.frombuffer(record.radii, np.uint8).astype(np.float32) ** 2,
+        weights=np.ascontiguousarray(-2 * landmarks.T),
+        biases=np.vecdot(landmarks, landmarks),
+    )
 
 
 def rename_clusters(partition: bytes, prefix: str) -> bytes:
-    old = decode_partition(partition)
-    names = tuple(prefix + name.removeprefix(old.prefix) for name in old.cluster_ids)
-    return msgpack.encode(structs.replace(old, prefix=prefix, cluster_ids=names))
+    """Give all present and future cluster identifiers `prefix`, keeping their order."""
+    return msgpack.encode(structs.replace(_decode_record(partition), prefix=prefix))
 
 
 def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
+    """Return a partition for `summary`, or None if it has under 3 devices or `previous` fits it."""
     nodes = decode_summary(summary)
     if nodes.counts.sum() < MIN_MEMBER_COUNT:
         return None
-    labels, cuts = find_groups(nodes)
-    counts = np.bincount(labels, nodes.counts)
-    names: dict[int, str] = {}
-    prefix, next_number = "c", 1
-    if previous:
-        old = decode_partition(previous)
-        prefix, next_number = old.prefix, old.next_number
-        landmarks = np.frombuffer(old.landmarks, np.int8).reshape(-1, DIMENSION).astype(float)
-        nearest = compute_squared_distances(nodes.centroids, landmarks).argmin(axis=1)
-        overlap = np.zeros((len(old.cluster_ids), len(counts)))
-        np.add.at(overlap, (np.frombuffer(old.labels, np.uint8)[nearest], labels), nodes.counts)
-        for name, row in zip(old.cluster_ids, overlap, strict=True):
-            if row.max() > row.sum() / 2:
-                names.setdefault(int(row.argmax()), name)
-        if len(names) == len(counts) == len(old.cluster_ids):
-            return None
-    for label in range(len(counts)):
-        if label not in names:
-            names[label] = f"{prefix}{next_number}"
-            next_number += 1
-    certificates = tuple(
-        CutCertificate(
-            (int(nodes.counts[cut.first].sum()), int(nodes.counts[cut.second].sum())),
-            cut.eigenvalue / 2,
-            cut.conductance,
-            (2 * cut.eigenvalue) ** 0.5,
-            "separated",
-        )
-        for cut in cuts
-        if set(labels[cut.first]).isdisjoint(labels[cut.second])
+    if not previous:
+        return _encode_partition(nodes, find_groups(nodes, None), "c", 1, {})
+    old, record = decode_partition(previous), _decode_record(previous)
+    scores = old.score_landmarks(nodes.centroids)
+    nearest = scores.argmin(axis=1)
+    grouping = find_groups(nodes, Grouping(old.labels[nearest], record.is_continuum))
+    overlaps = np.zeros((len(old.cluster_ids), grouping.labels.max() + 1))
+    np.add.at(overlaps, (old.labels[nearest], grouping.labels), nodes.counts)
+    distances = scores.min(axis=1) + np.vecdot(nodes.centroids, nodes.centroids)
+    outlier_share = np.average(distances > old.squared_radii[nearest], weights=nodes.counts)
+    if outlier_share <= MAX_OUTLIER_SHARE and _is_nearly_diagonal(overlaps):
+        return None
+    numbers = _inherit_numbers(overlaps, record.cluster_numbers)
+    return _encode_partition(nodes, grouping, record.prefix, record.next_number, numbers)
+
+
+def _is_nearly_diagonal(overlaps: Floats) -> bool:
+    """Return whether old clusters (rows) and new ones (columns) agree up to a permutation."""
+    return all(
+        (table.max(axis=1) >= np.maximum(MIN_AGREEMENT * table.sum(axis=1), MIN_MEMBER_COUNT)).all()
+        for table in (overlaps, overlaps.T)
     )
-    radii = 2 * np.sqrt(nodes.spreads.sum(axis=1)) + 2 * RESOLUTION
-    return msgpack.encode(
-        Partition(
-            PARTITION_FORMAT_VERSION,
-            prefix,
-            next_number,
-            tuple(names[label] for label in range(len(counts))),
-            tuple(map(int, counts)),
-            certificates,
-            nodes.centroids.astype(np.int8).tobytes(),
-            labels.astype(np.uint8).tobytes(),
-            tuple(map(int, radii)),
-        )
+
+
+def _inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int, int]:
+    """Pass each number to the new cluster with most of its members. In a merge the largest wins."""
+    numbers: dict[int, int] = {}
+    for position in np.argsort(-overlaps.max(axis=1), kind="stable"):
+        if overlaps[position].any():
+            numbers.setdefault(int(overlaps[position].argmax()), old_numbers[position])
+    return numbers
+
+
+def _encode_partition(
+    nodes: Supernodes, grouping: Grouping, prefix: str, next_number: int, inherited: dict[int, int]
+) -> bytes:
+    counts = np.bincount(grouping.labels, nodes.counts)
+    labels = range(len(counts))
+    new_labels = [label for label in labels if label not in inherited]
+    numbers = inherited | {label: number for number, label in enumerate(new_labels, next_number)}
+    radii = 2 * np.sqrt(nodes.spreads.sum(axis=1) + (0.75 * RESOLUTION) ** 2)
+    record = _PartitionRecord(
+        format_version=PARTITION_FORMAT_VERSION,
+        prefix=prefix,
+        next_number=next_number + len(new_labels),
+        cluster_numbers=tuple(numbers[label] for label in labels),
+        member_counts=tuple(map(int, counts)),
+        certificates=encode_certificates(grouping.certificates),
+        is_continuum=grouping.is_continuum,
+        landmarks=nodes.centroids.astype(np.int8).tobytes(),
+        labels=grouping.labels.astype(np.uint8).tobytes(),
+        radii=np.minimum(radii, 255).astype(np.uint8).tobytes(),
     )
+    return msgpack.encode(record)
+
+
+def _decode_record(partition: bytes) -> _PartitionRecord:
+    try:
+        record = msgpack.decode(partition, type=_PartitionRecord)
+    except MsgspecError as error:
+        raise ValueError(
+            f"expected a partition in format {PARTITION_FORMAT_VERSION}: {error}"
+        ) from error
+    cluster_count = len(record.cluster_numbers)
+    if not (
+        len(set(record.cluster_numbers)) == len(record.member_counts) == cluster_count
+        and set(record.labels) == set(range(cluster_count))
+        and len(record.landmarks) / DIMENSION == len(record.labels) == len(record.radii)
+    ):
+        raise ValueError(f"partition of {cluster_count} clusters has inconsistent field lengths")
+    return record

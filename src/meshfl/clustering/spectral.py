@@ -35,6 +35,14 @@ def build_graph(nodes: Supernodes) -> Floats:
     return weights
 
 
+def build_mass_graph(nodes: Supernodes, squared_bandwidth: float) -> Floats:
+    """Return the contraction of a Cauchy kernel on all device pairs. Its cuts are balanced."""
+    distances = compute_squared_distances(nodes.centroids, nodes.centroids)
+    kernel = 1 / (1 + distances / squared_bandwidth)
+    weights: Floats = kernel * np.outer(nodes.counts, nodes.counts)
+    return weights
+
+
 def find_sweep_cut(graph: Floats, rows: Indexes) -> SweepCut:
     """Return the cut of least conductance along the Fiedler vector of two or more `rows`."""
     weights = graph[np.ix_(rows, rows)]

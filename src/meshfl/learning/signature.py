@@ -13,25 +13,27 @@ Each block is scaled so that distance 1 is the smallest difference that justifie
 journal/signature.md compares this form with a single predictor on random features.
 """
 
-from dataclasses import dataclass
-from datetime import datetime
+from dataclasses import dataclass, replace
 from functools import lru_cache
-from zoneinfo import ZoneInfo
 
 import numpy as np
 
 from meshfl.clustering.encoding import (
     BLOCK_SIZES,
+    MAX_UNCERTAINTY,
     SIGNATURE_FORMAT_VERSION,
     Floats,
     Indexes,
     encode_signatures,
 )
 from meshfl.data.series import DAY_SECONDS, SeriesBatch
+from meshfl.learning.calendar import build_calendar
 
 __all__ = ["SIGNATURE_FORMAT_VERSION", "compute_signatures"]
 
 _MIN_HISTORY_SECONDS = 2 * DAY_SECONDS
+# A change in behavior dominates the signature after half of this time.
+_RECENT_SECONDS = 28 * DAY_SECONDS
 _CHUNK_DEVICES = 32
 _WINDOW_STEPS = 24
 _PROBES_PER_BAND = 5
@@ -41,15 +43,20 @@ _DAY_TYPES = np.repeat(np.eye(2, dtype=np.float32), [5, 2], axis=0)
 # Root mean square difference over a block's coordinates that counts as distance 1. Calendar blocks
 # are in standard deviations of the load; dynamics and level are natural logarithms of power.
 _BLOCK_RESOLUTIONS = {
-    "daily": 0.25,
+    "daily": 0.33,
     "weekend": 0.35,
     "weekday": 0.2,
-    "dynamics": 0.5,
-    "level": 1.2,
+    "dynamics": 0.4,
+    "level": 1.0,
     "moments": 0.2,
+    "history": 0.5**0.5,  # Leaves both coordinates unscaled.
 }
 # A weekly effect is shrunk by this many standard errors, since weather alone produces that much.
 _WEEKLY_SHRINKAGE = 1.5
+# Residual power below these fractions of the load's and the residuals' variance is ignored, so
+# that a sensor's own noise does not change the dynamics block.
+_RIDGE = 0.003
+_RELATIVE_RIDGE = 0.03
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,14 +77,20 @@ class _TargetNetwork:
 
 def compute_signatures(batch: SeriesBatch, seed: int) -> list[bytes | None]:
     """Return each device's signature, or None if it has under two days of readings."""
-    reading_counts = np.isfinite(batch.values).sum(axis=1)
-    eligible = np.flatnonzero(reading_counts >= max(3, _MIN_HISTORY_SECONDS / batch.step_seconds))
-    signatures: list[bytes | None] = [None] * len(reading_counts)
-    for start in range(0, len(eligible), _CHUNK_DEVICES):
-        rows = eligible[start : start + _CHUNK_DEVICES]
-        coordinates = _compute_coordinates(batch, rows, _build_target_network(seed))
-        for row, signature in zip(rows, encode_signatures(coordinates), strict=True):
-            signatures[row] = signature
+    start = max(0, batch.values.shape[1] - _RECENT_SECONDS // batch.step_seconds)
+    recent = replace(batch, values=batch.values[:, start:], first_step=batch.first_step + start)
+    is_valid = np.isfinite(batch.values)
+    is_eligible = is_valid.sum(axis=1) >= max(3, _MIN_HISTORY_SECONDS / batch.step_seconds)
+    # After a long outage, older readings describe a device better than its few recent ones.
+    has_recent = is_valid[:, start:].sum(axis=1) * batch.step_seconds >= _RECENT_SECONDS / 4
+    signatures: list[bytes | None] = [None] * len(is_valid)
+    for source, is_selected in ((recent, has_recent), (batch, ~has_recent)):
+        selected = np.flatnonzero(is_eligible & is_selected)
+        for offset in range(0, len(selected), _CHUNK_DEVICES):
+            rows = selected[offset : offset + _CHUNK_DEVICES]
+            coordinates = _compute_coordinates(source, rows, _build_target_network(seed))
+            for row, signature in zip(rows, encode_signatures(coordinates), strict=True):
+                signatures[row] = signature
     return signatures
 
 
@@ -103,6 +116,7 @@ def _compute_coordinates(batch: SeriesBatch, rows: Indexes, target: _TargetNetwo
     mean_log_power = log_powers.mean(axis=1, keepdims=True)
     blocks["dynamics"] = log_powers - mean_log_power
     blocks["level"] = np.hstack([mean_log_power + 2, 2 * np.log(variation + 0.05) + 2])
+    blocks["history"][variation[:, 0] == 0, 0] = MAX_UNCERTAINTY
     blocks["moments"] = _distill_moment_head(loads, residuals, mask, target)
     return np.hstack(
         [
@@ -146,7 +160,9 @@ def _standardize_loads(values: Floats, step_seconds: int) -> tuple[Floats, Float
     """Return z-scores (0 in gaps), the mask of valid readings, and deviation / root mean square."""
     values = np.where(np.isfinite(values), values / 16, np.nan)  # Differences cannot overflow.
     _remove_defects(values, step_seconds)
-    low, high = _compute_quantiles(values, [0.02, 0.98])
+    minimum, low, high, maximum = _compute_quantiles(values, [0, 0.02, 0.98, 1])
+    # A load that is rarely on consists of its extreme values.
+    low, high = np.where(high > low, [low, high], [minimum, maximum])
     is_valid = np.isfinite(values)
     margin = (high - low) / 4
     values = np.minimum(np.maximum(values, low - margin), high + margin)
@@ -155,32 +171,18 @@ def _standardize_loads(values: Floats, step_seconds: int) -> tuple[Floats, Float
     mean = _compute_mean(values, mask)
     centered = (values - mean) * mask
     deviation = np.sqrt(_compute_mean(centered**2, mask)) + 1e-4
-    return centered / deviation, mask, deviation / np.hypot(mean, deviation)
-
-
-@lru_cache(maxsize=16)
-def _compute_week_columns(
-    first_step: int, step_count: int, step_seconds: int, time_zone: str
-) -> tuple[Indexes, int]:
-    """Return each step's local slot, counted from a Monday midnight, and the slots per day."""
-    day_slots = max(1, round(DAY_SECONDS / step_seconds))
-    seconds = (first_step + np.arange(step_count)) * step_seconds
-    zone = ZoneInfo(time_zone)
-    offsets = [datetime.fromtimestamp(second, zone).utcoffset() for second in seconds.tolist()]
-    seconds += np.array(offsets, "timedelta64[s]").astype(np.int64)
-    columns = (seconds + 3 * DAY_SECONDS) * day_slots // DAY_SECONDS
-    return columns - columns.min() // (7 * day_slots) * 7 * day_slots, day_slots
+    variation = np.where(high > low, deviation / np.hypot(mean, deviation), 0)
+    return centered / deviation, mask, variation
 
 
 def _arrange_by_week(values: Floats, batch: SeriesBatch) -> Floats:
     """Return `values` as [device, week, day, slot] in local time, padded with 0."""
-    columns, day_slots = _compute_week_columns(
+    calendar = build_calendar(
         batch.first_step, values.shape[1], batch.step_seconds, batch.time_zone
     )
-    week_count = columns.max() // (7 * day_slots) + 1
-    grid = np.zeros((len(values), week_count * 7 * day_slots), np.float32)
-    grid[:, columns] = values
-    return grid.reshape(len(values), week_count, 7, day_slots)
+    padding = calendar.first_weekday, -(calendar.first_weekday + calendar.day_count) % 7
+    grid = np.pad(calendar.fold_series(np.asarray(values, np.float32)), ((0, 0), padding, (0, 0)))
+    return grid.reshape(len(values), -1, 7, calendar.slot_count)
 
 
 @lru_cache(maxsize=8)
@@ -224,7 +226,10 @@ def _distill_load_head(targets: Floats, mask: Floats) -> tuple[dict[str, Floats]
     weekday = _shrink_effects(effects, ((squares + 0.05) / (freedom + 0.05))[:, None] / week_counts)
 
     daily = profiles[:, 0] @ _build_time_probes(day_slots, BLOCK_SIZES["daily"])
-    return {"daily": daily, "weekend": weekend, "weekday": weekday}, residuals
+    standard_error = np.sqrt((variances / day_counts.sum(axis=1)).mean(axis=1))
+    imbalance = np.abs(week_counts / week_counts.sum(axis=1, keepdims=True) - 1 / 7).sum(axis=1) / 2
+    history = np.column_stack([standard_error / _BLOCK_RESOLUTIONS["daily"], imbalance])
+    return {"daily": daily, "weekend": weekend, "weekday": weekday, "history": history}, residuals
 
 
 @lru_cache(maxsize=1)
@@ -254,7 +259,7 @@ def _distill_window_head(residuals: Floats, mask: Floats, target: _TargetNetwork
         variograms[:, lag] = (energy / 2 - sums[lag]) / np.maximum(pair_counts, 1)
     variance = _compute_mean(squares, mask)
     covariances = (variance - variograms) * np.cos(np.pi / 2 * lags / _WINDOW_STEPS) ** 2
-    covariances[:, :1] += 0.003 + 0.03 * variance
+    covariances[:, :1] += _RIDGE + _RELATIVE_RIDGE * variance
     precisions = np.linalg.inv(covariances[:, np.abs(lags[:, None] - lags)]).astype(np.float32)
     errors = target.window_weights @ precisions @ _build_window_probes()
     squared_errors = (errors**2).reshape(len(errors), -1, BLOCK_SIZES["dynamics"], _PROBES_PER_BAND)
