@@ -9,7 +9,7 @@ GENESIS = build_epoch(0, range(5))
 
 
 def extend_epoch(parent, nonce=0):
-    return build_epoch(parent.number + 1, parent.roster, parent_hash=parent.hash, nonce=nonce)
+    return build_epoch(parent.number + 1, parent.roster, parent=parent, nonce=nonce)
 
 
 @pytest.fixture
@@ -46,6 +46,13 @@ def test_a_blank_disk_stays_empty_after_catching_up():
     acceptor = Acceptor(DurableState())
     assert acceptor.learn_epoch(GENESIS)
     assert acceptor.standing == EMPTY
+
+
+def test_a_chain_that_skipped_the_head_conflicts(acceptor):
+    acceptor.learn_epoch(extend_epoch(GENESIS))
+    restarted = build_epoch(500, GENESIS.roster, parent=GENESIS)
+    with pytest.raises(ConflictError, match="skipped the committed epoch 1"):
+        acceptor.learn_epoch(extend_epoch(restarted))
 
 
 def test_conflicting_commits_raise(acceptor):

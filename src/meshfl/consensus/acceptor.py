@@ -11,7 +11,7 @@ _MAX_RECEIPT_COUNT = 4
 
 
 class ConflictError(Exception):
-    """Two different records are committed under one epoch number. The device must halt."""
+    """Two committed records cannot belong to one chain. The device must halt."""
 
 
 class Acceptor:
@@ -49,6 +49,9 @@ class Acceptor:
         """Advance to the committed `epoch`. Return False if it is not newer than the head."""
         self.check_commit(epoch.number, epoch.hash)
         self.check_commit(epoch.number - 1, epoch.record.parent_hash)
+        older, newer = (self.head, epoch) if self.head.number < epoch.number else (epoch, self.head)
+        if newer.record.last_gap[0] < older.number < newer.record.last_gap[1]:
+            raise ConflictError(f"epoch {newer.number} skipped the committed epoch {older.number}")
         if epoch.number <= self.head.number:
             return False
         self.head = epoch

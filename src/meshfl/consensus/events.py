@@ -7,7 +7,7 @@ from meshfl.protocol.history import Decide, HeadSummary, Propose
 from meshfl.protocol.records import Ballot, Epoch
 
 
-def describe_proposal(epoch: Epoch) -> Propose:
+def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
     record = epoch.record
     heads = tuple(
         HeadSummary(
@@ -28,6 +28,7 @@ def describe_proposal(epoch: Epoch) -> Propose:
         _list_ranges(epoch.roster),
         record.partition_hash.hex(),
         heads,
+        epoch.number - previous.number - 1,
     )
 
 

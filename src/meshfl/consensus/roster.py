@@ -24,15 +24,16 @@ def compute_shrink_allowance(count: int, elapsed_seconds: float) -> int:
 class RosterPlanner:
     def __init__(self, eviction_timeout_seconds: float) -> None:
         self._eviction_timeout_seconds = eviction_timeout_seconds
-        self._planned_number: int | None = None
+        self._planned_length: int | None = None
         self._restart_timers(0.0)
 
     def plan_roster(self, head: Epoch, tally: Tally, now: float) -> AbstractBitMap:
         """Return the roster of the epoch after `head`, given the tally of its collect wave."""
-        if self._planned_number is None or head.number > self._planned_number:
+        length = head.number - head.record.skipped_count
+        if self._planned_length is None or length > self._planned_length:
             # Another proposer has committed epochs, and may have used the allowances.
             self._restart_timers(now)
-        self._planned_number = head.number + 1
+        self._planned_length = length + 1
         roster = BitMap(head.roster)
         self._seen |= tally.present
         self._absent -= tally.present

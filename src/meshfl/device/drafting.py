@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from meshfl.clustering.partition import decode_partition
+from meshfl.consensus.quorum import Tally
 from meshfl.consensus.roster import RosterPlanner
 from meshfl.protocol.messages import Answer, Findings
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version, compute_hash
@@ -10,6 +11,7 @@ from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version,
 # A survey follows once outliers grow by this share of the fleet, or the fleet by this factor.
 OUTLIER_SHARE = 0.002
 FLEET_GROWTH = 1.05
+MAX_GAP = 1_000_000
 
 # By cluster position, the model to commit and its validation loss.
 Winners = Mapping[int, tuple[bytes, float | None]]
@@ -40,6 +42,18 @@ class DriftMonitor:
         )
 
 
+def choose_epoch_number(head: Epoch, tally: Tally, nonce: int) -> int:
+    """Return the number of the epoch after `head`.
+
+    Without a confirmed majority, all voters may have old disks, and later epochs may exist out of
+    reach. That is beyond the fault model; a random gap keeps it from reusing a version number, and
+    makes the two chains detect each other.
+    """
+    if head.partition and not tally.has_confirmed_majority():
+        return head.number + MAX_GAP // 2 + nonce % (MAX_GAP // 2)
+    return head.number + 1
+
+
 def may_repartition(present_count: int, head: Epoch) -> bool:
     return 4 * present_count > 3 * len(head.roster)
 
@@ -56,9 +70,9 @@ def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry
 
 
 def build_round_entries(
-    head: Epoch, answer: Answer, winners: Winners, planner: RosterPlanner, now: float
+    head: Epoch, number: int, answer: Answer, winners: Winners, planner: RosterPlanner, now: float
 ) -> tuple[ClusterEntry, ...]:
-    """Return the entries after a round, given the answer to its collect wave."""
+    """Return the entries of epoch `number`, given the answer to its collect wave."""
     answered_counts = {part.position: part.member_count for part in answer.sums}
     silent_count = max(0, len(head.roster) - sum(answered_counts.values()))
     totals = (answer.findings and answer.findings.totals) or {}
@@ -69,7 +83,7 @@ def build_round_entries(
             model, validation_loss = winners[position]
             version = Version(
                 version.cluster_id,
-                head.number + 1,
+                number,
                 version.round + 1,
                 compute_hash(model),
                 version.record_hash,

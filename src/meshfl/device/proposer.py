@@ -291,10 +291,13 @@ class Proposer:
     ) -> None:
         device, head, now = self._device, self._head, self._now
         roster = self._planner.plan_roster(head, attempt.tally, now)
-        if entries is None:
-            entries = build_round_entries(head, attempt.answer, attempt.winners, self._planner, now)
         nonce = device.receipts.draw_nonce()
-        epoch = build_epoch(head.number + 1, roster, partition, entries, head.hash, nonce)
+        number = choose_epoch_number(head, attempt.tally, nonce)
+        if entries is None:
+            entries = build_round_entries(
+                head, number, attempt.answer, attempt.winners, self._planner, now
+            )
+        epoch = build_epoch(number, roster, partition, entries, head, nonce)
         # Only a new record has receipts: a recovered one may be older than the answers.
         device.handle_receipt(Receipt(epoch.hash, attempt.answer.nonces[:1]))
         self._start_propose(epoch, attempt)
@@ -302,7 +305,7 @@ class Proposer:
     def _start_propose(self, epoch: Epoch, attempt: _Attempt | None) -> None:
         device, head = self._device, self._head
         self._proposed_number = epoch.number
-        device.port.record(describe_proposal(epoch))
+        device.port.record(describe_proposal(epoch, head))
         bundle = epoch.build_bundle(head.record.roster_hash, head.record.partition_hash)
         request = Propose(self._build_header("propose"), self._ballot, bundle)
         self._run_wave(request, partial(self._handle_propose, epoch, attempt))

@@ -74,6 +74,8 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     roster: tuple[tuple[int, int], ...]
     partition_hash: str
     heads: tuple[HeadSummary, ...]
+    # Epoch numbers left out between the parent record and this one.
+    gap_length: int = 0
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):

@@ -75,6 +75,9 @@ class EpochRecord(Struct, frozen=True, array_like=True):
     partition_hash: bytes
     # In the order of the partition's cluster identifiers.
     clusters: tuple[ClusterEntry, ...]
+    # Epoch numbers that this chain skipped: their count, and the numbers around the newest gap.
+    skipped_count: int
+    last_gap: tuple[int, int]
 
 
 class Bundle(Struct, frozen=True, array_like=True):
@@ -154,15 +157,26 @@ def build_epoch(
     roster: Iterable[int],
     partition: bytes = b"",
     clusters: tuple[ClusterEntry, ...] = (),
-    parent_hash: bytes = b"",
+    parent: Epoch | None = None,
     nonce: int = 0,
 ) -> Epoch:
     """Create an epoch. `build_epoch(0, range(device_count))` is a fleet's first."""
     bitmap = BitMap(roster)
     bitmap.run_optimize()
     encoded_roster = bitmap.serialize()
+    skipped_count, last_gap = 0, (0, 0)
+    if parent is not None:
+        skipped_count = parent.record.skipped_count + number - parent.number - 1
+        last_gap = (parent.number, number) if number > parent.number + 1 else parent.record.last_gap
     record = EpochRecord(
-        number, parent_hash, nonce, compute_hash(encoded_roster), compute_hash(partition), clusters
+        number,
+        b"" if parent is None else parent.hash,
+        nonce,
+        compute_hash(encoded_roster),
+        compute_hash(partition),
+        clusters,
+        skipped_count,
+        last_gap,
     )
     epoch = decode_epoch(msgpack.encode(record), encoded_roster, partition)
     assert epoch is not None
