@@ -24,6 +24,7 @@ from meshfl.device.drafting import (
     DriftMonitor,
     build_partition_entries,
     build_round_entries,
+    choose_epoch_number,
     may_repartition,
 )
 from meshfl.device.pacing import Pacer
