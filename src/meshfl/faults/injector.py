@@ -72,13 +72,15 @@ class FaultInjector:
         fault_schedule.check_targets(len(placement.node_ranges), len(placement.device_ids))
         # The start time of each fault that has started.
         self.started_faults: list[tuple[float, Fault]] = []
+        # When the last active fault ended; infinite while one is active.
+        self.fault_free_since = 0.0
         self._placement = placement
         self._random = Random(seed)
         self._tracker = FleetTracker(placement, self._random)
         self._nodes = [NodeState(actions.StartNode(n)) for n in range(self._tracker.node_count)]
         self._cut_counts: Counter[tuple[int, int]] = Counter()
         self._replaced_sites: set[int] = set()
-        self._damaging_fault_count = 0
+        self._active_fault_count = self._damaging_fault_count = 0
         self._actions: list[Action] = []
         self._now = 0.0
         self._tasks: dict[Task, Wait] = {}
@@ -118,8 +120,9 @@ class FaultInjector:
         due_actions, self._actions = self._actions, []
         return due_actions
 
-    def end_faults(self) -> None:
+    def end_faults(self, now: float | None = None) -> None:
         """Cancel pending faults and end active ones. `take_actions` returns the repairs."""
+        self._now = now or self._now
         for task in self._tasks:
             task.close()
         self._tasks.clear()
@@ -158,6 +161,16 @@ class FaultInjector:
     def _run_fault(self, fault: Fault, position: int) -> Task:
         yield from self._wait_for_start(fault)
         self.started_faults.append((self._now, fault))
+        self._active_fault_count += 1
+        self.fault_free_since = math.inf
+        try:
+            yield from self._run_active_fault(fault, position)
+        finally:
+            self._active_fault_count -= 1
+            if not self._active_fault_count:
+                self.fault_free_since = self._now
+
+    def _run_active_fault(self, fault: Fault, position: int) -> Task:
         if isinstance(fault, schedule.DeviceCrash):
             yield from self._run_device_crash(fault)
         elif isinstance(fault, schedule.Partition):

@@ -9,9 +9,9 @@ from meshfl.checker.verify import verify_entries
 from meshfl.data.scenarios import Territory
 from meshfl.faults.random_schedule import draw_schedule
 from meshfl.faults.schedule import Fault, PowerLoss
-from meshfl.protocol.history import Entry, Propose, Save
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LinkProfile
 from meshfl.simulator.simulation import Simulation
@@ -107,10 +107,11 @@ def run_case(simulation: Simulation) -> CaseResult:
     injector, round_seconds = simulation.injector, simulation.plan.settings.round_interval_seconds
     result = CaseResult(simulation.plan.options.seed, started_faults=injector.started_faults)
     durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
+    reconnection = ReconnectionCheck(simulation)
     try:
         with simulation:
             simulation.run_until(lambda: injector.is_finished, FAULT_PHASE_ROUNDS * round_seconds)
-            injector.end_faults()
+            injector.end_faults(simulation.time)
             result.faults_end_time = simulation.time
             is_live = liveness.run_until_live(LIVENESS_PHASE_ROUNDS * round_seconds)
             result.recovery_seconds = simulation.time - result.faults_end_time
@@ -128,43 +129,10 @@ def run_case(simulation: Simulation) -> CaseResult:
     result.failures += [("lost_version", loss) for loss in durability.find_losses()][:1]
     if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
         result.failures.append(("device_error", "a device raised an error; see the log"))
+    if reconnection.violation:
+        result.failures.append(("reconnected_lag", reconnection.violation))
     if not is_live:
         result.failures.append(("stuck", f"devices by state and reason: {states.most_common(6)}"))
     elif verdict.status == "incomplete":
         result.failures.append(("incomplete_history", verdict.format_text()))
     return result
-
-
-class LivenessCheck:
-    """A fleet is live once every cluster has saved, and every device serves, a new version."""
-
-    def __init__(self, simulation: Simulation) -> None:
-        self._simulation = simulation
-        self._proposed_epoch = 0
-        self._saved_versions: dict[str, int] = {}
-        self._has_progressed = False
-        simulation.entry_listeners.append(self._observe_entry)
-
-    def run_until_live(self, timeout_seconds: float) -> bool:
-        """Versions count as new if they are first proposed during this call."""
-        old_epoch = self._proposed_epoch
-        return self._simulation.run_until(lambda: self._is_live(old_epoch), timeout_seconds)
-
-    def _observe_entry(self, entry: Entry) -> None:
-        if isinstance(entry.event, Propose):
-            self._proposed_epoch = max(self._proposed_epoch, entry.event.epoch)
-        elif isinstance(entry.event, Save):
-            self._saved_versions[entry.event.cluster_id] = entry.event.version
-            self._has_progressed = True
-
-    def _is_live(self, old_epoch: int) -> bool:
-        if not self._has_progressed:
-            return False
-        self._has_progressed = False
-        statuses = self._simulation.get_statuses().values()
-        return len(statuses) == len(self._simulation.plan.placement.device_ids) and all(
-            status.serving is not None
-            and status.serving.version > old_epoch
-            and self._saved_versions.get(status.cluster_id or "", 0) > old_epoch
-            for status in statuses
-        )

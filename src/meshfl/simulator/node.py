@@ -17,6 +17,7 @@ from meshfl.checker.capture import CaptureWriter
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
 from meshfl.host.archive import format_store
 from meshfl.host.host import Host
+from meshfl.host.recorder import Recorder
 from meshfl.protocol import history
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.workload import Workload
@@ -25,6 +26,10 @@ from meshfl.simulator.disk import Disk, DiskImage
 from meshfl.simulator.events import Enroll, Envelope, Event, Frame, SetBlockedPeers, WriteDone
 from meshfl.simulator.plan import SimulationPlan, format_node_name
 from meshfl.simulator.process import NodeProcess
+
+# On radio each device reports these at its own time. One entry per window, stamped up to one hop
+# latency late, keeps the controller's serial work small.
+GROUPED_EVENT_TYPES = history.Persist, history.Vote, history.Commit, history.Serve, history.Train
 
 
 class NodeOutcome(Struct, frozen=True):
@@ -53,6 +58,7 @@ class SimulatedNode:
         self.disk = Disk()
         self.process: NodeProcess | None = None
         self._plan, self._entries, self._outbox, self._capture = plan, entries, outbox, capture
+        self._recorder = Recorder(self._append_entry)
         self._time = 0.0
         self._events: list[Envelope] = []
         self._sequence_numbers = count()
@@ -81,6 +87,7 @@ class SimulatedNode:
             is_event_next = bool(events) and events[0][0] <= slice_time
             self.next_time = events[0][0] if is_event_next else slice_time
             if self.next_time >= end_time:
+                self._recorder.flush_entries()
                 return
             self._time = self.next_time
             if is_event_next:
@@ -189,6 +196,13 @@ class SimulatedNode:
             peer.devices = frozenset([*peer.devices, spec.index])
 
     def _record_event(self, devices: list[int], event: history.Event) -> None:
+        if self._plan.options.profile.radio and isinstance(event, GROUPED_EVENT_TYPES):
+            for device in devices:
+                self._recorder.add_event(device, event)
+        else:
+            self._recorder.write_entry(devices, event)
+
+    def _append_entry(self, devices: list[int], event: history.Event) -> None:
         self._entries.append(history.Entry(self._time, self.name, devices.copy(), event))
 
     def _build_envelope(self, time: float, target: int, event: Event) -> Envelope:

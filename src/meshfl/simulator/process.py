@@ -49,6 +49,7 @@ class NodeProcess:
         self._clock = SkewedClock(random.random() * MAX_CLOCK_OFFSET_SECONDS)
         self._base_churn_per_hour = options.churn_per_hour
         self._idle_time = time
+        self._message_count = 0
         self._write_delay_seconds = 0.0
         self._write_batch: WriteBatch | None = None
         self._has_write_succeeded = False
@@ -72,7 +73,6 @@ class NodeProcess:
         """Run the host once. If it starts a write, return when that becomes durable."""
         host = self.host
         now = self._now = max(self._now, self._clock.get_local_time(time))
-        message_count = host.counters.messages_sent
         self._idle_time = time + SLICE_SECONDS
         while self.inputs:
             self._apply_input(*self.inputs.popleft(), time)
@@ -81,7 +81,8 @@ class NodeProcess:
         self._churn.advance(now)
         self._data.reveal_readings(host.newest_epoch)
         if self.radios is None:
-            seconds = (host.counters.messages_sent - message_count) * MESSAGE_SECONDS
+            previous_count, self._message_count = self._message_count, host.counters.messages_sent
+            seconds = (self._message_count - previous_count) * MESSAGE_SECONDS
             self._idle_time += seconds * self._profile.processor_slowdown
         elif self.radios.remote_airtimes:
             self._connections.add_airtimes(self.radios.remote_airtimes)
