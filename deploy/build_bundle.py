@@ -35,7 +35,8 @@ UNUSED_PATTERNS = (
 )
 # PYTHONPATH also reaches the processes that meshfl starts. -S skips the target's site-packages.
 LAUNCHER = """#!/bin/sh
-bundle_directory=$(dirname "$(readlink -f "$0")")
+launcher_path=$(readlink -f "$0")
+bundle_directory=${launcher_path%/bin/meshfl}
 export PYTHONPATH="$bundle_directory/lib${PYTHONPATH:+:$PYTHONPATH}"
 exec "${MESHFL_PYTHON:-python3}" -S "$bundle_directory/launch.py" "$@"
 """
@@ -50,7 +51,10 @@ if {suffix!r} not in EXTENSION_SUFFIXES:
 if __name__ == "__main__":
     from meshfl.cli.main import main
 
-    main()
+    try:
+        main()
+    except ModuleNotFoundError as error:
+        sys.exit("error: %s; this command needs a bundle of a larger --profile" % error)
 """
 
 
@@ -65,7 +69,12 @@ def list_requirements(profile: str) -> list[str]:
 
 def install_packages(library_directory: Path, profile: str) -> None:
     command = [sys.executable, "-m", "pip", "install", "--quiet", "--no-compile"]
-    command += ["--disable-pip-version-check", "--target", str(library_directory)]
+    command += [
+        "--no-warn-conflicts",
+        "--disable-pip-version-check",
+        "--target",
+        str(library_directory),
+    ]
     for arguments in (list_requirements(profile), ["--no-deps", "--upgrade", PROJECT_DIRECTORY]):
         if subprocess.run([*command, *arguments]).returncode:
             sys.exit("error: pip failed; see its output above")
@@ -96,8 +105,10 @@ def build_bundle(bundle_directory: Path, profile: str) -> None:
     )
     suffix = sysconfig.get_config_var("EXT_SUFFIX")
     (bundle_directory / "launch.py").write_text(ENTRY_POINT.format(suffix=suffix))
-    (bundle_directory / "meshfl").write_text(LAUNCHER)
-    (bundle_directory / "meshfl").chmod(0o755)
+    launcher_path = bundle_directory / "bin/meshfl"
+    launcher_path.parent.mkdir()
+    launcher_path.write_text(LAUNCHER)
+    launcher_path.chmod(0o755)
 
 
 def main() -> None:
@@ -120,7 +131,7 @@ def main() -> None:
         build_bundle(bundle_directory, arguments.profile)
         bundle_directory.rename(output_directory)
     size_bytes = sum(path.stat().st_size for path in output_directory.rglob("*"))
-    print(f"{output_directory}: {size_bytes / 1e6:.0f} MB. Run {output_directory / 'meshfl'}.")
+    print(f"{output_directory}: {size_bytes / 1e6:.0f} MB. Run {output_directory / 'bin/meshfl'}.")
 
 
 if __name__ == "__main__":

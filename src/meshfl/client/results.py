@@ -6,15 +6,17 @@ compresses about twice as well as its lines do (journal/result-archives.md).
 
 import lzma
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate, pairwise
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from meshfl.errors import InputError
-from meshfl.protocol.history import Entry, Event
+from meshfl.protocol.history import Entry, Event, HeadSummary, Propose
+from meshfl.protocol.records import Version
 from meshfl.protocol.settings import FleetSettings
 
 RESULTS_FORMAT_VERSION = 1
@@ -23,6 +25,8 @@ HASH_PATTERN = re.compile(rb'(?<=")[0-9a-f]{64}(?=")')
 # JSON contains no NUL byte. It stands for the next new hash, or, if a number follows, for the
 # hash that many positions before that one.
 REFERENCE_PATTERN = re.compile(rb"\x00([0-9]*)")
+# Replaces a head's record_hash if it follows from the head's other fields.
+DERIVED_HASH = "="
 
 
 class NodeResults(Struct, frozen=True):
@@ -80,17 +84,39 @@ def insert_hashes(text: bytes, hashes: list[bytes]) -> bytes:
     return REFERENCE_PATTERN.sub(resolve_reference, text)
 
 
+def compute_record_hash(head: HeadSummary) -> str:
+    hashes = bytes.fromhex(head.model_hash), bytes.fromhex(head.parent_hash)
+    return Version(head.cluster_id, head.version, head.round, *hashes).record_hash.hex()
+
+
+def omit_record_hash(head: HeadSummary) -> str:
+    return DERIVED_HASH if head.record_hash == compute_record_hash(head) else head.record_hash
+
+
+def restore_record_hash(head: HeadSummary) -> str:
+    return compute_record_hash(head) if head.record_hash == DERIVED_HASH else head.record_hash
+
+
+def map_record_hashes(event: Event, get_hash: Callable[[HeadSummary], str]) -> Event:
+    if not isinstance(event, Propose):
+        return event
+    heads = tuple(replace(head, record_hash=get_hash(head)) for head in event.heads)
+    return replace(event, heads=heads)
+
+
 def split_columns(entries: Sequence[Entry]) -> HistoryColumns:
+    events = [map_record_hashes(entry.event, omit_record_hash) for entry in entries]
     return HistoryColumns(
         compute_deltas([round(entry.time * 1000) for entry in entries]),
         [entry.node for entry in entries],
         [compute_deltas(entry.devices) for entry in entries],
-        *extract_hashes(msgspec.json.encode([entry.event for entry in entries])),
+        *extract_hashes(msgspec.json.encode(events)),
     )
 
 
 def join_columns(columns: HistoryColumns) -> bytes:
     events = msgspec.json.decode(insert_hashes(columns.events, columns.hashes), type=list[Event])
+    events = [map_record_hashes(event, restore_record_hash) for event in events]
     times_ms = accumulate(columns.time_deltas_ms)
     rows = zip(times_ms, columns.nodes, columns.device_deltas, events, strict=True)
     return msgspec.json.Encoder().encode_lines(

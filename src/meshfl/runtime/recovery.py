@@ -43,7 +43,8 @@ from meshfl.runtime.registry import OperatorState, open_operator_state
 from meshfl.runtime.survivors import Survivor, convert_directory, list_devices, read_survivors
 
 GENERATIONS_FILE = "generations.json"
-# More epochs than a generation can issue: 31 years at 1,000 epochs a second.
+# More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
+# fleet-wide restarts, each of which skips up to a million numbers.
 EPOCH_STRIDE = 10**12
 # JSON clients represent integers exactly up to this value. It allows about 9,000 recoveries.
 MAX_EPOCH = 2**53 - 1

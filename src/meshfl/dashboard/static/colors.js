@@ -31,10 +31,14 @@ export function getClusterColor(snapshot, clusterId) {
   return index < 0 ? NO_CLUSTER_COLOR : CLUSTER_COLORS[index % CLUSTER_COLORS.length];
 }
 
-const describeState = (state) => ({ label: state, color: STATE_COLORS[state] });
+const describeState = (state) => ({
+  label: state,
+  color: STATE_COLORS[state],
+  layer: state === "training" ? 0 : 1,
+});
 
-// Each mode returns its legend and every device's index into it. With `isRanked`, the highest
-// index wins where devices overlap, so that one overloaded bridge is not hidden by its neighbors.
+// Each mode returns its legend and every device's index into it. Where devices overlap, the highest
+// `layer` wins, so that a paused device or an overloaded bridge is not hidden by its neighbors.
 export const COLOR_MODES = {
   cluster(snapshot, { clusters, states }) {
     const current = (snapshot.status.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id);
@@ -56,8 +60,7 @@ export const COLOR_MODES = {
   },
   state: (snapshot, { states }) => ({ legend: snapshot.states.map(describeState), indexes: states }),
   load: (snapshot, { loads }) => ({
-    legend: LOAD_BINS,
+    legend: LOAD_BINS.map((bin, layer) => ({ ...bin, layer })),
     indexes: loads.map((tenths) => LOAD_BINS.findIndex((bin) => tenths <= bin.maxTenths)),
-    isRanked: true,
   }),
 };

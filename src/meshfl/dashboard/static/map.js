@@ -127,14 +127,15 @@ export class DeviceMap {
   #rasterizeDevices(scale, left, top) {
     const { width, height } = this.canvas;
     const { positions } = this;
-    const { legend, indexes, isRanked } = this.#colors;
+    const { legend, indexes } = this.#colors;
     const rowCount = Math.min(indexes.length, positions.length / 2);
     const spacing = scale * Math.sqrt((this.#extent[0] * this.#extent[1]) / (rowCount || 1));
-    const size = Math.round(clamp(0.5 * spacing, rowCount < 20000 ? 3 : 1, 10 * devicePixelRatio));
+    const size = Math.round(clamp(0.5 * spacing, 2, 10 * devicePixelRatio));
     const palette = Uint32Array.from(legend, (entry) => toPixel(entry.color));
     const image = new ImageData(width, height);
     const pixels = new Uint32Array(image.data.buffer);
-    const ranks = new Uint16Array(pixels.length);
+    const layers = Uint8Array.from(legend, (entry) => entry.layer ?? 0);
+    const pixelLayers = new Uint8Array(pixels.length);
     for (let row = 0; row < rowCount; row++) {
       const startX = Math.floor(left + positions[2 * row] * scale - size / 2);
       const startY = Math.floor(top + positions[2 * row + 1] * scale - size / 2);
@@ -144,8 +145,8 @@ export class DeviceMap {
       for (let y = Math.max(0, startY); y < endY; y++) {
         for (let x = Math.max(0, startX); x < endX; x++) {
           const offset = y * width + x;
-          if (isRanked && ranks[offset] > index) continue;
-          ranks[offset] = index;
+          if (pixelLayers[offset] > layers[index]) continue;
+          pixelLayers[offset] = layers[index];
           pixels[offset] = palette[index];
         }
       }

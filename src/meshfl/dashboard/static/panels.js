@@ -7,7 +7,6 @@ const OVERLOAD_RATIO = 5;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
 const formatCount = (count) => count.toLocaleString("en");
-const formatNumber = (value) => (Number.isInteger(value) ? String(value) : value?.toPrecision(3));
 const sumValues = (counts) => Object.values(counts).reduce((total, count) => total + count, 0);
 
 function formatBytes(count) {
@@ -110,8 +109,8 @@ function renderClusters(snapshot) {
       createStateCounts(snapshot.status.activity[cluster.cluster_id].state_counts),
       cluster.round ? cluster.version : null,
       createChain(chain),
-      createLabel(formatNumber(cluster.validation_loss), createSparkline(losses)),
-      formatNumber(cluster.conductance),
+      createLabel(cluster.validation_loss?.toFixed(4), createSparkline(losses)),
+      cluster.conductance?.toFixed(3),
     ];
   });
   const headers = [
