@@ -27,6 +27,14 @@ class RosterPlanner:
         self._planned_length: int | None = None
         self._restart_timers(0.0)
 
+    def _restart_timers(self, now: float) -> None:
+        self._window_start = now
+        self._eviction_time = now
+        # Devices that answered in the current window, and voters that missed the previous one.
+        self._seen = BitMap()
+        self._absent = BitMap()
+        self._shrink_times: dict[str, float] = {}
+
     def plan_roster(self, head: Epoch, tally: Tally, now: float) -> AbstractBitMap:
         """Return the roster of the epoch after `head`, given the tally of its collect wave."""
         length = head.number - head.record.skipped_count
@@ -64,11 +72,3 @@ class RosterPlanner:
         if allowance or answered_count >= member_count:
             self._shrink_times[cluster_id] = now
         return max(answered_count, member_count - allowance)
-
-    def _restart_timers(self, now: float) -> None:
-        self._window_start: float = now
-        self._eviction_time: float = now
-        # Devices that answered in the current window, and voters that missed the previous one.
-        self._seen: BitMap = BitMap()
-        self._absent: BitMap = BitMap()
-        self._shrink_times: dict[str, float] = {}

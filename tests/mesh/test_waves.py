@@ -1,0 +1,73 @@
+"""The tree and its waves, observed through a simulated fleet whose model is a checksum."""
+
+import pytest
+
+from meshfl.faults.actions import SetDeviceRunning
+from meshfl.protocol.history import Train, WaveEnd
+from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.simulator.simulation import Simulation
+
+DEVICE_COUNT = 600
+
+
+def start_simulation(seed, round_interval_seconds=0):
+    fleet = LightFleet(DEVICE_COUNT, 4, 1, round_interval_seconds=round_interval_seconds)
+    options = SimulationOptions(seed=seed, profile=LINK_PROFILES["wisun-150"])
+    return Simulation(plan_light_fleet(fleet, options))
+
+
+def run_to_round(simulation, round_number):
+    """Return the model of `round_number` once every running device serves it."""
+
+    def is_served():
+        statuses = simulation.get_statuses().values()
+        return {status.serving and status.serving.round for status in statuses} == {round_number}
+
+    assert simulation.run_until(is_served, 2000)
+    (model,) = {status.served_model for status in simulation.get_statuses().values()}
+    return model
+
+
+def list_sent_bytes(simulation):
+    hosts = simulation.get_hosts().values()
+    return {index: host.get_sent_bytes(index) for host in hosts for index in host.specs}
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_gossip_and_the_tree_count_every_update_exactly_once(seed):
+    with start_simulation(seed) as simulation:
+        base, model = run_to_round(simulation, 2), run_to_round(simulation, 3)
+        workload = simulation.plan.load_node_data({0: "d0"})
+    total = workload.aggregation.merge_updates(
+        workload.compute_updates(range(DEVICE_COUNT), base, 3)
+    )
+    assert model == workload.aggregation.build_candidate(base, total)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_losing_the_busiest_relay_during_a_wave_does_not_cost_its_subtree_the_round(seed):
+    with start_simulation(seed) as simulation:
+        run_to_round(simulation, 2)
+        (proposer,) = [i for host in simulation.get_hosts().values() for i in host.get_proposers()]
+        neighbors = simulation.plan.placement.get_neighbors(proposer)
+        relay = max(neighbors, key=list_sent_bytes(simulation).get)
+        simulation.run_until(lambda: simulation.entries[-1].event == Train(4, "c1"), 100)
+        simulation.run_for(0.5)
+        node = int(simulation.plan.placement.get_nodes([relay])[0])
+        simulation.apply_action(SetDeviceRunning(node, relay, False))
+        run_to_round(simulation, 4)
+        (entry,) = simulation.get_hosts()[node].newest_epoch.record.clusters
+    assert entry.answered_count >= 0.95 * DEVICE_COUNT
+    waves = [entry for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    assert not any(wave.event.timed_out for wave in waves)
+    assert waves[-1].devices == [proposer]
+
+
+def test_an_idle_fleet_is_almost_silent():
+    with start_simulation(0, round_interval_seconds=900) as simulation:
+        run_to_round(simulation, 4)
+        before = sum(list_sent_bytes(simulation).values())
+        simulation.run_for(800)
+        assert sum(list_sent_bytes(simulation).values()) - before < 1500 * DEVICE_COUNT
