@@ -5,16 +5,19 @@ or with --found-clusters the partition that the product computes from the signat
 """
 
 import argparse
+import shutil
 import tempfile
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
 
-from meshfl.clustering.assignment import assign_cluster
-from meshfl.clustering.coarsening import merge_summaries, summarize_signature
-from meshfl.clustering.partition import plan_partition
+from benchmarks.cluster_pipeline import build_tree, cluster_devices
 from meshfl.data.buffer import load_buffer
 from meshfl.data.fleet import Fleet, open_fleet
 from meshfl.data.synthetic import generate_fleet
@@ -46,15 +49,12 @@ def load_workload(fleet: Fleet, **options) -> tuple[FleetSettings, ForecastWorkl
     return settings, ForecastWorkload(settings, buffer)
 
 
-def find_clusters(signatures: list[bytes | None]) -> dict[str, list[int]]:
+def find_clusters(fleet: Fleet, workload: ForecastWorkload) -> dict[str, list[int]]:
     """Partition as the fleet does. A device without a signature joins the largest cluster."""
-    summary, *others = (summarize_signature(signature) for signature in signatures if signature)
-    for other in others:
-        summary = merge_summaries([summary, other])
-    partition = plan_partition(summary, None)
+    signatures = workload.compute_signatures(range(len(fleet.device_ids)))
     clusters = defaultdict(list)
-    for row, signature in enumerate(signatures):
-        clusters[signature and assign_cluster(partition, signature, None)[0]].append(row)
+    for row, cluster_id in enumerate(cluster_devices(build_tree(fleet), signatures)):
+        clusters[cluster_id].append(row)
     unassigned = clusters.pop(None, [])
     max(clusters.values(), key=len).extend(unassigned)
     return dict(clusters)
@@ -93,7 +93,7 @@ def report_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
     rows = range(len(fleet.device_ids))
     clusters = sample_devices(fleet, None).groups
     if arguments.found_clusters:
-        clusters = find_clusters(workload.compute_signatures(rows))
+        clusters = find_clusters(fleet, workload)
     reference = compute_reference(fleet, settings)
     print(f"{fleet.path.name}: {len(clusters)} clusters, reference {reference.error:.4f}")
     models = dict.fromkeys(clusters)
@@ -117,6 +117,27 @@ def report_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
     if grown_rows:
         print("  grown, " + format_errors(evaluation.device_errors, grown_rows))
         print("  all, " + format_errors(evaluation.device_errors, set(rows)))
+    training = fleet.load_series(rows).values[:, : fleet.get_train_step_count(TRAIN_FRACTION)]
+    days = np.isfinite(training).sum(axis=1) * fleet.step_seconds / 86_400
+    for low, high in pairwise([0, 4, 7, 14, 1000]):
+        selected = set(np.flatnonzero((days >= low) & (days < high)).tolist())
+        if 0 < len(selected) < len(rows):
+            print(f"  {low} to {high} days, " + format_errors(evaluation.device_errors, selected))
+
+
+def shorten_histories(fleet: Fleet, directory: str) -> Fleet:
+    """Copy `fleet`, leaving 3, 5 or 10 training days on one device in eight each."""
+    path = Path(directory, f"{fleet.path.name}-shortened")
+    shutil.copytree(fleet.path, path)
+    readings = pq.read_table(path / "readings.parquet")
+    rows = pc.index_in(readings["device_id"], pa.array(fleet.device_ids)).to_numpy()
+    seconds = readings["timestamp"].to_numpy().astype("datetime64[s]").astype(int)
+    split = (fleet.first_step + fleet.get_train_step_count(TRAIN_FRACTION)) * fleet.step_seconds
+    kept_days = np.array([3, 5, 10, *[np.inf] * 5])[rows % 8]
+    pq.write_table(
+        readings.filter(seconds >= split - kept_days * 86_400), path / "readings.parquet"
+    )
+    return open_fleet(path)
 
 
 def main() -> None:
@@ -128,10 +149,13 @@ def main() -> None:
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--found-clusters", action="store_true")
+    parser.add_argument("--shorten-histories", action="store_true", help="for an imported fleet")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, threadpool_limits(1):
         for name in arguments.fleets:
             fleet = open_or_generate_fleet(name, directory, arguments.devices, arguments.seed)
+            if arguments.shorten_histories:
+                fleet = shorten_histories(fleet, directory)
             report_fleet(fleet, arguments)
 
 

@@ -3,14 +3,34 @@
 The Gram matrix of the lags is Toeplitz, so ORDER + horizon numbers describe the whole regression.
 """
 
+from functools import lru_cache
+
 import numpy as np
 
 from meshfl.learning.window import Floats, stack_lags, stack_leads
 
 ORDER = 24
+_TAPER_KNOT_COUNT = 12
 _LAGS = np.arange(ORDER)
 _TOEPLITZ_INDEXES = np.abs(_LAGS[:, None] - _LAGS)
 _RELATIVE_RIDGE = 1e-4 * np.eye(ORDER)
+
+
+def compute_taper(weights: Floats) -> Floats:
+    """Return a smooth gain near 1 that follows a few of the `weights`, [device, step].
+
+    Weighting each step by itself would add white noise, which would bias the filters.
+    """
+    basis = _build_taper_basis(weights.shape[1])
+    knots = weights.take(range(_TAPER_KNOT_COUNT), axis=1, mode="wrap")
+    return np.asarray(((0.5 + 0.5 * knots[:, None]) @ basis)[:, 0])
+
+
+@lru_cache(maxsize=16)
+def _build_taper_basis(step_count: int) -> Floats:
+    positions = np.linspace(0, _TAPER_KNOT_COUNT - 1, step_count, dtype=np.float32)
+    distances = np.abs(positions - np.arange(_TAPER_KNOT_COUNT, dtype=np.float32)[:, None])
+    return np.asarray((1 - distances).clip(0, 1))
 
 
 def compute_autocovariances(series: Floats, horizon: int) -> Floats:
@@ -21,7 +41,7 @@ def compute_autocovariances(series: Floats, horizon: int) -> Floats:
 
 def compute_correlations(autocovariances: Floats) -> Floats:
     """Divide by the variance. A constant series counts as white noise."""
-    correlations: Floats = autocovariances / np.maximum(autocovariances[..., :1], 1e-20)
+    correlations = np.asarray(autocovariances / (autocovariances[..., :1] + 1e-20), np.float32)
     correlations[..., 0] = 1
     return correlations
 

@@ -133,7 +133,9 @@ def compute_profile_statistics(window: LoadWindow) -> Floats:
     degrees_of_freedom = np.maximum(np.maximum(counts - 1, 0).sum(axis=(1, 2)), 1)
     day_variances = _compute_mean_square(deviations).sum(axis=1) * slot_count / degrees_of_freedom
 
-    noise = draw_private_noise(loads, DAY_TYPE_COUNT * slot_count).reshape(means.shape)
+    # The order of the readings is a secret that does not change with the device's scale.
+    rises = np.diff(calendar.fold_series(window.loads)[:, days]) > 0
+    noise = draw_private_noise(rises, DAY_TYPE_COUNT * slot_count).reshape(means.shape)
     noise *= np.sqrt(3 * day_variances[:, None, None] * np.maximum(counts, MIN_PROFILE_NOISE**2))
     noised = means + noise / np.maximum(counts, 1)
     # Erratic devices count less, which also bounds the variance terms.

@@ -90,7 +90,8 @@ def _fit_weights(features: Floats, errors: Floats, is_target: Floats, origins: F
         remaining = errors - (weights @ features) * is_target
         curvature, descent = regression.compute_newton_statistics(features, remaining, origins)
         diagonal = np.einsum("...ii->...i", curvature)
-        penalty = prior_share * diagonal
+        # The median term restrains features that a short history has hardly varied yet.
+        penalty = prior_share * (diagonal + np.median(diagonal, axis=1, keepdims=True)) / 2
         diagonal += penalty
         step = regression.solve_step(curvature, descent - weights * penalty[:, None], 1e-3)
         weights += regression.RELAXATION * step

@@ -44,7 +44,7 @@ _CORRELATIONS = slice(_BLEND.stop, None)
 @dataclass(frozen=True, slots=True)
 class _Stages:
     builder: FeatureBuilder
-    # Of the blend and the autoregression; empty unless requested or needed.
+    # Of the blend and the autoregression; empty in a forecast with a trained model.
     statistics: list[Floats]
 
 
@@ -80,11 +80,12 @@ class LinearModel(ForecastModel):
     def compute_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int
     ) -> Floats:
-        stages = _run_stages(parameters, window, with_statistics=True)
+        # Secret weights keep the difference of two rounds' updates from isolating a new reading.
+        secret_weights = window.draw_secret_weights()
+        stages = _run_stages(parameters, window, secret_weights)
         statistics = stages.statistics
         targets, is_target = window.get_targets()
-        # Secret weights keep the difference of two rounds' updates from isolating the new origins.
-        origin_weights = window.get_training_origins() * window.draw_origin_weights()
+        origin_weights = window.get_training_origins() * secret_weights
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
             block = blocks[len(blocks) // 2]
             features = stages.builder.build_features(block)
@@ -151,9 +152,9 @@ def _solve_output_step(statistics: Floats, offsets_from_default: Floats) -> Floa
 
 
 def _run_stages(
-    parameters: Parameters, window: LoadWindow, *, with_statistics: bool = False
+    parameters: Parameters, window: LoadWindow, secret_weights: Floats | None = None
 ) -> _Stages:
-    """Run the stages that precede the output layer."""
+    """Run the stages that precede the output layer. Their statistics need `secret_weights`."""
     moments = parameters["moments"]
     is_initial = _is_initial(parameters)
     profile_unit, prior_days = moments[0], moments[_PRIOR_DAYS]
@@ -164,8 +165,10 @@ def _run_stages(
         terms = baseline.compute_baseline_terms(window)
     blend, autocovariances = moments[_BLEND], moments[_CORRELATIONS]
     statistics = []
-    if with_statistics or is_initial:
-        gram, products, device_weights = _compute_blend_statistics(window, terms)
+    if secret_weights is None and is_initial:
+        secret_weights = np.ones_like(window.loads)
+    if secret_weights is not None:
+        gram, products, device_weights = _compute_blend_statistics(window, terms, secret_weights)
         statistics.append(
             clip_rows(pack_statistics(gram, products) * device_weights, MAX_BLEND_NORM)
         )
@@ -174,8 +177,9 @@ def _run_stages(
     expected_loads = terms.apply_blend(blend)
     anomalies = window.typical_loads - expected_loads[:, : -window.horizon]
     window.fill_gaps(anomalies)
-    if with_statistics or is_initial:
-        own = autoregression.compute_autocovariances(anomalies * window.observed, window.horizon)
+    if secret_weights is not None:
+        tapered = anomalies * window.observed * autoregression.compute_taper(secret_weights)
+        own = autoregression.compute_autocovariances(tapered, window.horizon)
         statistics.append(clip_rows(own * device_weights, MAX_AUTOCOVARIANCE_NORM))
         if is_initial:
             autocovariances = own
@@ -185,7 +189,7 @@ def _run_stages(
 
 
 def _compute_blend_statistics(
-    window: LoadWindow, terms: BaselineTerms
+    window: LoadWindow, terms: BaselineTerms, secret_weights: Floats
 ) -> tuple[Floats, Floats, Floats]:
     """Return the normal equations of the blend on two-step changes, and each device's weight.
 
@@ -195,7 +199,8 @@ def _compute_blend_statistics(
     residuals = window.typical_loads - terms.mean[:, :step_count]
     series = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
     changes = series[:, :, 2:] - series[:, :, :-2]
-    observed_changes = changes * (window.observed[:, 2:] * window.observed[:, :-2])[:, None]
-    products = np.vecdot(observed_changes[:, :, None], changes[:, None, :-1])
-    total_errors = np.abs(observed_changes[:, -1]).sum(axis=1, keepdims=True)
+    weights = window.observed[:, 2:] * window.observed[:, :-2] * secret_weights[:, 2:]
+    weighted_changes = changes * weights[:, None]
+    products = np.vecdot(weighted_changes[:, :, None], changes[:, None, :-1])
+    total_errors = np.abs(weighted_changes[:, -1]).sum(axis=1, keepdims=True)
     return products[:, :-1], products[:, -1:], 1 / (total_errors + np.float32(1e-3 * step_count))

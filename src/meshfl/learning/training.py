@@ -48,7 +48,8 @@ def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:
     """Return each device's mean absolute error on the validation origins, in units of its scale."""
     origins = window.get_validation_origins()
     targets, is_target = window.get_targets()
-    weights = is_target[:, :, origins] * window.observed[:, None, origins]
+    origin_weights = window.observed * window.draw_secret_weights()
+    weights = is_target[:, :, origins] * origin_weights[:, None, origins]
     errors = np.abs(forecasts[:, :, origins] - targets[:, :, origins]) * weights
     losses = errors.sum(axis=(1, 2)) / np.maximum(weights.sum(axis=(1, 2)), 1)
     return np.asarray(np.fmax(np.fmin(losses, MAX_VALIDATION_LOSS), MIN_VALIDATION_LOSS))

@@ -68,7 +68,7 @@ class LoadWindow:
         """Return [device, origin]: 1 where the origin has a reading and is not for validation."""
         return self.observed * (~self.get_validation_origins()).astype(np.float32)
 
-    def draw_origin_weights(self) -> Floats:
+    def draw_secret_weights(self) -> Floats:
         """Return [device, origin] weights from 0.5 to 1.5 that only the device can reproduce."""
         return 1 + np.float32(0.5) * draw_private_noise(self.loads, self.loads.shape[1])
 
@@ -166,7 +166,7 @@ def stack_lags(series: Floats, lag_count: int) -> Floats:
     return stack_shifts(np.concatenate([padding, series], axis=1), lag_count)[:, ::-1]
 
 
-def draw_private_noise(secrets: Floats, count: int) -> Floats:
+def draw_private_noise(secrets: NDArray[np.generic], count: int) -> Floats:
     """Return [device, count] uniform values in [-1, 1], keyed by each device's row of `secrets`.
 
     Equal readings give equal noise, so that repeating a round reveals nothing new. Without all

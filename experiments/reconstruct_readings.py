@@ -1,0 +1,130 @@
+"""Tries to reconstruct readings from what a leaf device sends, before any merge.
+
+The observer knows the code and the models, and has the readings of half of FLEET to train decoders
+on. Decoders are scored on the other half by R^2: 1 is exact recovery, and 0 is no better than the
+fleet's mean at that time. Readings are in units of the device's scale, which is never sent.
+"""
+
+import argparse
+from contextlib import ExitStack
+from unittest.mock import patch
+
+import numpy as np
+from sklearn.ensemble import HistGradientBoostingRegressor
+from sklearn.linear_model import RidgeCV
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import QuantileTransformer
+from threadpoolctl import threadpool_limits
+
+from meshfl.clustering import encoding
+from meshfl.data.fleet import open_fleet
+from meshfl.learning import baseline
+from meshfl.learning.registry import load_model
+from meshfl.learning.signature import compute_signatures
+from meshfl.learning.training import measure_losses
+from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
+from meshfl.protocol.settings import FleetSettings
+from meshfl.report.central import build_windows, iterate_rounds
+
+# Consecutive rounds, one new reading apart, that the observer records.
+ROUND_COUNT = 24
+# Scaled loads are limited to this for scoring, so that a few peaks do not decide R^2.
+MAX_SCORED_LOAD = 5
+
+
+def measure_r_squared(estimates, targets) -> float:
+    return 1 - np.square(estimates - targets).sum() / np.square(targets).sum()
+
+
+def decode_targets(observations, targets, with_trees: bool = True) -> float:
+    """Train on even devices and score on odd ones. Arrays are [device, sample, ...]."""
+    targets = targets.clip(-MAX_SCORED_LOAD, MAX_SCORED_LOAD)
+    targets = targets - targets[::2].mean(axis=0)
+    inputs, test_inputs, outputs, test_outputs = (
+        np.concatenate(array[parity::2]) for array in (observations, targets) for parity in (0, 1)
+    )
+    normalize = QuantileTransformer(n_quantiles=50, output_distribution="normal", random_state=0)
+    decoders = [make_pipeline(normalize, RidgeCV(np.logspace(-1, 5, 7)))]
+    if with_trees:
+        decoders.append(HistGradientBoostingRegressor(early_stopping=True, random_state=0))
+    estimates = [decoder.fit(inputs, outputs).predict(test_inputs) for decoder in decoders]
+    return max(measure_r_squared(estimate, test_outputs) for estimate in estimates)
+
+
+def decode_signatures(batch, window) -> float:
+    signatures = compute_signatures(batch, 0)
+    rows = [row for row, signature in enumerate(signatures) if signature]
+    observations = encoding.decode_signatures([signatures[row] for row in rows])
+    return decode_targets(observations[:, None], window.loads[rows, None], with_trees=False)
+
+
+def decode_profiles(window) -> float:
+    """Estimate each reading from the first round's profile at its slot and the slots around it."""
+    calendar = window.calendar
+    statistics = baseline.compute_profile_statistics(window)
+    sums, weights, _ = np.split(statistics, [2 * calendar.slot_count, -3], axis=1)
+    profiles = sums.reshape(len(sums), 2, -1) / np.maximum(weights, 1e-9)[:, :, None]
+    series = calendar.unfold_grid(profiles[:, (calendar.weekdays >= 5).astype(int)])
+    series = series - series[::2].mean(axis=0)
+    steps = np.random.default_rng(0).choice(window.loads.shape[1], 48, replace=False)
+    observations = series[:, steps[:, None] + np.arange(-4, 5)]
+    return decode_targets(observations, window.loads[:, steps])
+
+
+def decode_differences(forecaster, series, step_count: int) -> list[float]:
+    """Estimate the newest reading from one round's messages, then from two rounds' difference.
+
+    The model is the same in all rounds, which is the best case for the observer.
+    """
+    messages, readings = [], []
+    for stop in range(step_count + 1, step_count + ROUND_COUNT + 2):
+        batch = slice_batch(series, slice(None), stop - WINDOW_STEPS, stop)
+        window = build_window(batch, 4, is_training=True)
+        update = forecaster.model.compute_updates(forecaster.parameters, window, 2)
+        loss = measure_losses(forecaster.predict_scaled_loads(window), window)
+        messages.append(np.column_stack([update, loss]))
+        readings.append(window.loads[:, -1])
+    messages, readings = np.stack(messages, axis=1), np.stack(readings[1:], axis=1)
+    differences = np.diff(messages, axis=1)
+    ratios = differences / (np.abs(messages[:, 1:]) + 1e-12)
+    combined = np.concatenate([messages[:, 1:], differences, ratios], axis=2)
+    return [decode_targets(messages[:, 1:], readings), decode_targets(combined, readings)]
+
+
+def draw_zeros(secrets, count):
+    return np.zeros((len(secrets), count), np.float32)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("fleet", metavar="FLEET")
+    parser.add_argument("--model", default="linear")
+    parser.add_argument("--days", type=int, nargs="+", default=[2, 7, 27])
+    parser.add_argument("--unprotected", action="store_true", help="no noise, no minimum history")
+    arguments = parser.parse_args()
+    fleet = open_fleet(arguments.fleet)
+    series = fleet.load_series(range(len(fleet.device_ids)))
+    settings = FleetSettings(fleet_id="", step_seconds=fleet.step_seconds, model=arguments.model)
+    with threadpool_limits(1), ExitStack() as stack:
+        forecaster = next(iterate_rounds(load_model(settings), build_windows([series], 4)))
+        if arguments.unprotected:
+            stack.enter_context(patch.object(baseline, "MIN_PROFILE_DAYS", 0))
+            for module in ("window", "baseline", "mlp"):
+                stack.enter_context(
+                    patch(f"meshfl.learning.{module}.draw_private_noise", draw_zeros)
+                )
+        print("days, then R^2 from: signature, profile, one update, two consecutive updates")
+        for days in arguments.days:
+            step_count = days * 86_400 // fleet.step_seconds
+            batch = slice_batch(series, slice(None), 0, step_count)
+            window = build_window(batch, 4, is_training=True)
+            scores = [
+                decode_signatures(batch, window) if days >= 2 else np.nan,
+                decode_profiles(window) if arguments.model == "linear" else np.nan,
+                *decode_differences(forecaster, series, step_count),
+            ]
+            print(days, *(f"{score:.2f}" for score in scores), flush=True)
+
+
+if __name__ == "__main__":
+    main()
