@@ -9,6 +9,8 @@ from benchmarks.promise_check.fault_log import PHASES, FaultEvent
 # From the start of a phase: time to end the fault, restart, redial, and notice a cut or a heal.
 SETTLING_SECONDS = 15
 MAX_LAG_ROUNDS = 3
+# The first new epoch after a blackout advances the number by at least this much.
+MIN_EPOCH_GAP = 500_000
 
 
 class AvailabilityChecker:
@@ -60,7 +62,7 @@ class AvailabilityChecker:
     def finish_checks(self):
         for phase, first_epochs in self._first_epochs.items():
             # One more epoch may have been decided but not yet visible.
-            old_epoch = max(first_epochs.values()) + 1
+            old_epoch = self._get_next_epoch(max(first_epochs.values()))
             for node, epoch in self._minority_epochs[phase]:
                 self._check("minority_stops", epoch <= old_epoch, phase, node, epoch, old_epoch)
             if phase.kind == "healthy" and phase in self._settled_phases:
@@ -68,6 +70,10 @@ class AvailabilityChecker:
                     version = self._saved_versions[phase].get(cluster["cluster_id"], 0)
                     is_new = cluster["round"] <= 1 and self._newest_epochs[phase] > old_epoch
                     self._check("progress", is_new or version > old_epoch, phase, cluster)
+
+    def _get_next_epoch(self, epoch):
+        observed = min((number for number in self._safety.epochs if number > epoch), default=0)
+        return observed if observed >= epoch + MIN_EPOCH_GAP else epoch + 1
 
     def _get_phase(self, time):
         return self._phases[bisect_left(self._phases, time, key=lambda phase: phase.time) - 1]

@@ -88,6 +88,7 @@ DEFECTS = {
     "stale_confirmation": build_boot(1, 1) + build_entries(events.Commit(2, "e2", "c1"), [1]),
     "epoch_decreased": build_entries(events.Commit(2, "e2", "c1"), [1]),
     "epoch_fork": build_entries(events.Commit(3, "other", "c1"), [1]),
+    "skipped_epoch": change_events(build_epoch(9), events.Propose, parent_hash="e2", gap_length=6),
     "broken_epoch_link": change_events(build_epoch(4), events.Propose, parent_hash="other"),
     "two_clusters": build_entries(events.Commit(3, "e3", "c2"), [1]),
     "unknown_cluster": change_events(build_epoch(4), events.Commit, cluster_id="c2"),

@@ -1,6 +1,7 @@
 """Rules on the epoch log: one record per number, real quorums, one cluster per device."""
 
 from collections import defaultdict
+from itertools import pairwise
 
 from pyroaring import BitMap
 
@@ -25,6 +26,7 @@ class EpochLog:
             self._entries[decide.epoch, decide.epoch_hash] = evidence.decisions.get_entry(decide)
             self._decisions[decide.epoch_hash].append(decide)
         self.hashes = dict(sorted(self._entries))
+        self._previous_numbers = {number: previous for previous, number in pairwise(self.hashes)}
         # In ascending order. An epoch is absent if its proposer's history is lost.
         self.records: dict[int, Propose] = {
             number: self._proposals[epoch_hash]
@@ -45,19 +47,29 @@ class EpochLog:
 
     def _is_formatted(self, number: int, epoch_hash: str) -> bool:
         """Return whether `init` or `recover` wrote the epoch, which then needs no votes."""
-        is_first = number - 1 not in self.hashes and epoch_hash not in self._proposals
+        is_first = number not in self._previous_numbers and epoch_hash not in self._proposals
         return is_first and number in self._evidence.start_epochs
 
+    def get_parent_number(self, number: int) -> int:
+        """Return the number that precedes `number`: a record may skip numbers after a blackout."""
+        if record := self.records.get(number):
+            return number - 1 - record.gap_length
+        return self._previous_numbers.get(number, 0)
+
     def _check_parent(self, number: int, epoch_hash: str) -> None:
-        record, parent_hash = self._proposals.get(epoch_hash), self.hashes.get(number - 1)
-        if record and parent_hash and (number - 1, record.parent_hash) not in self._entries:
-            self._findings.add_violation(
-                "P3",
-                "broken_epoch_link",
-                f"epoch {number} does not extend the committed epoch {number - 1}",
-                self._entries[number - 1, parent_hash],
-                self._evidence.proposals.get_entry(record),
-            )
+        record, previous = self._proposals.get(epoch_hash), self._previous_numbers.get(number)
+        if record is None or previous is None or previous < number - 1 - record.gap_length:
+            return
+        entries = (
+            self._entries[previous, self.hashes[previous]],
+            self._evidence.proposals.get_entry(record),
+        )
+        if previous > number - 1 - record.gap_length:
+            message = f"the committed epoch {number} skips the committed epoch {previous}"
+            self._findings.add_violation("P4", "skipped_epoch", message, *entries)
+        elif (previous, record.parent_hash) not in self._entries:
+            message = f"epoch {number} does not extend the committed epoch {previous}"
+            self._findings.add_violation("P3", "broken_epoch_link", message, *entries)
 
     def _check_decisions(self, number: int, epoch_hash: str, entry: Entry) -> None:
         for decide in self._decisions[epoch_hash]:
@@ -75,7 +87,8 @@ class EpochLog:
 
     def _check_quorum(self, decide: Decide) -> None:
         """Recount the ballot's votes, in the previous record's roster where that is known."""
-        parent = self.records.get(decide.epoch - 1)
+        record = self._proposals.get(decide.epoch_hash)
+        parent = self._proposals.get(record.parent_hash) if record else None
         roster = expand_ranges(parent.roster if parent else decide.previous_roster)
         confirmed, unconfirmed, empty = (
             self._evidence.voters[decide.epoch_hash, decide.ballot, standing] & roster

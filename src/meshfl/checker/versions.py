@@ -21,7 +21,7 @@ def check_versions(evidence: Evidence, log: EpochLog, findings: Findings) -> Non
     for use, entry in uses:
         check_committed(use, entry, evidence, log, findings)
     check_chains(evidence, log, findings)
-    check_witnesses(evidence, findings)
+    check_witnesses(evidence, log, findings)
 
 
 def get_identity(version: Serve | Save | HeadSummary) -> tuple[str, int, int, str]:
@@ -59,7 +59,7 @@ def check_chains(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
             newest[head.cluster_id] = record, head
             if old_record is not record and old_record is not last_record:
                 rule, problem = "reused_cluster_id", "reuses the identifier of a removed cluster"
-            elif not is_extension(old_head, old_record.epoch, head, record.epoch):
+            elif not is_extension(old_head, old_record, head, record):
                 rule, problem = "broken_chain", f"does not extend epoch {old_record.epoch}'s head"
             else:
                 continue
@@ -69,16 +69,19 @@ def check_chains(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
         last_record = record
 
 
-def is_extension(old: HeadSummary, old_epoch: int, new: HeadSummary, new_epoch: int) -> bool:
+def is_extension(old: HeadSummary, old_record: Propose, new: HeadSummary, record: Propose) -> bool:
     """Return whether `new` can follow `old`, at one round per epoch at most."""
     if (new.record_hash, get_identity(new)) == (old.record_hash, get_identity(old)):
         return True
     round_count = new.round - old.round
     is_linked = round_count > 1 or new.parent_hash == old.record_hash
-    return is_linked and 0 < round_count <= new.version - old_epoch and new.version <= new_epoch
+    if record.parent_hash == old_record.epoch_hash:
+        return is_linked and round_count == 1 and new.version == record.epoch
+    is_in_range = old_record.epoch + round_count <= new.version <= record.epoch
+    return is_linked and round_count > 0 and is_in_range
 
 
-def check_witnesses(evidence: Evidence, findings: Findings) -> None:
+def check_witnesses(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     """Recount each saved version's witnesses from their own Persist and Commit events."""
     memberships: dict[str | None, list[tuple[int, BitMap]]] = defaultdict(list)
     for commit, devices in evidence.commits.devices.items():
@@ -91,7 +94,7 @@ def check_witnesses(evidence: Evidence, findings: Findings) -> None:
             device
             for device in named & evidence.model_holders[save.model_hash]
             if any(
-                epoch >= save.version - 1 and device in members
+                epoch >= log.get_parent_number(save.version) and device in members
                 for epoch, members in reversed(memberships[save.cluster_id])
             )
         )
