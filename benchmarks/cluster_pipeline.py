@@ -55,9 +55,9 @@ def score_clusters(labels, clusters):
     )
 
 
-def build_adjacency(fleet):
-    count = len(fleet.device_ids)
-    links = sparse.coo_array((np.ones(len(fleet.links)), fleet.links.T), shape=(count, count))
+def build_adjacency(fleet, link_weights=1):
+    weights = np.ones(len(fleet.links)) * link_weights
+    links = sparse.coo_array((weights, fleet.links.T), shape=(len(fleet.device_ids),) * 2)
     return (links + links.T).tocsr()
 
 

@@ -1,7 +1,7 @@
 """In-network coarsening: each relay contracts the similarity graph of its subtree.
 
 Summaries are concatenated until they exceed MAX_SUPERNODES, then contracted to
-CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 28 devices.
+CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 24 devices.
 """
 
 from collections.abc import Sequence
@@ -22,12 +22,17 @@ from meshfl.clustering.encoding import (
 )
 
 MAX_SUPERNODES = 96
-CONTRACTED_SUPERNODES = 68
+CONTRACTED_SUPERNODES = 72
 # Ward's cost has exponent 1. A lower one keeps a rare group apart from a very large one.
 SIZE_EXPONENT = 0.5
 
 _SINGLETON_SUFFIX = np.array([(0, 1, 0)], SUPERNODE).tobytes()[DIMENSION:]
 _MAX_COUNT = 1 << 31
+# A pass contracts the cheaper half of the remaining edges, or this many. Costs are then updated.
+_MIN_PASS_EDGES = 8
+# Contraction is quadratic, so larger inputs are contracted in several steps.
+_MAX_INPUT_SUPERNODES = 2 * MAX_SUPERNODES + 32
+_UPPER_TRIANGLE = np.triu(np.full((_MAX_INPUT_SUPERNODES,) * 2, np.inf, np.float32))
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,8 +64,7 @@ def merge_summaries(summaries: Sequence[bytes]) -> bytes:
     limit_bytes = MAX_SUPERNODES * SUPERNODE.itemsize
     body = b""
     for summary in summaries:
-        # Contraction is quadratic, so many large inputs are folded in one at a time.
-        if len(body) + len(summary) > 2.4 * limit_bytes:
+        if len(body) + len(summary) > _MAX_INPUT_SUPERNODES * SUPERNODE.itemsize:
             body = _contract_records(body)
         body += summary[1:]
     return SUMMARY_HEADER + (_contract_records(body) if len(body) > limit_bytes else body)
@@ -101,51 +105,41 @@ def _decode_records(body: bytes, dtype: type[np.floating]) -> Supernodes:
 
 def _contract_records(body: bytes) -> bytes:
     nodes = _decode_records(body, np.float32)
-    targets = _match_supernodes(nodes.counts.copy(), nodes.centroids.copy())
-    counts = np.bincount(targets, nodes.counts)
+    while (excess := len(nodes) - CONTRACTED_SUPERNODES) > 0:
+        edge_count = min(excess, max(excess // 2, _MIN_PASS_EDGES))
+        nodes = _combine_supernodes(nodes, _select_targets(nodes, edge_count))
+    records = np.empty(len(nodes), SUPERNODE)
+    records["centroid"] = np.rint(nodes.centroids)
+    records["count"] = np.minimum(nodes.counts, _MAX_COUNT)
+    records["radii"] = np.minimum(np.rint(np.sqrt(nodes.spreads) * RADIUS_SCALE), 0xFFFF)
+    return records.tobytes()
+
+
+def _select_targets(nodes: Supernodes, edge_count: int) -> Indexes:
+    """Choose `edge_count` edges to contract. Return the resulting row of each supernode.
+
+    Each supernode has one candidate edge, its cheapest to a larger supernode. These edges form a
+    tree, in which a small supernode never connects two large ones.
+    """
+    order = np.argsort(-nodes.counts, kind="stable")
+    centroids, inverse_sizes = nodes.centroids[order], nodes.counts[order] ** -SIZE_EXPONENT
+    costs = compute_squared_distances(centroids, centroids)
+    costs /= inverse_sizes[:, None] + inverse_sizes
+    costs += _UPPER_TRIANGLE[: len(nodes), : len(nodes)]
+    nearest, parents = costs.argmin(axis=1), np.arange(len(nodes))
+    sources = costs[parents, nearest].argsort(kind="stable")[:edge_count]
+    parents[sources] = nearest[sources]
+    new_rows = (parents == np.arange(len(nodes))).cumsum() - 1
+    for _ in range(edge_count.bit_length()):
+        parents = parents[parents]
+    targets: Indexes = new_rows[parents][order.argsort()]
+    return targets
+
+
+def _combine_supernodes(nodes: Supernodes, targets: Indexes) -> Supernodes:
+    counts = np.bincount(targets, nodes.counts).astype(np.float32)
     shares = np.zeros((len(counts), len(nodes)), np.float32)
     shares[targets, np.arange(len(nodes))] = nodes.counts / counts[targets]
     centroids = shares @ nodes.centroids
     offsets = nodes.centroids - centroids[targets]
-    radii = np.sqrt(shares @ (nodes.spreads + offsets**2 @ BLOCK_MEMBERSHIP))
-    records = np.empty(len(counts), SUPERNODE)
-    records["centroid"] = np.rint(centroids)
-    records["count"] = np.minimum(counts, _MAX_COUNT)
-    records["radii"] = np.minimum(np.rint(radii * RADIUS_SCALE), 0xFFFF)
-    return records.tobytes()
-
-
-def _match_supernodes(counts: Floats, centroids: Floats) -> Indexes:
-    """Return the contracted row of each supernode. Overwrites `counts` and `centroids`.
-
-    Each pass contracts a greedy matching of the cheapest nearest-neighbor edges.
-    """
-    targets = np.arange(len(counts))
-    while (excess := len(counts) - CONTRACTED_SUPERNODES) > 0:
-        kept, removed = _select_edges(counts, centroids, excess)
-        counts[kept] += counts[removed]
-        shares = counts[removed] / counts[kept]
-        centroids[kept] += shares[:, None] * (centroids[removed] - centroids[kept])
-        is_kept = np.ones(len(counts), bool)
-        is_kept[removed] = False
-        new_rows = is_kept.cumsum() - 1
-        new_rows[removed] = new_rows[kept]
-        targets, counts, centroids = new_rows[targets], counts[is_kept], centroids[is_kept]
-    return targets
-
-
-def _select_edges(counts: Floats, centroids: Floats, limit: int) -> tuple[Indexes, Indexes]:
-    costs = compute_squared_distances(centroids, centroids)
-    inverse_sizes = counts**-SIZE_EXPONENT
-    costs /= inverse_sizes[:, None] + inverse_sizes
-    np.fill_diagonal(costs, np.inf)
-    nearest = costs.argmin(axis=1)
-    sources = costs[np.arange(len(counts)), nearest].argsort(kind="stable")[: limit + 8]
-    matched: set[int] = set()
-    edges = []
-    for edge in zip(sources.tolist(), nearest[sources].tolist(), strict=True):
-        if matched.isdisjoint(edge):
-            matched.update(edge)
-            edges.append(edge)
-    kept, removed = np.array(edges[:limit]).T
-    return kept, removed
+    return Supernodes(counts, centroids, shares @ (nodes.spreads + offsets**2 @ BLOCK_MEMBERSHIP))

@@ -181,8 +181,8 @@ class _Partitioner:
         cuts: list[tuple[SweepCut, Verdict]] = []
         # Innermost cuts first: those of a continuum, then the others in reverse order of recursion.
         # Once a cut has divided two cores, one of them represents both.
-        tried = sorted(reversed(self._cuts.values()), key=lambda entry: entry[1] == "separated")
-        for cut, verdict in tried:
+        tried = sorted(self._cuts.values(), key=lambda entry: entry[1] == "heterogeneous")
+        for cut, verdict in reversed(tried):
             if cores & set(cut.first) and (second_cores := cores & set(cut.second)):
                 cores -= second_cores
                 cuts.insert(0, (cut, verdict))

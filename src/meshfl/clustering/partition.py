@@ -97,10 +97,15 @@ def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
 
 def _is_nearly_diagonal(overlaps: Floats) -> bool:
     """Return whether old clusters (rows) and new ones (columns) agree up to a permutation."""
-    return all(
-        (table.max(axis=1) >= np.maximum(MIN_AGREEMENT * table.sum(axis=1), MIN_MEMBER_COUNT)).all()
-        for table in (overlaps, overlaps.T)
-    )
+    for table in (overlaps, overlaps.T):
+        shared, totals = table.max(axis=1), table.sum(axis=1)
+        # Fewer devices than form a cluster never justify a new partition.
+        required = np.minimum(MIN_AGREEMENT * totals, totals - MIN_MEMBER_COUNT + 1)
+        if (shared < np.maximum(required, MIN_MEMBER_COUNT)).any():
+            return False
+        if len(set(table.argmax(axis=1))) < len(table):
+            return False
+    return True
 
 
 def _inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int, int]:

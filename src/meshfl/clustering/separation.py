@@ -23,7 +23,9 @@ from meshfl.clustering.encoding import (
 # Distance between the means over the sum of the standard deviations, along Fisher's discriminant.
 # It is 1.32 for the halves of a Gaussian and 1.73 for any cut of a uniform continuum.
 MIN_GAP_RATIO = 2.1
-# Both thresholds grow by this many divided by each side's member count.
+# Distance between the means, after the discount for short histories, in units of RESOLUTION.
+MIN_DISTANCE = 1.0
+# Both thresholds are multiplied by 1 + SMALL_SAMPLE_MEMBERS * (1 / first.count + 1 / second.count).
 SMALL_SAMPLE_MEMBERS = 1.0
 # A supernode does not record the directions of its spread. Assume that each block's spread lies
 # in this many directions, one of which is the discriminant.
@@ -93,7 +95,7 @@ def measure_separation(first: Part, second: Part) -> float:
     deviations = [np.sqrt(direction @ part.covariance @ direction) for part in (first, second)]
     gap_ratio = float(direction @ offset / sum(deviations))
     margin = 1 + SMALL_SAMPLE_MEMBERS * (1 / first.count + 1 / second.count)
-    return min(gap_ratio / MIN_GAP_RATIO, distance) / margin
+    return min(gap_ratio / MIN_GAP_RATIO, distance / MIN_DISTANCE) / margin
 
 
 def measure_radius(part: Part) -> float:

@@ -1,0 +1,137 @@
+from collections import Counter
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from benchmarks.cluster_pipeline import assign_devices
+from meshfl.clustering.assignment import assign_cluster, measure_edges
+from meshfl.clustering.encoding import encode_signatures
+from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
+from tests.clustering.point_clouds import draw_groups, draw_points, summarize_fleet
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+
+def plan_fleet(signatures, previous=None):
+    return plan_partition(summarize_fleet(signatures), previous)
+
+
+def get_counts(partition):
+    decoded = decode_partition(partition)
+    return dict(zip(decoded.cluster_ids, decoded.member_counts, strict=True))
+
+
+def draw_continuum(seed):
+    points = draw_points(600, 0, seed=seed)
+    points[:, 1:5] += np.random.default_rng(0).normal(0, [1.6, 1.2, 0.8, 0.5], (600, 4))
+    return encode_signatures(points)
+
+
+@pytest.mark.parametrize(
+    "counts", [(3,), (30,), (5000,), (12, 8, 4), (5970, 30), tuple(range(40, 16, -1))]
+)
+def test_cluster_count_is_found(counts):
+    signatures = draw_groups(*counts)
+    partition = plan_fleet(signatures)
+    assert decode_partition(partition).member_counts == counts
+    assert Counter(assign_devices(partition, signatures)) == get_counts(partition)
+    assert len(partition) <= 6200
+
+
+def test_two_devices_give_no_partition():
+    assert plan_fleet(draw_groups(2)) is None
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_small_fleet_clusters_have_a_spare_member(seed):
+    signatures = draw_groups(*np.random.default_rng(seed).integers(1, 7, 8), seed=seed)
+    partition = plan_fleet(signatures)
+    actual_counts = Counter(assign_devices(partition, signatures))
+    assert actual_counts == get_counts(partition)
+    assert min(actual_counts.values()) >= 4
+    assert plan_fleet(signatures, partition) is None
+
+
+@pytest.mark.parametrize("count", [200, 5000])
+def test_elongated_group_is_not_split(count):
+    points = draw_points(count, 0, deviation=0.02)
+    points[:, 1] += np.random.default_rng(0).uniform(-2, 2, count)
+    assert get_counts(plan_fleet(encode_signatures(points))) == {"c1": count}
+
+
+def test_heterogeneous_continuum_is_cut_once():
+    partition = plan_fleet(draw_continuum(0))
+    actual_counts = Counter(assign_devices(partition, draw_continuum(0)))
+    assert 2 <= len(actual_counts) <= 8
+    assert actual_counts == pytest.approx(get_counts(partition), rel=0.2)
+    assert "heterogeneous" in {cut.verdict for cut in decode_partition(partition).certificates}
+    assert plan_fleet(draw_continuum(1), partition) is None
+
+
+def test_certificates_satisfy_the_cheeger_inequality():
+    certificates = decode_partition(plan_fleet(draw_groups(300, 200, 100, 50))).certificates
+    assert Counter(cut.verdict for cut in certificates) == {"separated": 3, "rejected": 4}
+    assert sum(certificates[0].member_counts) == 650
+    for cut in certificates:
+        assert 0 <= cut.lower_bound <= cut.conductance <= cut.upper_bound
+        assert (cut.conductance < 0.01) == (cut.verdict == "separated")
+
+
+def test_moves_between_clusters_keep_the_partition():
+    previous = plan_fleet(draw_groups(300, 200, 100))
+    assert plan_fleet(draw_groups(150, 350, 100, seed=1), previous) is None
+
+
+def test_identifiers_are_kept_and_never_reused():
+    first = plan_fleet(draw_groups(300, 200, 100))
+    second = plan_fleet(draw_groups(200, 400), first)
+    assert get_counts(second) == {"c1": 200, "c2": 400}
+    third = plan_fleet(draw_groups(200, 390, 10), second)
+    assert get_counts(third) == {"c1": 200, "c2": 390, "c4": 10}
+
+
+def test_cluster_with_two_members_left_is_dissolved():
+    previous = plan_fleet(draw_groups(12, 9, 5))
+    assert plan_fleet(draw_groups(12, 9, 3), previous) is None
+    assert get_counts(plan_fleet(draw_groups(12, 9, 2), previous)).keys() == {"c1", "c2"}
+
+
+def test_prefix_applies_to_present_and_future_clusters():
+    renamed = rename_clusters(plan_fleet(draw_groups(30, 20)), "g7-")
+    assert decode_partition(renamed).cluster_ids == ("g7-1", "g7-2")
+    assert get_counts(plan_fleet(draw_groups(30, 20, 10), renamed))["g7-3"] == 10
+
+
+def test_assignment_has_hysteresis_and_flags_outliers():
+    partition = plan_fleet(draw_groups(300, 200))
+    first, second, third = (draw_points(1, axis, deviation=0) for axis in range(3))
+    near_tie, moved, novel = encode_signatures(
+        np.vstack([0.47 * first + 0.53 * second, second, third])
+    )
+    assert assign_cluster(partition, near_tie, "c1")[0] == "c1"
+    assert assign_cluster(partition, near_tie, "c2")[0] == "c2"
+    for current in ("c1", "dissolved", None):
+        assert assign_cluster(partition, moved, current) == ("c2", False)
+    assert assign_cluster(partition, novel, None)[1]
+
+
+def test_edges_within_the_cluster_carry_the_weight():
+    signatures = draw_groups(30, 20)
+    partition, neighbors = plan_fleet(signatures), [signatures[row] for row in (1, 40, 2)]
+    cut_weight, volume, positions = measure_edges(partition, signatures[0], "c1", neighbors)
+    assert positions == [0, 2]
+    assert 0 < cut_weight < 0.05 * volume
+    assert measure_edges(partition, signatures[0], "c1", []) == (0, 0, [])
+
+
+def test_corrupt_partition_raises_only_value_error():
+    signatures = draw_groups(4, 4)
+    partition = plan_fleet(signatures)
+    for offset in range(len(partition)):
+        with pytest.raises(ValueError, match="expected a partition"):
+            decode_partition(partition[:offset])
+        corrupt = partition[:offset] + b"\x7f" + partition[offset + 1 :]
+        with suppress(ValueError):
+            cluster_id, _ = assign_cluster(corrupt, signatures[0], "c2")
+            assert cluster_id in decode_partition(corrupt).cluster_ids

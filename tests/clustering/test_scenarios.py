@@ -1,0 +1,24 @@
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_clusters
+from benchmarks.cluster_quality import STATIC_SCENARIOS, run_case
+from meshfl.data.synthetic import generate_fleet
+from meshfl.learning.signature import compute_signatures
+
+
+@pytest.mark.parametrize("device_count", [200, 1000])
+@pytest.mark.parametrize("scenario", sorted(set(STATIC_SCENARIOS) - {"overlapping"}))
+def test_separable_groups_are_found(scenario, device_count):
+    score, _ = run_case(scenario, device_count, seed=7)
+    assert score.is_passed, score
+
+
+def test_groups_are_found_in_hourly_readings(tmp_path):
+    fleet = generate_fleet(tmp_path, 400)
+    batch = fleet.load_series(range(400))
+    values = batch.values.reshape(400, -1, 4).mean(axis=2)
+    hourly = replace(batch, values=values, first_step=batch.first_step // 4, step_seconds=3600)
+    clusters = cluster_devices(build_tree(fleet), compute_signatures(hourly, 0))
+    assert score_clusters(fleet.load_labels(), clusters).is_passed
