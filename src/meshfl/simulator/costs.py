@@ -11,11 +11,11 @@ SLICE_SECONDS = 20e-6
 # Encoding, decoding and merging one message.
 MESSAGE_SECONDS = 10e-6
 # Per device.
-SIGNATURE_SECONDS = 1000e-6
-UPDATE_SECONDS = 300e-6
+SIGNATURE_SECONDS = 400e-6
+UPDATE_SECONDS = 500e-6
 REFINE_SECONDS = 20e-6
 # Per device and model.
-SCORE_SECONDS = 100e-6
+SCORE_SECONDS = 250e-6
 
 
 class MeteredWorkload:
