@@ -10,6 +10,7 @@ import typer
 from msgspec import json
 
 from meshfl.cli import options
+from meshfl.errors import InputError
 
 EXIT_INTERRUPTED = 130
 
@@ -32,6 +33,9 @@ def run_simulate(
     assignments: options.SetOption = None,
     churn: options.ChurnOption = 0.0,
     faults: options.FaultsOption = None,
+    random_faults: Annotated[
+        bool, typer.Option("--random-faults", help="Apply a fault schedule drawn from --seed.")
+    ] = False,
     replay: options.ReplayOption = 0,
     report: options.ReportOption = None,
     predictions: options.PredictionsOption = None,
@@ -55,10 +59,11 @@ def run_simulate(
 ) -> None:
     """Run the protocol on a seeded virtual clock, until --rounds or Ctrl-C."""
     from meshfl.data.fleet import open_fleet
-    from meshfl.faults.schedule import FaultSchedule, load_schedule
+    from meshfl.faults.random_schedule import select_schedule
+    from meshfl.report.held_out import count_training_steps
     from meshfl.report.progress import ProgressDisplay
     from meshfl.report.summary import format_summary, write_outputs
-    from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
+    from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
     from meshfl.simulator.plan import SimulationOptions
     from meshfl.simulator.profiles import get_link_profile
 
@@ -72,12 +77,20 @@ def run_simulate(
         f"simulation-{seed}", fleet.step_seconds, fleet.time_zone, seed=seed, **defaults
     )
     options.check_outputs(settings, report, predictions, html)
+    if settings.train_fraction < 1 and (report or predictions or html):
+        count_training_steps(fleet, settings)
+    if settings.train_fraction == 1 and replay:
+        raise InputError("--replay needs readings to reveal: use a --train-fraction below 1")
+    device_count = len(fleet.device_ids)
+    nodes = nodes or choose_node_count(device_count)
+    random_seed = seed if random_faults else None
+    interval_seconds = settings.round_interval_seconds
     simulation_options = SimulationOptions(
         seed,
         get_link_profile(link_profile),
-        load_schedule(faults) if faults else FaultSchedule(),
+        select_schedule(faults, random_seed, device_count, nodes, interval_seconds, rounds),
         churn,
-        workers or choose_worker_count(len(fleet.device_ids)),
+        workers or choose_worker_count(device_count),
         capture,
     )
     simulation = FleetSimulation(

@@ -6,19 +6,48 @@ have left for good count like old disks, because a blackout needs three quarters
 """
 
 from collections.abc import Callable
+from pathlib import Path
 from random import Random
 from typing import Any, get_args
 
+from meshfl.errors import InputError
 from meshfl.faults import schedule
-from meshfl.faults.schedule import Disk, Fault, FaultSchedule, Phase, Role, Targets
+from meshfl.faults.schedule import Disk, Fault, FaultSchedule, Phase, Role, Targets, load_schedule
 from meshfl.faults.targets import RECOVERY_TOLERANCE
 
 MAX_FAULT_COUNT = 8
+# Time scale for a run with back-to-back rounds, and length of an open-ended run.
+MIN_ROUND_SECONDS = 1.0
+DEFAULT_ROUND_COUNT = 20
 SINGLE_NODE_ROLES: tuple[Role, ...] = ("proposer", "proposer", "witness", "bridge", "random")
 DISK_DAMAGE: dict[Disk, float] = {"same": 0.0, "old": 1.0, "empty": 0.5, "corrupt": 0.5}
 # Shares of the roster. The remainder of the quarter is available for replaced disks.
 MAX_REPLACED_FRACTION = 0.05
 MAX_DAMAGE = 0.25 - RECOVERY_TOLERANCE
+
+
+def select_schedule(
+    path: Path | None,
+    random_seed: int | None,
+    device_count: int,
+    node_count: int,
+    round_interval_seconds: float,
+    rounds: int | None,
+) -> FaultSchedule:
+    """Return the checked schedule for --faults or --random-faults; empty with neither."""
+    if random_seed is None:
+        loaded = load_schedule(path) if path else FaultSchedule()
+        loaded.check_targets(node_count, device_count)
+        return loaded
+    if path:
+        raise InputError("give either --faults or --random-faults, not both")
+    return draw_schedule(
+        random_seed,
+        device_count,
+        node_count,
+        round_seconds=max(round_interval_seconds, MIN_ROUND_SECONDS),
+        round_count=max((rounds or DEFAULT_ROUND_COUNT) // 2, 1),
+    )
 
 
 def draw_schedule(
