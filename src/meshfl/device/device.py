@@ -149,9 +149,12 @@ class Device:
         if beacon.head_epoch > replica.acceptor.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)
 
-    def _handle_head_transfer(self, _: int, transfer: messages.HeadTransfer) -> None:
+    def _handle_head_transfer(self, source: int, transfer: messages.HeadTransfer) -> None:
         self.replica.head_source = NO_DEVICE
         self.commit_bundle(transfer.bundle)
+        if source != self.waves.parent and (model_hash := self.replica.get_missing_model_hash()):
+            # The parent, if there is one, may be as far behind as this device was.
+            self.port.send(source, messages.ModelRequest(model_hash))
         self.responder.resume()
         self.responder.continue_catch_up()
 

@@ -123,11 +123,16 @@ class Replica:
         self._port.record(Serve(head.cluster_id, head.version, head.round, head.model_hash.hex()))
         return True
 
-    def request_head_model(self) -> None:
+    def get_missing_model_hash(self) -> bytes | None:
         if self._membership.cluster_mask:
             head = self.acceptor.head.record.clusters[self._membership.position].head
             if head.model_hash and head.model_hash not in self._models.models:
-                self._models.request_model(head.model_hash)
+                return head.model_hash
+        return None
+
+    def request_head_model(self) -> None:
+        if model_hash := self.get_missing_model_hash():
+            self._models.request_model(model_hash)
 
     def request_head(self, neighbor: int) -> None:
         self.head_source = neighbor

@@ -111,6 +111,8 @@ class Tree:
                 self._handle_higher_tree(source, beacon)
             return
         waves = self._waves
+        if source in waves.children and beacon.serial <= waves.children[source].serial:
+            return
         self.neighbor_depths[source] = depth = beacon.depth
         if self.depth == DETACHED:
             if beacon.parent == self._port.index:
@@ -183,6 +185,7 @@ class Tree:
             waves.reply_if_complete()
         else:
             waves.wake_root()
+            self._schedule_join_retry(waves.get_repair_seconds())
 
     def _rejoin(self, parent: int, sequence: int) -> None:
         if sequence == self._waves.sequence:
@@ -202,7 +205,7 @@ class Tree:
         self.depth = self.neighbor_depths[parent] + 1
         self._waves.parent = parent
         self._port.multicast(self.neighbor_depths, self._build_beacon())
-        self._waves.participant.handle_parent_change()
+        self._handle_parent_change()
 
     def _switch_to_backup(self, excluded: tuple[int, ...]) -> bool:
         index = self._port.index
@@ -218,8 +221,24 @@ class Tree:
         waves = self._waves
         former_parent, waves.parent = waves.parent, min(backups)[2]
         self._port.multicast((waves.parent, former_parent), self._build_beacon())
-        waves.participant.handle_parent_change()
+        self._handle_parent_change()
         return True
+
+    def _handle_parent_change(self) -> None:
+        self._schedule_join_retry(self._waves.get_repair_seconds())
+        self._waves.participant.handle_parent_change()
+
+    def _schedule_join_retry(self, delay_seconds: float) -> None:
+        """Repeat the beacon after a move, with backoff, until a wave arrives."""
+        waves = self._waves
+        position = self.tree_id, waves.parent, waves.sequence
+
+        def repeat_join() -> None:
+            if position == (self.tree_id, waves.parent, waves.sequence):
+                self._port.multicast((waves.parent, *waves.children), self._build_beacon())
+                self._schedule_join_retry(2 * delay_seconds)
+
+        self._port.call_later(delay_seconds, repeat_join)
 
     def _find_shallowest_neighbor(self) -> int | None:
         children = self._waves.children
@@ -231,6 +250,9 @@ class Tree:
         self.depth = DETACHED
         self._detach_count += 1
         waves = self._waves
+        self.neighbor_depths |= dict.fromkeys(
+            waves.children.keys() & self.neighbor_depths, DETACHED
+        )
         waves.reset(NO_DEVICE, waves.sequence)
         self._port.multicast(self.neighbor_depths, self._build_beacon())
         self._port.call_later(
@@ -284,4 +306,5 @@ class Tree:
             self._listener.get_head().number,
             *waves.measure_subtree(),
             waves.is_open,
+            waves.take_serial(),
         )

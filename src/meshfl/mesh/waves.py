@@ -166,8 +166,9 @@ class Waves:
     def release_parent(self, source: int, wave_id: int) -> None:
         """Tell `source` not to wait for this device in wave `wave_id`, unless a reply is due."""
         if wave_id != self.wave_id or not self.is_open:
-            self._serial += 1
-            self._port.send(source, Reply(wave_id, self._serial, True, *self.measure_subtree()))
+            self._port.send(
+                source, Reply(wave_id, self.take_serial(), True, *self.measure_subtree())
+            )
 
     def add_child(self, child: int, beacon: Beacon) -> None:
         self.children[child] = beacon
@@ -223,6 +224,10 @@ class Waves:
             if child.height >= height:
                 height = child.height + 1
         return device_count, height, cluster_mask
+
+    def take_serial(self) -> int:
+        self._serial += 1
+        return self._serial
 
     def get_repair_seconds(self) -> float:
         return max(MIN_REPAIR_SECONDS, REPAIR_HOP_COUNT * self.hop_seconds)

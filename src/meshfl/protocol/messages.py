@@ -41,6 +41,8 @@ class Beacon(WireStruct, frozen=True, tag=1):
     cluster_mask: ClusterMask
     # The sender still owes a reply to wave `sequence`.
     is_pending: bool
+    # From the same counter as Reply.serial, so that a late beacon cannot remove a child.
+    serial: int
 
 
 class Shed(WireStruct, frozen=True, tag=2):

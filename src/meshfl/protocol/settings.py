@@ -26,7 +26,7 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     # Pairwise averaging steps in a round, before the exact sum.
     gossip_steps: Annotated[int, Meta(ge=0)] = 1
     # Each cluster tries other clusters' models once in this many rounds; 0 disables the exchange.
-    exchange_interval_rounds: Annotated[int, Meta(ge=0)] = 4
+    exchange_interval_rounds: Annotated[int, Meta(ge=0)] = 16
     # A voter that answers no wave for this long leaves the roster. A shorter timeout tolerates
     # faster permanent churn; a longer one changes the roster less often during cuts.
     eviction_timeout_seconds: Annotated[float, Meta(gt=0)] = 1800.0
