@@ -27,7 +27,7 @@ from meshfl.protocol.status import DeviceStatus
 from meshfl.protocol.workload import Workload
 
 # Events per call of advance. Fewer pass a wave to other nodes sooner, at more system calls.
-SLICE_EVENT_COUNT = 1000
+SLICE_EVENT_COUNT = 300
 _BOOT_NONCE_BITS = 62
 _DEVICE_ERRORS = (ConflictError, ValueError, msgspec.DecodeError)
 
@@ -113,7 +113,8 @@ class Host:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._router.inbox or self._completions or self._jobs.batches)
+        router = self._router
+        return bool(router.inbox or router.urgent_inbox or self._completions or self._jobs.batches)
 
     @property
     def next_deadline(self) -> float | None:
@@ -247,10 +248,10 @@ class Host:
         self._recorder.flush_entries()
 
     def _deliver_messages(self, budget: int) -> int:
-        inbox, devices = self._router.inbox, self._devices
-        while inbox and budget:
+        urgent_inbox, inbox, devices = self._router.urgent_inbox, self._router.inbox, self._devices
+        while budget and (queue := urgent_inbox or inbox):
             budget -= 1
-            source, target, message = inbox.popleft()
+            source, target, message = queue.popleft()
             if target in devices:
                 try:
                     devices[target].receive_message(source, message)
