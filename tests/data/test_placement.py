@@ -31,6 +31,14 @@ def test_specs_describe_the_same_mesh():
     assert links == expected
 
 
+def test_single_device_nodes_follow_the_rows_while_indexes_follow_the_mesh():
+    placement = plan_placement(build_topology(300), range(300))
+    specs = [spec for node in range(300) for spec in placement.build_specs(node)]
+    assert [spec.device_id for spec in specs] == [f"d{row}" for row in range(300)]
+    assert placement.get_nodes([spec.index for spec in specs]).tolist() == list(range(300))
+    assert np.mean([spec.index + 1 in spec.neighbors for spec in specs]) > 0.85
+
+
 @pytest.mark.parametrize("has_positions", [True, False])
 def test_regions_are_compact_and_consecutive_indexes_are_neighbors(has_positions):
     placement = plan_placement(build_topology(10_000, has_positions=has_positions), range(50))

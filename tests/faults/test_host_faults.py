@@ -75,9 +75,10 @@ def test_clock_is_continuous_across_rate_changes_and_jumps_once():
     assert clock.get_reference_time(181) == 21
 
 
-def test_replay_catches_up_with_skipped_epochs():
+def test_replay_catches_up_with_missed_epochs_and_ignores_gaps():
     revealed = []
     replay = Replay(revealed.append, 96)
-    for number in (-1, 1, 2, 2, 5):
-        replay.advance(SimpleNamespace(number=number))
-    assert revealed == [96, 288]
+    for number, skipped_count in ((-1, 0), (1, 0), (2, 0), (2, 0), (5, 0), (1006, 1000)):
+        record = SimpleNamespace(skipped_count=skipped_count)
+        replay.advance(SimpleNamespace(number=number, record=record))
+    assert revealed == [96, 288, 96]

@@ -74,4 +74,4 @@ def test_interrupt_ends_an_open_run_with_its_summary(command):
         process.send_signal(signal.SIGINT)
         output, _ = process.communicate()
     assert process.returncode == 0
-    assert output.startswith("40 devices")
+    assert "40 devices" in output

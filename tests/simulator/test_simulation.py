@@ -134,27 +134,30 @@ def test_durability_check_finds_a_missing_model():
 
 @pytest.mark.parametrize("is_proposer", [False, True])
 def test_device_cut_off_for_100_rounds_serves_the_head_within_one_round(is_proposer):
-    # With one device on each node, a node's number is its device's index.
     with create_simulation(LightFleet(12, 12, group_count=1, mean_degree=8)) as simulation:
-        by_rank = simulation.plan.placement.election_ranks.argsort().tolist()
-        device, other = by_rank[0 if is_proposer else -1], by_rank[1]
+        placement = simulation.plan.placement
+        by_rank = placement.get_nodes(placement.election_ranks.argsort()).tolist()
+        isolated, other = by_rank[0 if is_proposer else -1], by_rank[1]
 
-        def get_round(index):
-            return simulation.get_statuses()[index].serving.round
+        def get_status(node):
+            return simulation.get_statuses()[placement.node_ranges[node].start]
 
-        run_until_epoch(simulation, device, 5)
+        def get_round(node):
+            return get_status(node).serving.round
+
+        run_until_epoch(simulation, isolated, 5)
         simulation.run_for(0.5)
-        pairs = [pair for peer in range(12) for pair in ((device, peer), (peer, device))]
+        pairs = [pair for peer in range(12) for pair in ((isolated, peer), (peer, isolated))]
         simulation.apply_action(SetCuts(frozenset(pairs)))
-        cut_round = get_round(device)
+        cut_round = get_round(isolated)
         run_until_epoch(simulation, other, 107)
         head_round, head_epoch = get_round(other), get_epoch(simulation, other)
-        assert get_round(device) == cut_round <= head_round - 100
-        assert simulation.get_statuses()[device].state == "paused"
+        assert get_round(isolated) == cut_round <= head_round - 100
+        assert get_status(isolated).state == "paused"
 
         simulation.apply_action(SetCuts(frozenset()))
         run_until_epoch(simulation, other, head_epoch + 1)
-        assert get_round(device) >= head_round
+        assert get_round(isolated) >= head_round
     assert verify_entries(simulation.entries, assume_complete=True).passed
 
 

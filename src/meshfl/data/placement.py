@@ -41,6 +41,7 @@ class Placement:
     # Fleet row of each index.
     rows: Integers
     device_ids: list[str]
+    device_nodes: Integers
     node_ranges: list[range]
     failure_domains: tuple[int, ...]
     election_ranks: Integers
@@ -59,7 +60,7 @@ class Placement:
 
     def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
         """Return the node that hosts each of `indexes`."""
-        return np.searchsorted([hosted.stop for hosted in self.node_ranges], indexes, side="right")
+        return self.device_nodes.take(indexes)
 
     def get_peer_nodes(self, node: int) -> list[int]:
         """Return the other nodes that host a mesh neighbor of one of the node's devices."""
@@ -74,7 +75,10 @@ class Placement:
 
 
 def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement:
-    """Divide the mesh into one compact region of equal size per entry of `failure_domains`."""
+    """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
+
+    With one device per node, the nodes are the sensors themselves, so node i hosts row i.
+    """
     device_count, node_count = len(fleet.device_ids), len(failure_domains)
     if device_count > MAX_DEVICE_COUNT:
         raise InputError(f"the fleet has {device_count} devices; the limit is {MAX_DEVICE_COUNT}")
@@ -88,15 +92,20 @@ def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement
     if coordinates is None or not np.isfinite(coordinates).all() or not coordinates.std(0).any():
         coordinates = _embed_graph(links, device_count)
     boundaries = [device_count * node // node_count for node in range(node_count + 1)]
-    rows = _order_regions(coordinates, np.arange(device_count), boundaries)
+    cuts = [0, device_count] if node_count == device_count else boundaries
+    rows = _order_regions(coordinates, np.arange(device_count), cuts)
     graph = _build_graph(np.argsort(rows)[links], device_count)
     device_ids = fleet.device_ids
+    region_nodes = rows if node_count == device_count else np.arange(node_count)
+    regions = [range(start, stop) for start, stop in pairwise(boundaries)]
+    device_nodes = np.repeat(region_nodes, np.diff(boundaries))
     return Placement(
         rows=rows,
         device_ids=[device_ids[row] for row in rows.tolist()],
-        node_ranges=[range(start, stop) for start, stop in pairwise(boundaries)],
+        device_nodes=device_nodes,
+        node_ranges=[regions[region] for region in np.argsort(region_nodes)],
         failure_domains=tuple(failure_domains),
-        election_ranks=_rank_candidates(graph, np.repeat(failure_domains, np.diff(boundaries))),
+        election_ranks=_rank_candidates(graph, np.take(failure_domains, device_nodes)),
         neighbor_offsets=graph.indptr,
         neighbor_indexes=graph.indices,
     )
