@@ -32,7 +32,7 @@ from meshfl.data.synthetic import generate_fleet
 from meshfl.learning.signature import compute_signatures
 
 # Seeds below this were used for tuning.
-FIRST_SEED = 1000
+FIRST_SEED = 2000
 
 
 def compute_dense_errors(batch):
@@ -93,7 +93,7 @@ VARIANTS = {
     },
     "no distance condition": ("clustering.separation.MIN_DISTANCE", 1e-9),
     "no uncertainty discount": ("clustering.separation.UNCERTAINTY_GAINS", {}),
-    "no small-sample margin": ("clustering.separation.SMALL_SAMPLE_MEMBERS", 0),
+    "no near-neighbor prior": ("clustering.separation.PRIOR_MEMBERS", 0),
     "no whitening": ("clustering.separation.np.linalg.solve", lambda _, offset: offset),
     "no supernode spread": ("clustering.separation.BLOCK_RANK", np.inf),
     "gap ratio 1.8": ("clustering.separation.MIN_GAP_RATIO", 1.8),

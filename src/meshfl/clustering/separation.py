@@ -25,8 +25,9 @@ from meshfl.clustering.encoding import (
 MIN_GAP_RATIO = 2.1
 # Distance between the means, after the discount for short histories, in units of RESOLUTION.
 MIN_DISTANCE = 1.0
-# Both thresholds are multiplied by 1 + SMALL_SAMPLE_MEMBERS * (1 / first.count + 1 / second.count).
-SMALL_SAMPLE_MEMBERS = 1.0
+# Weight, in members, of the variation between near neighbors in a part's covariance. A few members
+# always have a gap in some of the many directions.
+PRIOR_MEMBERS = 2.0
 # A supernode does not record the directions of its spread. Assume that each block's spread lies
 # in this many directions, one of which is the discriminant.
 BLOCK_RANK = 2.0
@@ -63,7 +64,6 @@ class PartBuilder:
         np.fill_diagonal(distances, np.inf)
         offsets = nodes.centroids - nodes.centroids[distances.argmin(axis=1)]
         local = nodes.spreads + offsets**2 @ BLOCK_MEMBERSHIP / (2 * nodes.counts[:, None])
-        # A few members say little about their own spread; variation between near neighbors does.
         self._prior_spreads = (local + np.median(local, axis=0)) / 2
 
     def build_part(self, rows: Indexes) -> Part:
@@ -77,7 +77,7 @@ class PartBuilder:
         variances = (
             within / BLOCK_RANK
             + between / _BLOCK_SIZES * SHRINKAGE_SUPERNODES / len(rows)
-            + shares @ self._prior_spreads[rows] / count
+            + shares @ self._prior_spreads[rows] * PRIOR_MEMBERS / count
         )
         covariance += np.diag(_BEHAVIOR_MEMBERSHIP @ variances + MIN_DEVIATION**2)
         return Part(rows, count, mean, covariance, between + within)
@@ -94,8 +94,8 @@ def measure_separation(first: Part, second: Part) -> float:
     direction = np.linalg.solve(first.covariance + second.covariance, offset)
     deviations = [np.sqrt(direction @ part.covariance @ direction) for part in (first, second)]
     gap_ratio = float(direction @ offset / sum(deviations))
-    margin = 1 + SMALL_SAMPLE_MEMBERS * (1 / first.count + 1 / second.count)
-    return min(gap_ratio / MIN_GAP_RATIO, distance / MIN_DISTANCE) / margin
+    required_distance = MIN_DISTANCE * (1 + 1 / min(first.count, second.count))
+    return min(gap_ratio / MIN_GAP_RATIO, distance / required_distance)
 
 
 def measure_radius(part: Part) -> float:
