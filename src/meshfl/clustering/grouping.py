@@ -4,7 +4,7 @@
    that fail the separation test are joined, so a cut through a group is undone.
 2. If the largest group is too heterogeneous for one model, the fleet is a continuum, as real
    meters are. It is then cut further, without density valleys.
-3. The supernodes of parts that are too small join the nearest cluster.
+3. Parts that are too small are dropped, and each supernode joins the nearest remaining one.
 """
 
 from dataclasses import dataclass
@@ -16,7 +16,13 @@ import numpy as np
 from meshfl.clustering.certificates import CutCertificate, Verdict, build_certificate
 from meshfl.clustering.coarsening import Supernodes, compute_squared_distances
 from meshfl.clustering.encoding import MAX_UNCERTAINTY, RESOLUTION, UNCERTAINTY_INDEX, Indexes
-from meshfl.clustering.separation import Part, PartBuilder, measure_radius, measure_separation
+from meshfl.clustering.separation import (
+    Part,
+    PartBuilder,
+    classify_supernodes,
+    measure_radius,
+    measure_separation,
+)
 from meshfl.clustering.spectral import SweepCut, build_graph, build_mass_graph, find_sweep_cut
 
 # A version is saved on three members.
@@ -81,7 +87,8 @@ class _Partitioner:
         if self._device_count < SMALL_FLEET_DEVICES:
             self._add_spare_members(parts)
         parts = sorted(parts, key=_get_count, reverse=True)[:MAX_CLUSTER_COUNT]
-        return Grouping(self._label_supernodes(parts), is_continuum, self._certify_cuts(parts))
+        labels = self._label_supernodes(parts, is_continuum)
+        return Grouping(labels, is_continuum, self._certify_cuts(parts))
 
     def _split_at_valleys(self, rows: Indexes, hysteresis: float) -> list[Part]:
         @cache
@@ -162,7 +169,12 @@ class _Partitioner:
         counts = self._nodes.counts * (self._previous.labels == self._find_previous_label(part))
         return bool(2 * counts[part.rows].sum() > counts.sum())
 
-    def _label_supernodes(self, parts: list[Part]) -> Indexes:
+    def _label_supernodes(self, parts: list[Part], is_continuum: bool) -> Indexes:
+        if not is_continuum and self._device_count >= SMALL_FLEET_DEVICES:
+            # Each part is one group. Reclassifying corrects joins made on a few members' evidence.
+            refined = classify_supernodes(self._nodes, parts)
+            if np.bincount(refined, self._nodes.counts, len(parts)).min() >= MIN_MEMBER_COUNT:
+                return refined
         rows = np.concatenate([part.rows for part in parts])
         part_labels = np.repeat(np.arange(len(parts)), [len(part.rows) for part in parts])
         distances = compute_squared_distances(self._nodes.centroids, self._nodes.centroids[rows])

@@ -103,6 +103,15 @@ def measure_radius(part: Part) -> float:
     return _discount_distance(part.spreads, part.mean[UNCERTAINTY_INDEX], 0.0)
 
 
+def classify_supernodes(nodes: Supernodes, parts: list[Part]) -> Indexes:
+    """Return the position of the nearest part for each supernode, under the pooled covariance."""
+    means = np.array([part.mean[_BEHAVIOR] for part in parts])
+    weights = np.linalg.inv(np.mean([part.covariance for part in parts], axis=0)) @ means.T
+    scores = nodes.centroids[:, _BEHAVIOR] @ weights - np.vecdot(means, weights.T) / 2
+    labels: Indexes = scores.argmax(axis=1)
+    return labels
+
+
 def _discount_distance(block_squares: Floats, uncertainty: float, imbalance: float) -> float:
     gains = np.array([UNCERTAINTY_GAINS.get(name, 0.0) for name in BLOCK_SIZES])
     scales = RESOLUTION**2 + (gains * uncertainty) ** 2 + (IMBALANCE_GAIN * imbalance) ** 2
