@@ -10,8 +10,8 @@ probe therefore posts a conflicting load: 409 proves that the reading survived, 
 
 import argparse
 import asyncio
-import gzip
 import hashlib
+import lzma
 import signal
 import ssl
 import time
@@ -28,6 +28,7 @@ from benchmarks.promise_check.record import Exchange
 REQUEST_TIMEOUT_SECONDS = 5
 POLL_INTERVAL_SECONDS = 0.25
 WRITERS_PER_NODE = 2
+PROBES_PER_WRITER = 5
 READING_INTERVAL = timedelta(minutes=15)
 
 
@@ -104,7 +105,11 @@ class LoadClient:
             reading = pending.setdefault(device_id, draw_reading(device_id, forecast))
             if await self._send_request(node, "post", "devices/{}/readings", device_id, [reading]):
                 acknowledged.append((device_id, pending.pop(device_id)))
-        for device_id, reading in acknowledged:
+        queue = iter(acknowledged)
+        await asyncio.gather(*(self._probe_readings(node, queue) for _ in range(PROBES_PER_WRITER)))
+
+    async def _probe_readings(self, node, queue):
+        for device_id, reading in queue:
             conflicting = [reading | {"load_kw": reading["load_kw"] + random.uniform(1, 1000)}]
             await self._send_request(node, "probe", "devices/{}/readings", device_id, conflicting)
 
@@ -129,7 +134,7 @@ async def record_load(arguments):
         timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
     )
     async with session:
-        with gzip.open(arguments.record_path, "wb", compresslevel=6) as record_file:
+        with lzma.open(arguments.record_path, "wb", preset=1) as record_file:
             client = LoadClient(session, arguments.urls, record_file, arguments.posts_per_second)
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, client.should_stop.set)
             await client.run_load()

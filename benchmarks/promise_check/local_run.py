@@ -69,7 +69,7 @@ class LocalNodes:
 def run_load(directory, fault_count, random):
     urls = [node["api_url"] for node in json.loads((directory / "state/nodes.json").read_text())]
     command = [sys.executable, "-m", "benchmarks.promise_check.load_client"]
-    client = subprocess.Popen([*command, directory / "record.gz", *urls])
+    client = subprocess.Popen([*command, directory / "requests.record", *urls])
     nodes = LocalNodes(directory)
     try:
         for name in NODE_NAMES:
@@ -105,7 +105,7 @@ def main():
     ):
         subprocess.run([sys.executable, "-m", "meshfl", *command], check=True)
     run_load(directory, arguments.faults, Random(arguments.seed))
-    results = check_record(read_record(directory / "record.gz"), read_events(directory))
+    results = check_record(read_record(directory / "requests.record"), read_events(directory))
     sys.exit(results.get_exit_code())
 
 

@@ -1,6 +1,6 @@
-"""The record of a run: gzip-compressed JSON lines, one per request, in order of completion."""
+"""The record of a run: xz-compressed JSON lines, one per request, in order of completion."""
 
-import gzip
+import lzma
 from typing import Any
 
 import msgspec
@@ -24,5 +24,5 @@ class Exchange(msgspec.Struct, omit_defaults=True):
 
 
 def read_record(path):
-    with gzip.open(path) as file:
+    with lzma.open(path) as file:
         yield from map(msgspec.json.Decoder(Exchange).decode, file)
