@@ -40,7 +40,7 @@ def run_faults(tmp_path, uniform_fleet):
             run_until(lambda: driver.injector.is_finished)
             end_time = time.time()
             run_until(lambda: observer.connected_count == 60)
-            last_round = observer.epoch + 2
+            last_round = observer.heads[0].round + 3
             run_until(lambda: observer.has_finished_round(last_round))
         check_outcome(local_fleet)
         verdict = verify_histories(local_fleet.history_paths, faults_end_time=end_time)
@@ -56,7 +56,7 @@ def list_events(entries, node, event_type):
 
 
 def count_missed_epochs(entries, node):
-    epochs = {commit.epoch for commit in list_events(entries, node, history.Commit)}
+    epochs = {vote.epoch for vote in list_events(entries, node, history.Vote)}
     return max(epochs) - min(epochs) + 1 - len(epochs)
 
 
@@ -89,8 +89,7 @@ def test_cut_off_paused_and_full_nodes_miss_epochs_and_catch_up(run_faults):
         schedule.Pause(targets=(2,), at_round=13, duration_rounds=4),
         schedule.FullDisk(targets=(3,), at_round=18, duration_rounds=4),
     )
-    assert count_missed_epochs(entries, 0) > 0
-    assert count_missed_epochs(entries, 3) > 0
+    assert min(count_missed_epochs(entries, node) for node in range(4)) > 0
 
 
 def test_churn_under_faulty_links_disks_and_clocks(run_faults):

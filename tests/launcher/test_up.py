@@ -2,10 +2,12 @@ import json
 import signal
 import socket
 
+import pyarrow.parquet
 import pytest
 
 from meshfl.checker.files import read_history
 from meshfl.checker.verify import verify_histories
+from meshfl.data.fleet import open_fleet
 from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import InputError
 from meshfl.protocol.history import Stop
@@ -57,6 +59,15 @@ def test_nodes_outlive_a_killed_launcher_until_the_next_up(state, start_up):
     assert "restarting 3 nodes" in up.wait_for_exit()
     assert not up.has_processes()
     assert verify_histories([state]).passed
+
+
+def test_replayed_readings_are_not_held_out(tmp_path, uniform_fleet, start_up):
+    options = ["--rounds", 3, "--train-fraction", 0.5, "--replay", 5, "--round-interval", 1]
+    start_up(*options, "--predictions", "predictions.parquet").wait_for_exit()
+    origins = pyarrow.parquet.read_table(tmp_path / "predictions.parquet")["origin"].to_pylist()
+    fleet = open_fleet(uniform_fleet)
+    last_training_step = fleet.first_step + fleet.step_count // 2 + 3 * 5 - 1
+    assert min(origins).timestamp() >= last_training_step * fleet.step_seconds
 
 
 def test_node_that_cannot_start_is_reported_with_its_cause(uniform_fleet, state, start_up):

@@ -4,13 +4,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from math import isfinite
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
 
 from meshfl.errors import InputError
 from meshfl.protocol.settings import FleetSettings
+
+if TYPE_CHECKING:
+    from meshfl.data.fleet import Fleet
 
 # Defaults of `up` and `simulate`. Those of `init` are the defaults of FleetSettings.
 OPEN_ENDED_ROUND_INTERVAL_SECONDS = 10.0
@@ -78,6 +81,12 @@ ChurnOption = Annotated[
 ]
 FaultsOption = Annotated[
     Path | None, typer.Option("--faults", metavar="FILE", help="Fault schedule to apply.")
+]
+RandomFaultsOption = Annotated[
+    bool, typer.Option("--random-faults", help="Apply a fault schedule drawn from --seed.")
+]
+CaptureOption = Annotated[
+    Path | None, typer.Option(metavar="DIR", help="Record every message, for `meshfl audit`.")
 ]
 ReportOption = Annotated[
     Path | None, typer.Option("--report", metavar="FILE", help="Write the run's report as JSON.")
@@ -154,6 +163,18 @@ def check_outputs(
         if path.is_dir():
             raise InputError(f"{option} {path} is a directory: give a file name")
         path.parent.mkdir(parents=True, exist_ok=True)
+
+
+def check_held_out_range(
+    fleet: "Fleet", settings: FleetSettings, *, is_evaluated: bool, replay_steps: int
+) -> None:
+    """Refuse, before a run starts, a --train-fraction that leaves too little for other options."""
+    from meshfl.report.held_out import count_training_steps
+
+    if settings.train_fraction == 1 and replay_steps:
+        raise InputError("--replay needs readings to reveal: use a --train-fraction below 1")
+    if settings.train_fraction < 1 and is_evaluated:
+        count_training_steps(fleet, settings)
 
 
 def _parse_assignment(assignment: str) -> tuple[str, str]:

@@ -7,6 +7,7 @@ import typer
 from rich.console import Console
 
 from meshfl.cli import options
+from meshfl.errors import InputError
 
 
 def run_report(
@@ -22,6 +23,9 @@ def run_report(
     report: options.ReportOption = None,
     predictions: options.PredictionsOption = None,
     html: options.HtmlOption = None,
+    replay: Annotated[
+        int, typer.Option(min=0, metavar="STEPS", help="The --replay that the nodes ran with.")
+    ] = 0,
     time_to_model: Annotated[
         bool,
         typer.Option(
@@ -38,6 +42,8 @@ def run_report(
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.report.time_to_model import measure_time_to_model
 
+    if replay and time_to_model:
+        raise InputError("--time-to-model needs a fixed training range: use a run without --replay")
     with Console(stderr=True).status("Reading the histories") as status:
         fleet = open_fleet(fleet_path)
         run = load_run(fleet, paths)
@@ -50,6 +56,7 @@ def run_report(
             report_path=report,
             predictions_path=predictions,
             html_path=html,
+            replay_steps=replay,
             verdict=run.verdict,
             extra_fields={"time_to_model": result} if result else {},
         )

@@ -8,12 +8,6 @@ import typer
 from rich.console import Console
 
 from meshfl.cli import options
-from meshfl.errors import InputError
-
-# Random faults are spread over this many rounds when --rounds is omitted.
-DEFAULT_FAULT_ROUND_COUNT = 20
-# Scales the durations of random faults when rounds run back to back.
-MIN_FAULT_ROUND_SECONDS = 1.0
 
 
 def run_up(
@@ -38,28 +32,20 @@ def run_up(
     assignments: options.SetOption = None,
     churn: options.ChurnOption = 0.0,
     faults: options.FaultsOption = None,
-    random_faults: Annotated[
-        bool, typer.Option("--random-faults", help="Apply a fault schedule drawn from --seed.")
-    ] = False,
+    random_faults: options.RandomFaultsOption = False,
     replay: options.ReplayOption = 0,
     report: options.ReportOption = None,
     predictions: options.PredictionsOption = None,
     html: options.HtmlOption = None,
-    capture: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="Record every message, for `meshfl audit`.")
-    ] = None,
+    capture: options.CaptureOption = None,
 ) -> None:
     """Run a fleet's nodes on this machine, until --rounds or Ctrl-C. Resumes existing state."""
     from meshfl.data.fleet import open_fleet
-    from meshfl.faults.random_schedule import draw_schedule
-    from meshfl.faults.schedule import load_schedule
+    from meshfl.faults.random_schedule import select_schedule
     from meshfl.launcher.state import plan_state
     from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
-    from meshfl.report.held_out import count_training_steps
     from meshfl.report.summary import format_summary, write_outputs
 
-    if faults and random_faults:
-        raise InputError("give either --faults or --random-faults, not both")
     console = Console(stderr=True)
     is_evaluated = bool(report or predictions or html)
     with console.status("Preparing the nodes"):
@@ -72,21 +58,17 @@ def run_up(
         )
         settings = plan.settings
         options.check_outputs(settings, report, predictions, html)
-        if replay and settings.train_fraction == 1:
-            raise InputError("--replay needs readings to reveal: use a --train-fraction below 1")
-        if is_evaluated and settings.train_fraction < 1:
-            count_training_steps(fleet, settings)
-        schedule = load_schedule(faults) if faults else None
-        if random_faults:
-            schedule = draw_schedule(
-                seed,
-                device_count,
-                plan.node_count,
-                round_seconds=max(settings.round_interval_seconds, MIN_FAULT_ROUND_SECONDS),
-                round_count=max((rounds or DEFAULT_FAULT_ROUND_COUNT) // 2, 1),
-            )
-        if schedule is not None:
-            schedule.check_targets(plan.node_count, device_count)
+        options.check_held_out_range(
+            fleet, settings, is_evaluated=is_evaluated, replay_steps=replay
+        )
+        schedule = select_schedule(
+            faults,
+            seed if random_faults else None,
+            device_count,
+            plan.node_count,
+            settings.round_interval_seconds,
+            rounds,
+        )
         plan.create_state()
     console.out(
         f"{'Starting' if plan.is_new else 'Resuming'} {device_count:,} devices on "
@@ -95,7 +77,9 @@ def run_up(
     )
     if is_evaluated and settings.train_fraction == 1:
         console.out("The report will have no errors: they need a --train-fraction below 1.")
-    run_options = RunOptions(rounds, churn, replay, capture, schedule, seed)
+    run_options = RunOptions(
+        rounds, churn, replay, capture, schedule if schedule.faults else None, seed
+    )
     local_fleet = run_fleet(fleet, state, run_options)
     with console.status("Evaluating the models on held-out readings"):
         summary = write_outputs(
@@ -106,6 +90,7 @@ def run_up(
             report_path=report,
             predictions_path=predictions,
             html_path=html,
+            replay_steps=replay,
         )
     print(format_summary(summary))
     check_outcome(local_fleet)

@@ -20,18 +20,6 @@ RECOVERY_ROUND_LIMIT = 3
 
 # Bits of a device's exclusion mask. It is connected while the mask is zero.
 _STOPPED, _PAUSED, _RECOVERING, _ISOLATED = 1, 2, 4, 8
-_DEVICE_STATE = np.dtype(
-    [
-        ("exclusions", np.uint8),
-        ("has_started", np.bool_),
-        # Round being served; 0 for none.
-        ("round", np.int32),
-        # One more than the position in RunObserver.versions of the version served last; 0 for none.
-        ("version_number", np.int32),
-        ("byte_count", np.int64),
-    ],
-    align=True,
-)
 
 
 @dataclass(frozen=True)
@@ -78,6 +66,8 @@ class RunObserver:
         self.elapsed_seconds = 0.0
         # The newest decided epoch, and when it was decided.
         self.epoch, self.epoch_seconds = 0, 0.0
+        # Epoch numbers that were left out during this run.
+        self.skipped_epoch_count = 0
         self.heads: tuple[history.HeadSummary, ...] = ()
         self.proposer_node: str | None = None
         self.proposer_device: int | None = None
@@ -96,32 +86,37 @@ class RunObserver:
         self.connected_count = len(device_ids)
         # Connected devices that serve a round above completed_round.
         self.ahead_count = 0
-        self._devices = np.zeros(len(device_ids), _DEVICE_STATE)
+        # By device index. A device that serves nothing has round 0, and keeps its last position.
+        self._exclusions = np.zeros(len(device_ids), np.uint8)
+        self._has_started = np.zeros(len(device_ids), np.bool_)
+        self._served_rounds = np.zeros(len(device_ids), np.int32)
+        self._served_positions = np.full(len(device_ids), -1, np.int32)
+        self._byte_counts = np.zeros(len(device_ids), np.int64)
         self._roster_size = len(device_ids)
         self._snapshot_limit = snapshot_limit
         self._is_resumed = False
         self._is_topology_stale = True
         self._proposals: dict[str, history.Propose] = {}
-        self._version_numbers: dict[history.Serve, int] = {}
+        self._version_positions: dict[history.Serve, int] = {}
         self._round_epochs: dict[int, int] = {}
         self._training_start_seconds: dict[int, float] = {}
         self._recovery_deadlines: dict[int, list[Indexes]] = {}
 
     @property
     def device_count(self) -> int:
-        return len(self._devices)
+        return len(self._exclusions)
 
     @property
     def has_majority(self) -> bool:
         return 2 * self.connected_count > self._roster_size
 
     def get_running_count(self) -> int:
-        is_stopped = self._devices["exclusions"] & (_STOPPED | _PAUSED) != 0
-        return int(np.count_nonzero(self._devices["has_started"] & ~is_stopped))
+        is_stopped = self._exclusions & (_STOPPED | _PAUSED) != 0
+        return int(np.count_nonzero(self._has_started & ~is_stopped))
 
     def get_byte_counts(self) -> NDArray[np.int64]:
         """Return the bytes that each device sent after the bootstrap."""
-        return self._devices["byte_count"].copy()
+        return self._byte_counts.copy()
 
     def get_bytes_per_round(self) -> NDArray[np.float64]:
         """Divide the byte counts by the epochs that produced a served version.
@@ -132,7 +127,7 @@ class RunObserver:
 
     def get_served_positions(self) -> NDArray[np.int32]:
         """Return the position in `versions` of the version each device served last, or -1."""
-        return np.asarray(self._devices["version_number"] - 1)
+        return self._served_positions.copy()
 
     def get_saved_seconds(self, completed: CompletedRound) -> float | None:
         """Return when the last of a round's clusters reported it saved, or None if one has not."""
@@ -191,7 +186,7 @@ class RunObserver:
             case history.Boot():
                 self.stop_node(entry.node)
             case history.Traffic():
-                self._devices["byte_count"][entry.devices] += np.array(event.byte_counts, int)
+                self._byte_counts[entry.devices] += np.array(event.byte_counts, int)
 
     def add_annotation(self, text: str, time: float) -> None:
         self.annotations.append((self._advance_clock(time), text))
@@ -200,9 +195,12 @@ class RunObserver:
         missing_count = max(devices, default=-1) + 1 - self.device_count
         if missing_count > 0:
             # An enrolled device joins as a restarted one does.
-            enrolled = np.zeros(missing_count, _DEVICE_STATE)
-            enrolled["exclusions"], enrolled["has_started"] = _STOPPED, True
-            self._devices = np.concatenate([self._devices, enrolled])
+            padding = (0, missing_count)
+            self._exclusions = np.pad(self._exclusions, padding, constant_values=_STOPPED)
+            self._has_started = np.pad(self._has_started, padding, constant_values=True)
+            self._served_rounds = np.pad(self._served_rounds, padding)
+            self._served_positions = np.pad(self._served_positions, padding, constant_values=-1)
+            self._byte_counts = np.pad(self._byte_counts, padding)
         self.topology.name_devices(devices, device_ids)
         known = self.node_devices.get(node, np.empty(0, int))
         self.node_devices[node] = np.union1d(known, np.array(devices, int))
@@ -236,11 +234,11 @@ class RunObserver:
         return seconds
 
     def _record_start(self, devices: Indexes, event: history.Start) -> None:
-        restarted = devices[self._devices["has_started"][devices]]
+        restarted = devices[self._has_started[devices]]
         if len(restarted) < len(devices):
             self.startup_seconds = self.elapsed_seconds
             self._is_resumed |= event.epoch > 0
-        self._devices["has_started"][devices] = True
+        self._has_started[devices] = True
         self._update_devices(devices, cleared=_STOPPED | _PAUSED | _ISOLATED, served_round=0)
         self._is_topology_stale = True
         if len(restarted):
@@ -252,6 +250,8 @@ class RunObserver:
         proposal = self._proposals.pop(event.epoch_hash, None)
         if proposal is None or event.epoch < self.epoch:
             return
+        if event.epoch > self.epoch:
+            self.skipped_epoch_count += proposal.gap_length
         self.epoch, self.heads, self.epoch_seconds = event.epoch, proposal.heads, seconds
         if entry.node != self.proposer_node:
             self.annotations.append((seconds, f"{entry.node}: hosts the elected proposer"))
@@ -265,16 +265,16 @@ class RunObserver:
             self._complete_rounds()
 
     def _record_serve(self, devices: list[int], event: history.Serve, seconds: float) -> None:
-        if event not in self._version_numbers:
+        if event not in self._version_positions:
             self.versions.append(
                 ServedVersion(
                     event.cluster_id, event.version, event.round, event.model_hash, seconds
                 )
             )
-            self._version_numbers[event] = len(self.versions)
+            self._version_positions[event] = len(self.versions) - 1
             self._round_epochs[event.round] = event.version
         indexes = np.array(devices, int)
-        self._devices["version_number"][indexes] = self._version_numbers[event]
+        self._served_positions[indexes] = self._version_positions[event]
         self._update_devices(indexes, cleared=_RECOVERING, served_round=event.round)
         self._complete_rounds()
 
@@ -287,27 +287,26 @@ class RunObserver:
         served_round: int | None = None,
     ) -> None:
         """Change exclusion bits and the served round, and adjust the counts in O(len(devices))."""
-        states = self._devices[devices]
-        connected_before, ahead_before = self._count_devices(states)
-        states["exclusions"] = states["exclusions"] & (0xFF ^ cleared) | added
+        indexes = np.asarray(devices, int)
+        connected_before, ahead_before = self._count_devices(indexes)
+        self._exclusions[indexes] = self._exclusions[indexes] & (0xFF ^ cleared) | added
         if served_round is not None:
-            states["round"] = served_round
-        self._devices[devices] = states
-        connected_after, ahead_after = self._count_devices(states)
+            self._served_rounds[indexes] = served_round
+        connected_after, ahead_after = self._count_devices(indexes)
         self.connected_count += connected_after - connected_before
         self.ahead_count += ahead_after - ahead_before
 
-    def _count_devices(self, states: NDArray[np.void]) -> tuple[int, int]:
-        rounds = states["round"][states["exclusions"] == 0]
+    def _count_devices(self, devices: Indexes | slice = slice(None)) -> tuple[int, int]:
+        rounds = self._served_rounds[devices][self._exclusions[devices] == 0]
         return len(rounds), int(np.count_nonzero(rounds > self.completed_round))
 
     def _refresh_topology(self) -> None:
-        exclusions = self._devices["exclusions"]
+        exclusions = self._exclusions
         exclusions &= 0xFF ^ _ISOLATED
         is_running = exclusions & (_STOPPED | _PAUSED) == 0
         is_isolated = self.topology.find_isolated_devices(is_running, self.node_devices.values())
         exclusions[is_isolated] |= _ISOLATED
-        self.connected_count, self.ahead_count = self._count_devices(self._devices)
+        self.connected_count, self.ahead_count = self._count_devices()
         self._is_topology_stale = False
 
     def _is_next_round_complete(self) -> bool:
@@ -317,7 +316,7 @@ class RunObserver:
     def _complete_rounds(self) -> None:
         while self._is_next_round_complete():
             self.completed_round += 1
-            _, self.ahead_count = self._count_devices(self._devices)
+            _, self.ahead_count = self._count_devices()
             is_from_earlier_run = (
                 self._is_resumed and not self.rounds and self._is_next_round_complete()
             )
@@ -328,8 +327,8 @@ class RunObserver:
 
     def _build_completed_round(self) -> CompletedRound:
         positions = self.get_served_positions()
-        is_counted = self._devices["exclusions"] == 0
-        counted = positions[is_counted & (self._devices["round"] >= self.completed_round)]
+        is_counted = self._exclusions == 0
+        counted = positions[is_counted & (self._served_rounds >= self.completed_round)]
         versions = sorted((self.versions[i] for i in np.unique(counted)), key=attrgetter("round"))
         previous_seconds = self.rounds[-1].elapsed_seconds if self.rounds else 0.0
         # A version is trained under the epoch that precedes it.

@@ -10,6 +10,7 @@ import numpy as np
 
 from meshfl.checker.verdict import Verdict
 from meshfl.data.fleet import Fleet
+from meshfl.errors import MeshflError
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.observer import RunObserver
 from meshfl.report.scoring import compute_adjusted_rand_index
@@ -31,9 +32,13 @@ def write_outputs(
     predictions_path: Path | None = None,
     html_path: Path | None = None,
     verdict: Verdict | None = None,
+    replay_steps: int = 0,
     extra_fields: Mapping[str, Any] | None = None,
 ) -> dict[str, Any]:
     """Write the files of --report, --predictions and --html, where given. Return the summary."""
+    # An upper bound, if earlier runs left out epoch numbers too.
+    replayed_round_count = observer.epoch - observer.skipped_epoch_count - 1
+    settings = include_replayed_range(settings, fleet, replay_steps * replayed_round_count)
     summary = build_summary(observer, fleet) | dict(extra_fields or {})
     if verdict is not None:
         summary["verdict"] = msgspec.to_builtins(verdict)
@@ -46,7 +51,24 @@ def write_outputs(
 
         page = render_page(summary, observer, fleet, settings, read_model, verdict)
         html_path.write_text(page, encoding="utf-8")
+    if predictions_path is not None and "evaluated_device_count" not in summary:
+        raise MeshflError(
+            f"{predictions_path} was not written: "
+            + ("--replay left no readings held out" if observer.versions else "no model was served")
+        )
     return summary
+
+
+def include_replayed_range(
+    settings: FleetSettings, fleet: Fleet, revealed_step_count: int
+) -> FleetSettings:
+    """Extend the training range, because readings that were replayed are no longer held out."""
+    if revealed_step_count <= 0:
+        return settings
+    step_count = fleet.get_train_step_count(settings.train_fraction) + revealed_step_count
+    has_held_out_range = step_count + settings.horizon <= fleet.step_count
+    train_fraction = step_count / fleet.step_count if has_held_out_range else 1.0
+    return msgspec.structs.replace(settings, train_fraction=train_fraction)
 
 
 def write_json_report(path: Path, summary: Mapping[str, Any]) -> None:

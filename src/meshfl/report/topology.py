@@ -10,13 +10,16 @@ Mask = NDArray[np.bool_]
 # Takes the device indexes at the two ends of each link, and returns which links are cut.
 CutPredicate = Callable[[Indexes, Indexes], Mask]
 
+# At a mean degree of 20, every third link already connects almost all devices.
+SAMPLED_LINK_STRIDE = 3
+
 
 class ObservedTopology:
     """Relates device indexes to the rows of a fleet directory, and finds cut-off devices."""
 
     def __init__(self, device_ids: Sequence[str], links: Indexes) -> None:
         self._rows_by_id = {device_id: row for row, device_id in enumerate(device_ids)}
-        self._links = links
+        self._link_ends = np.ascontiguousarray(links.T, np.int32)
         # Device index of each row; -1 until a history names the device.
         self.row_indexes = np.full(len(device_ids), -1, np.int32)
         self.is_link_cut: CutPredicate | None = None
@@ -31,19 +34,13 @@ class ObservedTopology:
         A device that no history has named yet relays as if it were running. A device that was
         enrolled later has no known links; it is isolated if most of its node's other devices are.
         """
-        from scipy.sparse import coo_array, csgraph
-
         is_named = self.row_indexes >= 0
         is_row_running = ~is_named | is_running[self.row_indexes]
-        sources, targets = self._links[:, 0], self._links[:, 1]
+        sources, targets = self._link_ends
         is_up = is_row_running[sources] & is_row_running[targets]
         if self.is_link_cut is not None:
             is_up &= ~self.is_link_cut(self.row_indexes[sources], self.row_indexes[targets])
-        graph = coo_array(
-            (np.ones(np.count_nonzero(is_up)), (sources[is_up], targets[is_up])),
-            shape=(len(is_named), len(is_named)),
-        )
-        _, components = csgraph.connected_components(graph, directed=False)
+        components = label_components(sources, targets, is_up, len(is_named))
         largest = np.bincount(components[is_row_running], minlength=1).argmax()
         is_isolated = np.zeros_like(is_running)
         is_isolated[self.row_indexes[is_named & is_row_running & (components != largest)]] = True
@@ -54,3 +51,18 @@ class ObservedTopology:
             others = running[~is_enrolled[running]]
             is_isolated[running[is_enrolled[running]]] = 2 * is_isolated[others].sum() > len(others)
         return is_isolated
+
+
+def label_components(sources: Indexes, targets: Indexes, is_up: Mask, row_count: int) -> Indexes:
+    """Connect a sample of the links first, then only the links between the resulting components."""
+    from scipy.sparse import coo_array, csgraph
+
+    def connect_links(first_ends: Indexes, second_ends: Indexes) -> Indexes:
+        weights = np.ones(len(first_ends))
+        graph = coo_array((weights, (first_ends, second_ends)), shape=(row_count, row_count))
+        return np.asarray(csgraph.connected_components(graph, directed=False)[1])
+
+    sampled = SAMPLED_LINK_STRIDE * np.flatnonzero(is_up[::SAMPLED_LINK_STRIDE])
+    labels = connect_links(sources[sampled], targets[sampled])
+    remaining = np.flatnonzero(is_up & (labels[sources] != labels[targets]))
+    return connect_links(labels[sources[remaining]], labels[targets[remaining]])[labels]
