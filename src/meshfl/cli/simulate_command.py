@@ -10,9 +10,10 @@ import typer
 from msgspec import json
 
 from meshfl.cli import options
-from meshfl.errors import InputError
 
 EXIT_INTERRUPTED = 130
+# Rough duration of a back-to-back round, which scales the durations of random faults.
+ROUND_HOP_COUNT = 300
 
 
 def run_simulate(
@@ -33,9 +34,7 @@ def run_simulate(
     assignments: options.SetOption = None,
     churn: options.ChurnOption = 0.0,
     faults: options.FaultsOption = None,
-    random_faults: Annotated[
-        bool, typer.Option("--random-faults", help="Apply a fault schedule drawn from --seed.")
-    ] = False,
+    random_faults: options.RandomFaultsOption = False,
     replay: options.ReplayOption = 0,
     report: options.ReportOption = None,
     predictions: options.PredictionsOption = None,
@@ -44,9 +43,7 @@ def run_simulate(
         Path | None,
         typer.Option(metavar="FILE", help="Write the history of all nodes, for `meshfl verify`."),
     ] = None,
-    capture: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="Record every message, for `meshfl audit`.")
-    ] = None,
+    capture: options.CaptureOption = None,
     workers: Annotated[
         int | None,
         typer.Option(
@@ -60,7 +57,6 @@ def run_simulate(
     """Run the protocol on a seeded virtual clock, until --rounds or Ctrl-C."""
     from meshfl.data.fleet import open_fleet
     from meshfl.faults.random_schedule import select_schedule
-    from meshfl.report.held_out import count_training_steps
     from meshfl.report.progress import ProgressDisplay
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
@@ -68,26 +64,23 @@ def run_simulate(
     from meshfl.simulator.profiles import get_link_profile
 
     fleet = open_fleet(fleet_path)
-    defaults = options.get_run_defaults(
-        rounds, needs_held_out_range=bool(report or predictions or html or replay)
-    )
+    is_evaluated = bool(report or predictions or html)
+    defaults = options.get_run_defaults(rounds, needs_held_out_range=is_evaluated or replay > 0)
     settings = options.SettingsOptions(
         round_interval, train_fraction, horizon, model, assignments
     ).build_settings(
         f"simulation-{seed}", fleet.step_seconds, fleet.time_zone, seed=seed, **defaults
     )
     options.check_outputs(settings, report, predictions, html)
-    if settings.train_fraction < 1 and (report or predictions or html):
-        count_training_steps(fleet, settings)
-    if settings.train_fraction == 1 and replay:
-        raise InputError("--replay needs readings to reveal: use a --train-fraction below 1")
+    options.check_held_out_range(fleet, settings, is_evaluated=is_evaluated, replay_steps=replay)
     device_count = len(fleet.device_ids)
     nodes = nodes or choose_node_count(device_count)
     random_seed = seed if random_faults else None
-    interval_seconds = settings.round_interval_seconds
+    profile = get_link_profile(link_profile)
+    interval_seconds = max(settings.round_interval_seconds, ROUND_HOP_COUNT * profile.hop_seconds)
     simulation_options = SimulationOptions(
         seed,
-        get_link_profile(link_profile),
+        profile,
         select_schedule(faults, random_seed, device_count, nodes, interval_seconds, rounds),
         churn,
         workers or choose_worker_count(device_count),
@@ -124,6 +117,7 @@ def run_simulate(
         report_path=report,
         predictions_path=predictions,
         html_path=html,
+        replay_steps=replay,
         extra_fields={"link_profile": link_profile} | simulation.get_report_fields(),
     )
     print(format_summary(summary))
