@@ -110,7 +110,7 @@ class LoadClient:
 
     async def _probe_readings(self, node, queue):
         for device_id, reading in queue:
-            conflicting = [reading | {"load_kw": reading["load_kw"] + random.uniform(1, 1000)}]
+            conflicting = [reading | {"load_kw": reading["load_kw"] + 1}]
             await self._send_request(node, "probe", "devices/{}/readings", device_id, conflicting)
 
     async def _fetch_witnessed_models(self, node):
