@@ -60,9 +60,13 @@ class DurabilityChecker:
         for node, names in self._listed_versions.items():
             for name in names:
                 self._check("version_kept", name in self._final_versions[node], node, *name)
+        # Each node is a failure domain, and a quorum spans at least half of the nodes.
+        required_node_count = min(3, len(set(self._device_nodes.values())) / 2)
         for cluster_id, version, model_hash, witnesses in self.saved_versions:
             self._check_witnesses(cluster_id, version, witnesses)
-            for node in {self._device_nodes.get(witness) for witness in witnesses}:
+            nodes = {self._device_nodes.get(witness) for witness in witnesses}
+            self._check("witnesses", len(nodes) >= required_node_count, cluster_id, version, nodes)
+            for node in nodes:
                 is_replaced = bool(self._replacement_times[node])
                 if not is_replaced or version > self._rejoin_epochs.get(node, math.inf):
                     is_kept = (node, model_hash) in self._fetched_models

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 # What the brief and the manual promise to a client. A run must exercise every one to pass.
 PROMISES = {
-    "witnesses": "P1 a saved version has 3 witnesses that are members",
+    "witnesses": "P1 a saved version has witnesses: 3 members, in 3 failure domains",
     "model_kept": "P1 each witness with a surviving disk returns the saved model",
     "version_kept": "P1 a node with a surviving disk still lists each saved version",
     "one_model": "P2 one model for a cluster and version, one version for a round",
