@@ -45,11 +45,11 @@ def measure_latencies(call: Callable[[], object], rate: float, seconds: float) -
     return f"p50 {p50:.1f} ms, p99 {p99:.1f} ms, max {maximum:.1f} ms ({len(latencies)} requests)"
 
 
-def measure_api(client: NodeClient, seconds: float) -> None:
+def measure_api(client: NodeClient, seconds: float, forecast_rate: float) -> None:
     device_ids = [device.device_id for device in client.list_devices()]
     reading = Reading(client.get_forecast(device_ids[0]).timestamps[0], 1.0)
     loads = {
-        "forecast": (lambda: client.get_forecast(random.choice(device_ids)), 50),
+        "forecast": (lambda: client.get_forecast(random.choice(device_ids)), forecast_rate),
         "post reading": (lambda: client.post_readings(random.choice(device_ids), [reading]), 1),
         "list devices": (lambda: client.send_request("GET", "/v1/devices"), 0.5),
     }
@@ -86,7 +86,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path, stack: ExitSta
     print(f"first response: {time.perf_counter() - start_time:.2f} s after exec")
     wait_for_path(client, "/readyz", process)
     first_epoch = client.get_fleet().epoch
-    measure_api(client, arguments.seconds)
+    measure_api(client, arguments.seconds, arguments.rate)
     print(f"epochs during the measurement: {client.get_fleet().epoch - first_epoch}")
     print(f"resident memory: {psutil.Process(process.pid).memory_info().rss / 1e6:.0f} MB")
     for line in client.send_request("GET", "/metrics").decode().splitlines():
@@ -99,6 +99,7 @@ def main() -> None:
     parser.add_argument("--devices-per-node", type=int, default=12_500)
     parser.add_argument("--nodes", type=int, default=2)
     parser.add_argument("--seconds", type=float, default=40)
+    parser.add_argument("--rate", type=float, default=50, help="forecasts per second")
     parser.add_argument("--write-delay", type=float, default=0, help="seconds added to each fsync")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:

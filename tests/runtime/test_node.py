@@ -5,13 +5,16 @@ import shutil
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl.checker.capture import read_capture
 from meshfl.client.node import NodeError
 from meshfl.faults.actions import NodeConditions
 from meshfl.faults.links import LinkConditions
+from meshfl.runtime.config import read_config, read_provisioning, write_config
 from meshfl.runtime.fault_commands import (
     ApplyConditions,
     BlockPeers,
@@ -132,6 +135,23 @@ def test_node_runs_another_workload_with_churn_and_a_capture(create_fleet, tmp_p
         fleet.get_client(0).get_forecast(fleet.get_device_id(0))
     fleet.stop_node(0)
     assert {source for source, _, _ in read_capture(*tmp_path.glob("*.capture"))} == {0, 1, 2, 3}
+
+
+def test_node_follows_a_growing_reading_file(create_fleet, tmp_path):
+    fleet = create_fleet(3, 3)
+    config_path = fleet.get_entry(0).config
+    write_config(config_path, replace(read_config(config_path), readings_poll_seconds=0.1))
+    device_id = read_provisioning(config_path).specs[0].device_id
+    path = tmp_path / "readings" / f"{device_id}.csv"
+    path.parent.mkdir()
+    timestamps = [datetime(2024, 1, 1, tzinfo=UTC) + timedelta(minutes=15 * k) for k in range(300)]
+    lines = [f"{timestamp.isoformat()},{timestamp.hour}\n" for timestamp in timestamps]
+    path.write_text("".join(["timestamp,load_kw\n", *lines[:-1]]))
+    fleet.start_node(0, "--fleet", tmp_path)
+    wait_until(lambda: fleet.get_client(0).get_forecast(device_id).origin == timestamps[-2])
+    with path.open("a") as file:
+        file.write(lines[-1])
+    wait_until(lambda: fleet.get_client(0).get_forecast(device_id).origin == timestamps[-1])
 
 
 def test_node_refuses_the_data_directory_of_another_node(create_fleet):

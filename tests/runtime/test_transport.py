@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from meshfl.protocol.frames import MAX_FRAME_BYTES, WIRE_FORMAT_VERSION
 from meshfl.runtime.addresses import open_listener, parse_address
 from meshfl.runtime.changes import ChangeLog
-from meshfl.runtime.config import read_config
+from meshfl.runtime.config import read_config, read_provisioning
 from meshfl.runtime.connection import FRAMING_VERSION, HEADER, FrameKind, encode_frame
 from meshfl.runtime.credentials import Credentials
 from meshfl.runtime.life_cycle import replace_device
@@ -172,7 +172,7 @@ def test_revoked_certificate_and_wrong_address_are_refused(create_fleet, caplog)
     fleet = create_fleet(3, 3)
     old_context = Credentials(fleet.get_directory(2)).dial_context
     with open_operator_state(fleet.state) as state:
-        replace_device(state, state.registry.device_ids[2])
+        replace_device(state, read_provisioning(fleet.get_entry(2).config).specs[0].device_id)
 
     async def run_scenario():
         first = Endpoint(fleet, 0, peers={})

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from meshfl.checker.capture import CaptureWriter
 from meshfl.data.buffer import ReadingBuffer, load_buffer
-from meshfl.errors import InputError, ProtocolError
+from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.faults.replay import Replay
 from meshfl.host.host import Host
 from meshfl.protocol.settings import DeviceSpec
@@ -101,6 +101,15 @@ class Node:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             self.credentials.reload_certificate()
             await self.store_changes()
+
+    async def follow_reading_files(self, buffer: ReadingBuffer) -> None:
+        while True:
+            await asyncio.sleep(self.config.readings_poll_seconds)
+            try:
+                buffer.replace_histories(await asyncio.to_thread(buffer.read_changed_files))
+            except (MeshflError, OSError) as error:
+                logger.error("cannot read new readings: %s", error)
+            self.driver.schedule_slice()
 
     def connect_peer(self, certificate: NodeCertificate) -> None:
         devices = self.changes.get_devices(certificate)

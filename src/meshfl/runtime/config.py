@@ -43,6 +43,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     api_token_sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
     # Silence after which a peer counts as down. The node adds to it while its own event loop lags.
     peer_timeout_seconds: Annotated[float, Meta(ge=0.1)] = 3.0
+    # Interval at which the node looks for new data in the fleet directory's reading files.
+    readings_poll_seconds: Annotated[float, Meta(ge=0.1)] = 30.0
     settings: FleetSettings
     # Address to dial for each neighboring node.
     peers: dict[str, str] = {}

@@ -6,6 +6,7 @@ import tempfile
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,6 +26,8 @@ STATE_FILE = "state.sqlite"
 READINGS_FILE = "readings.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
 IDENTITY_KEY = b"node/identity"
+# JSON list of the fleet's identifiers before each recovery. Readings stay valid across them.
+GENERATIONS_KEY = b"node/generations"
 
 logger = logging.getLogger(__name__)
 
@@ -77,10 +80,10 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
     with (
         _create_and_lock(path),
         open_store(path / STATE_FILE, identity) as state,
-        open_store(path / READINGS_FILE, identity) as readings,
+        open_store(path / READINGS_FILE, identity, _read_generations(state)) as readings,
     ):
         for store in (state, readings):
-            if read_identity(store) is None:
+            if read_identity(store) != identity:
                 write_identity(store, identity)
         yield Stores(state, readings)
 
@@ -94,19 +97,28 @@ def _create_and_lock(path: Path) -> Iterator[None]:
         yield
 
 
-def open_store(path: Path, identity: Identity) -> SqliteStore:
+def _read_generations(state: Store) -> list[str]:
+    return json.decode(state.read_value(GENERATIONS_KEY) or b"[]", type=list[str])
+
+
+def open_store(
+    path: Path, identity: Identity, earlier_fleet_ids: Sequence[str] = ()
+) -> SqliteStore:
     """Open and verify one store of a locked directory. A corrupt store is set aside."""
+    check_owner = partial(_check_identity, path, identity, earlier_fleet_ids)
     try:
         with ExitStack() as cleanup:
             store = cleanup.enter_context(SqliteStore(path))
             store.verify_content()
-            _check_identity(path, store.read_value(IDENTITY_KEY), identity)
+            check_owner(store.read_value(IDENTITY_KEY))
             _verify_host_state(store)
             cleanup.pop_all()
             return store
     except CorruptStoreError as error:
         logger.error("%s", error)
-    _replace_corrupt_store(path, identity)
+    rows = salvage_rows(path)
+    check_owner(rows.get(IDENTITY_KEY))
+    _replace_corrupt_store(path, rows)
     return SqliteStore(path)
 
 
@@ -120,14 +132,16 @@ def _verify_host_state(store: Store) -> None:
         raise CorruptStoreError(str(error)) from None
 
 
-def _check_identity(path: Path, encoded_owner: bytes | None, expected: Identity) -> None:
+def _check_identity(
+    path: Path, expected: Identity, earlier_fleet_ids: Sequence[str], encoded_owner: bytes | None
+) -> None:
     owner = expected if encoded_owner is None else json.decode(encoded_owner, type=Identity)
     if owner.format_version != expected.format_version:
         raise StorageError(
             f"{path} has format version {owner.format_version}, and this release reads "
             f"version {expected.format_version}; run the release that wrote it"
         )
-    if owner != expected:
+    if owner.node != expected.node or owner.fleet_id not in (expected.fleet_id, *earlier_fleet_ids):
         raise InputError(
             f"{path.parent} belongs to {owner.node} of fleet {owner.fleet_id}, not to "
             f"{expected.node} of fleet {expected.fleet_id}; pass this node's own data directory "
@@ -136,14 +150,12 @@ def _check_identity(path: Path, encoded_owner: bytes | None, expected: Identity)
         )
 
 
-def _replace_corrupt_store(path: Path, identity: Identity) -> None:
+def _replace_corrupt_store(path: Path, rows: dict[bytes, bytes]) -> None:
     """Copy the store aside, and replace it with its intact rows, less all protocol state.
 
     Partial protocol state could contradict the node's earlier votes. Without any, its devices
     rejoin as empty. After a crash at any step, the next start repeats the procedure.
     """
-    rows = salvage_rows(path)
-    _check_identity(path, rows.get(IDENTITY_KEY), identity)
     kept_rows = {
         key: value
         for key, value in rows.items()

@@ -105,6 +105,8 @@ async def _serve(
             asyncio.create_task(node.run_maintenance()),
             asyncio.create_task(_collect_old_garbage()),
         ]
+        if node.forecasting:
+            tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting.buffer)))
         done, _ = await asyncio.wait([*tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:
             task.cancel()

@@ -7,7 +7,7 @@ from meshfl.data.buffer import ReadingBuffer
 from meshfl.learning.workload import Forecast, ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 
-TARGET_BATCH_SECONDS = 0.012
+TARGET_BATCH_SECONDS = 0.008
 # Small batches cost more per device, so full ones return this long after the last forecast.
 PACING_SECONDS = 10.0
 MIN_BATCH_FRACTION = 0.125
