@@ -25,20 +25,6 @@ def damage_marker(path, marker):
     path.write_bytes(content.replace(marker, marker.upper()))
 
 
-def test_store_behaves_like_a_sorted_dictionary(tmp_path):
-    generator, expected = random.Random(0), {}
-    for _ in range(20):
-        keys = [bytes(generator.choices(b"\x00a\xff", k=generator.randint(1, 3))) for _ in range(9)]
-        batch = {key: generator.choice([None, b"", generator.randbytes(5000)]) for key in keys}
-        expected = {key: value for key, value in (expected | batch).items() if value is not None}
-        with SqliteStore(tmp_path / "store") as store:
-            store.write_batch(batch)
-            for prefix in (b"", *keys):
-                matches = [row for row in sorted(expected.items()) if row[0].startswith(prefix)]
-                assert store.scan_prefix(prefix) == matches
-                assert store.read_value(prefix) == expected.get(prefix)
-
-
 def test_batch_of_several_statements_is_atomic(tmp_path):
     batch = {number.to_bytes(4): b"value" for number in range(MAX_STATEMENT_ROWS + 1)}
     with SqliteStore(tmp_path / "store") as store:

@@ -39,7 +39,7 @@ def test_batches_behave_like_a_sorted_dictionary_across_restarts(open_store):
         return bytes(random.choices(b"\x00a\xfe\xff", k=random.randint(min_length, 3)))
 
     for step in range(100):
-        batch = {draw_key(1): random.choice([None, random.randbytes(step)]) for _ in range(5)}
+        batch = {draw_key(1): random.choice([None, random.randbytes(step**2)]) for _ in range(5)}
         store.write_batch(batch)
         expected = {key: value for key, value in (expected | batch).items() if value is not None}
         if step % 20 == 0:

@@ -1,0 +1,61 @@
+# The fault campaign
+
+## Problem
+
+20,000 schedules must fit in about 10 minutes on 30 cores, which is 0.9 CPU-seconds each, and must
+still reach repartitions, recoveries and commits at the wrong moment.
+
+## Decisions
+
+- **Faults are triggered by history events.** A commit lasts milliseconds, so random times rarely
+  hit one. In 5,000 schedules, 5,628 faults started at a commit, 3,010 in the bootstrap, 2,868 at a
+  repartition and 2,564 at a restart.
+- **Real signatures and clustering, with a hash as the model.** A schedule then costs 0.6 to 0.8
+  CPU-seconds (measured). As a cross-check, 48 runs of `meshfl simulate --random-faults` with the
+  real model on 60 devices, half of them on `wisun-50`, all passed `meshfl verify`.
+- **One sans-IO injector for both drivers**, so that a schedule means the same on real nodes.
+
+## What it found (simulated)
+
+No schedule within the fault model violated P1 to P3. All findings concerned progress.
+
+| Seeds | Rate | Cause |
+|---|---|---|
+| 302 | 6 stuck in 1,600, with the next two rows | A lost beacon was never repeated, which left two adjacent trees without a quorum |
+| 591 | | A 2-hour clock jump during a wave was taken as its duration. Timeouts grew to 6 hours |
+| 39 | | After drift, a partition was kept although one of its clusters had 2 members |
+| 2031 | 1 in 3,000 | Over a flapping link, a device received 7 epochs from a neighbor, but asked only its absent parent for the models |
+| 46, 266 and 8 more | 10 in 2,400 | A lost or late beacon stranded a subtree until its lease expired, up to 60 s later |
+
+The last row was at first invisible. The liveness phase allowed 120 rounds, and a history does not
+show when links are up, so a device could be 50 rounds behind and pass. It showed only as a p99
+recovery time of 53 s. The campaign now applies the 3-round bound whenever no fault is active.
+
+Directed schedules (loss, duplication and reordering around a crash, or a flapping cut) measured the
+fixes for that row:
+
+| Variant | Failed schedules |
+|---|---|
+| Beacons repeated only to neighbors of unknown depth | 10 of 300 |
+| Plus serial numbers on beacons, and repeats to the new parent after a move | 1 of 300 |
+| Plus repeats to the children, which breaks parent cycles | 0 of 1,000 |
+
+With these fixes, seeds 2,400 to 9,899 had no failure. Recovery took about 2.3 s at p50 and 10 s at
+p99.
+
+A seed reproduces a failure only on the code that had it: any change of timing gives another trace.
+Seed 2031 stopped failing before its cause was fixed, so it does not confirm that fix.
+
+## Beyond the fault model (simulated)
+
+300 schedules, before epoch numbers were skipped after a blackout:
+
+| Simultaneous old and empty disks | Schedules | Forks | Stuck |
+|---|---|---|---|
+| An intact disk is always reachable | 65 | 0 | 8 |
+| Otherwise, on under three quarters of the nodes | 138 | 0 | 5 |
+| Otherwise, on three quarters or more | 97 | 33 | 42 |
+
+Only 2 of the 33 forks halted a device. With the random skip, the same 300 schedules still fork 33
+times, and 7 halt a device. Two (seeds 3 and 109) serve two models under one version number. In
+both, the old disks date from before the bootstrap, which skips no numbers.

@@ -1,0 +1,43 @@
+# A deterministic simulator on many cores
+
+## Problem
+
+400,000 devices on radio must simulate in 20 minutes, and one seed must give one trace. One core is
+not enough: the bootstrap and 3 rounds of 40,000 devices take 290 to 340 CPU-seconds (measured), so
+the full size needs about 50 minutes (computed).
+
+## Decision
+
+Nodes run in worker processes, in windows of one hop latency. Each node has its own random
+generator and event queue, and events are ordered by (time, source, sequence number). The fault
+injector runs between windows. A single process uses the same windows, so there is one code path.
+
+Computation is charged at fixed costs. Measured CPU time would follow the code more closely, but
+would make a trace irreproducible. The first guesses (signature 1,000 µs, update 300 µs, score
+100 µs) were each off by a factor of about 2; batches of 40 measured 340, 500 and 240 µs.
+
+A message is charged to the radio queues of both its sender and its receiver. Reserving a common
+free slot on both radios was considered and not built: a reservation in the future blocks the idle
+time before it, and such blocking would spread from link to link. The chosen model conserves each
+radio's capacity, but is optimistic about the latency of a burst.
+
+## Measurements
+
+40,000 devices, `wisun-150`, 5% churn, bootstrap and 3 rounds, on 10 workers of a shared, fully
+loaded 32-core machine. One run each, and the protocol changed slightly between the rows. The
+critical path is computed from each node's measured CPU time in each window.
+
+| Variant | Node CPU | Controller CPU | History entries | Critical path on 32 workers |
+|---|---|---|---|---|
+| 100 nodes | 340 s | 13.2 s | 449,000 | 46 s |
+| 100 nodes, equal events grouped per window (chosen) | 291 s | 9.8 s | 272,000 | 39 s |
+| 400 nodes, grouped | 395 s | 12.0 s | 436,000 | 36 s |
+
+- Grouping was expected to leave a fifth of the entries. It left 60%: few devices of one node
+  report the same event within 65 ms.
+- Smaller nodes balance better (speedup 11.0 against 7.4), but more messages cross nodes, and the
+  critical path hardly moves.
+- Learning kernels take 57% of a profile at 2,000 devices, and the simulator's own code under 10%.
+  On radio, devices train at different times, so batches have one device: an update then costs
+  1,030 to 1,640 µs instead of 360 to 500 µs. Computing updates ahead in batches would recover that,
+  but concentrates the work in single windows. It was not built.
