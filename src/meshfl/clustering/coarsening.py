@@ -23,7 +23,7 @@ from meshfl.clustering.encoding import (
 
 MAX_SUPERNODES = 96
 CONTRACTED_SUPERNODES = 72
-# Ward's cost has exponent 1. A lower one keeps a rare group apart from a very large one.
+# Ward's cost has exponent 1. A lower one spends fewer supernodes on a very large group.
 SIZE_EXPONENT = 0.5
 
 _SINGLETON_SUFFIX = np.array([(0, 1, 0)], SUPERNODE).tobytes()[DIMENSION:]
