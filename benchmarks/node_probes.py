@@ -3,6 +3,7 @@
 import math
 import multiprocessing
 import random
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -101,6 +102,8 @@ class ForecastProbe:
 
 
 def run_requests(targets: list[tuple[str, str]], connection: Connection) -> None:
+    # Ctrl-C reaches the whole process group, and the parent stops this process.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
     connection.send("ready")
     connection.recv()
     generator = random.Random(0)

@@ -53,6 +53,12 @@ def test_time_to_model_is_that_of_the_first_accurate_round_once_saved(run_direct
     assert report["time_to_model"]["seconds"] == expected_seconds
 
 
+def test_models_of_other_loads_do_not_reach_the_time_to_model(run_directory, tmp_path):
+    other_fleet = generate_fleet(tmp_path / "fleet", 60, scenario="regional")
+    result = run_command("report", other_fleet.path, run_directory / "state", "--time-to-model")
+    assert result.stdout.splitlines()[-1] == "Time to model: not reached"
+
+
 def test_labels_stay_text_in_the_page(run_directory, tmp_path):
     build_report(run_directory, tmp_path, run_directory / "state", "--html", tmp_path / "a.html")
     page = (tmp_path / "a.html").read_text()

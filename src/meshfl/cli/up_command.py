@@ -76,7 +76,7 @@ def run_up(
         highlight=False,
     )
     if is_evaluated and settings.train_fraction == 1:
-        console.out("The report will have no errors: they need a --train-fraction below 1.")
+        console.out("The report will omit accuracy, which needs a --train-fraction below 1.")
     run_options = RunOptions(
         rounds, churn, replay, capture, schedule if schedule.faults else None, seed
     )

@@ -172,6 +172,8 @@ def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
 
 def format_summary(summary: Mapping[str, Any]) -> str:
     """Return the lines that a command prints at the end of a run."""
+    if not summary["clusters"]:
+        return "The run ended before it decided an epoch with clusters."
     lines = ["Clusters of {device_count:,} devices at epoch {epoch}:".format(**summary)]
     lines += [
         "  {cluster_id}: {member_count:,} members, round {round}, version {version}".format(**entry)
