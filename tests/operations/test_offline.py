@@ -13,7 +13,7 @@ from meshfl.api import InputError, MeshflError, connect_fleet, read_report
 from meshfl.checker.files import read_history
 from meshfl.checker.verify import verify_histories
 from meshfl.client.results import encode_results, read_results
-from meshfl.protocol.history import Persist, Traffic
+from meshfl.protocol.history import Persist, Serve, Traffic
 from meshfl.protocol.settings import FleetSettings
 from meshfl.runtime.store import SqliteStore
 from tests.operations.helpers import kill_nodes, read_tree, run_json
@@ -124,6 +124,8 @@ def test_size_limit_omits_models_and_keeps_the_history(fleet, tmp_path):
     limited = collect_node(fleet, 0, tmp_path / "limited", "--max-bytes", max_bytes)
     assert limited.stat().st_size <= max_bytes
     assert read_results(limited).history == read_results(complete).history
+    serves = [entry.event for entry in read_history(limited) if isinstance(entry.event, Serve)]
+    assert serves[-1].model_hash in list(read_results(complete).models)[:2]
     assert read_results(limited).models.items() < read_results(complete).models.items()
 
 

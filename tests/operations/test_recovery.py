@@ -191,6 +191,37 @@ def test_wiped_and_corrupt_directories_do_not_prevent_recovery(stopped_fleet):
     assert fleet.get_client(1).get_forecast(device_id).origin == origin
 
 
+def test_recovery_from_a_copy_of_the_state_store_alone_keeps_readings(create_fleet, tmp_path):
+    fleet = create_fleet(10, 1)
+    fleet.start_all()
+    device_id = fleet.get_device_id(0)
+    origin = post_next_reading(fleet.get_client(0), device_id)
+    kill_nodes(fleet, 0)
+    for path in get_data_directory(fleet, 0).glob("state.sqlite*"):
+        shutil.move(path, tmp_path)
+    run_json("recover", "--state", fleet.state, "--data-dir", tmp_path)
+    (converted_path,) = tmp_path.iterdir()
+    shutil.move(converted_path, get_data_directory(fleet, 0))
+    fleet.start_all()
+    assert fleet.get_client(0).get_forecast(device_id).origin == origin
+
+
+def test_roster_follows_enrollments_and_revocations(create_fleet):
+    fleet = create_fleet(10, 1)
+    fleet.start_all()
+    client = fleet.get_client(0)
+    neighbor_id, *revoked_ids = [device.device_id for device in client.list_devices()[:4]]
+    enrollment = "--state", fleet.state, "--neighbors", neighbor_id
+    run_command("device", "enroll", "before", "--node", "node-0", *enrollment)
+    for device_id in revoked_ids:
+        run_command("device", "revoke", device_id, "--state", fleet.state)
+    kill_nodes(fleet, 0)
+    assert run_json("recover", "--state", fleet.state)["roster_size"] == 8
+    run_command("device", "enroll", "after", *enrollment)
+    fleet.start_all()
+    wait_until(lambda: client.get_fleet().roster_size == 9)
+
+
 def test_epoch_numbers_exceed_unseen_epochs_and_stay_exact_in_json():
     epoch = 0
     for _ in range(5000):

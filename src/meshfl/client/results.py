@@ -25,7 +25,7 @@ HASH_PATTERN = re.compile(rb'(?<=")[0-9a-f]{64}(?=")')
 # JSON contains no NUL byte. It stands for the next new hash, or, if a number follows, for the
 # hash that many positions before that one.
 REFERENCE_PATTERN = re.compile(rb"\x00([0-9]*)")
-# Replaces a head's record_hash if it follows from the head's other fields.
+# Replaces the parent_hash and record_hash of a head that extends the last one proposed.
 DERIVED_HASH = "="
 
 
@@ -89,23 +89,37 @@ def compute_record_hash(head: HeadSummary) -> str:
     return Version(head.cluster_id, head.version, head.round, *hashes).record_hash.hex()
 
 
-def omit_record_hash(head: HeadSummary) -> str:
-    return DERIVED_HASH if head.record_hash == compute_record_hash(head) else head.record_hash
+def omit_derived_hashes(head: HeadSummary, record_hashes: dict[str, str]) -> HeadSummary:
+    previous_hash = record_hashes.get(head.cluster_id)
+    record_hashes[head.cluster_id] = head.record_hash
+    if (head.parent_hash, head.record_hash) == (previous_hash, compute_record_hash(head)):
+        return replace(head, parent_hash=DERIVED_HASH, record_hash=DERIVED_HASH)
+    return head
 
 
-def restore_record_hash(head: HeadSummary) -> str:
-    return compute_record_hash(head) if head.record_hash == DERIVED_HASH else head.record_hash
+def restore_derived_hashes(head: HeadSummary, record_hashes: dict[str, str]) -> HeadSummary:
+    if head.record_hash == DERIVED_HASH:
+        head = replace(head, parent_hash=record_hashes[head.cluster_id])
+        head = replace(head, record_hash=compute_record_hash(head))
+    record_hashes[head.cluster_id] = head.record_hash
+    return head
 
 
-def map_record_hashes(event: Event, get_hash: Callable[[HeadSummary], str]) -> Event:
-    if not isinstance(event, Propose):
-        return event
-    heads = tuple(replace(head, record_hash=get_hash(head)) for head in event.heads)
-    return replace(event, heads=heads)
+def map_heads(
+    events: list[Event], convert_head: Callable[[HeadSummary, dict[str, str]], HeadSummary]
+) -> list[Event]:
+    """`convert_head` keeps the record_hash of each cluster's last head in its second argument."""
+    record_hashes: dict[str, str] = {}
+    return [
+        replace(event, heads=tuple(convert_head(head, record_hashes) for head in event.heads))
+        if isinstance(event, Propose)
+        else event
+        for event in events
+    ]
 
 
 def split_columns(entries: Sequence[Entry]) -> HistoryColumns:
-    events = [map_record_hashes(entry.event, omit_record_hash) for entry in entries]
+    events = map_heads([entry.event for entry in entries], omit_derived_hashes)
     return HistoryColumns(
         compute_deltas([round(entry.time * 1000) for entry in entries]),
         [entry.node for entry in entries],
@@ -116,7 +130,7 @@ def split_columns(entries: Sequence[Entry]) -> HistoryColumns:
 
 def join_columns(columns: HistoryColumns) -> bytes:
     events = msgspec.json.decode(insert_hashes(columns.events, columns.hashes), type=list[Event])
-    events = [map_record_hashes(event, restore_record_hash) for event in events]
+    events = map_heads(events, restore_derived_hashes)
     times_ms = accumulate(columns.time_deltas_ms)
     rows = zip(times_ms, columns.nodes, columns.device_deltas, events, strict=True)
     return msgspec.json.Encoder().encode_lines(

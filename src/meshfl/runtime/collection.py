@@ -1,7 +1,8 @@
 """Builds a node's result archive.
 
-Many nodes store each model, and the reader needs one copy. Under a size limit, each node takes a
-weighted random sample of its own, so that the archives complement each other without coordination.
+Many nodes store each model, and the reader needs one copy. Under a size limit, each node takes the
+models that its devices served last, then those of the first rounds, then a random sample of the
+others, so that the archives complement each other without coordination.
 """
 
 import random
@@ -12,15 +13,15 @@ from typing import NamedTuple
 from meshfl.checker.files import read_history
 from meshfl.client.results import encode_results
 from meshfl.host.archive import list_versions, read_model
+from meshfl.protocol.history import Entry, Serve
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import FleetSettings
 from meshfl.runtime.compaction import merge_entries, reduce_persist_events, sum_traffic
 from meshfl.runtime.config import NodeConfig
 from meshfl.runtime.export import open_snapshot
 
-# Reports depend most on a chain's first rounds, where the error falls, and on its last ones.
-PREFERRED_ROUND_COUNT = 5
-PREFERRED_ROUND_WEIGHT = 4
+# The time to model depends on the first rounds.
+FIRST_ROUND_COUNT = 3
 # History and models are measured apart, and can compress slightly worse in one stream.
 MARGIN_BYTES = 1000
 
@@ -31,15 +32,25 @@ class CollectedResults(NamedTuple):
     stored_model_count: int
 
 
-def rank_versions(versions: list[Version], node_name: str) -> list[Version]:
-    """Return `versions`, which are oldest first, in the order in which the node includes them."""
-    last_rounds = {version.cluster_id: version.round for version in versions}
+def find_served_hashes(entries: list[Entry]) -> set[str]:
+    """Return the hash of the model that each device served last."""
+    served: dict[int, str] = {}
+    for entry in entries:
+        if isinstance(entry.event, Serve):
+            served |= dict.fromkeys(entry.devices, entry.event.model_hash)
+    return set(served.values())
+
+
+def rank_versions(
+    versions: list[Version], served_hashes: set[str], node_name: str
+) -> list[Version]:
+    """Return `versions` in the order in which the node includes them."""
     generator = random.Random(node_name)
 
     def draw_rank(version: Version) -> float:
-        later_round_count = last_rounds[version.cluster_id] - version.round
-        is_preferred = min(version.round - 1, later_round_count) < PREFERRED_ROUND_COUNT
-        return generator.expovariate(PREFERRED_ROUND_WEIGHT if is_preferred else 1)
+        if version.model_hash.hex() in served_hashes:
+            return 0
+        return min(version.round, FIRST_ROUND_COUNT + 1) + generator.random()
 
     return sorted(versions, key=draw_rank)
 
@@ -70,7 +81,7 @@ def collect_results(
         versions = [stored.version for stored in list_versions(store)]
         models = {
             version.model_hash.hex(): model
-            for version in rank_versions(versions, config.name)
+            for version in rank_versions(versions, find_served_hashes(entries), config.name)
             if (model := read_model(store, version.model_hash))
         }
     entries = merge_entries(reduce_persist_events(entries, versions), resolution_seconds)

@@ -92,8 +92,8 @@ class FleetFiles:
     configs: dict[Path, NodeConfig]
 
     @property
-    def fleet_ids(self) -> set[str]:
-        return {generation.fleet_id for generation in self.generations}
+    def fleet_ids(self) -> list[str]:
+        return [generation.fleet_id for generation in self.generations]
 
 
 @contextmanager
@@ -134,10 +134,11 @@ def recover_fleet(
         epoch, models, clusters = build_first_epoch(generation, newest_epoch, survivors, voters)
         if not dry_run:
             write_generations(state_directory, [*fleet.generations, generation])
+            fleet_ids = [*fleet.fleet_ids, generation.fleet_id]
             # A voter's store keeps the partition for the next run if this one is interrupted.
             for survivor in sorted(survivors, key=lambda survivor: survivor.node not in voters):
                 devices = voters.get(survivor.node, [])
-                convert_directory(survivor, generation.fleet_id, devices, epoch, models)
+                convert_directory(survivor, fleet_ids, devices, epoch, models)
                 report_progress(f"Converted {survivor.node}")
             write_fleet_id(fleet, generation.fleet_id)
     names = [entry.name for entry in fleet.operator.entries]
@@ -159,8 +160,7 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
     Return the names of their nodes. The other nodes may keep running.
     """
     with open_fleet_files(state_directory) as fleet, ExitStack() as locks:
-        fleet_id = fleet.generations[-1].fleet_id
-        if fleet_id != fleet.operator.registry.nodes[0].config.settings.fleet_id:
+        if fleet.fleet_ids[-1] != fleet.operator.registry.nodes[0].config.settings.fleet_id:
             raise InputError("the last recovery was interrupted; repeat it without --rejoin")
         survivors = list(
             read_survivors(
@@ -168,7 +168,7 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
             )
         )
         for survivor in survivors:
-            convert_directory(survivor, fleet_id)
+            convert_directory(survivor, fleet.fleet_ids)
     return [survivor.node for survivor in survivors]
 
 

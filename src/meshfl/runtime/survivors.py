@@ -7,16 +7,17 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec import msgpack
+from msgspec import json, msgpack
 
 from meshfl.errors import InputError, StorageError
 from meshfl.host import archive
 from meshfl.host.store import Store
 from meshfl.protocol.records import NO_EPOCH, Epoch
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.runtime.changes import CHANGE_KEY_PREFIX, ChangeLog
+from meshfl.runtime.changes import ChangeLog
 from meshfl.runtime.config import DATA_DIRECTORY
 from meshfl.runtime.data_directory import (
+    GENERATIONS_KEY,
     READINGS_FILE,
     STATE_FILE,
     Identity,
@@ -44,7 +45,6 @@ class Survivor:
     epoch: Epoch
     # Version number and model, by cluster identifier.
     newest_models: dict[str, tuple[int, bytes]]
-    signed_changes: list[bytes]
 
 
 def read_survivors(
@@ -110,16 +110,15 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
         if is_explicit:
             raise InputError(f"{path} is too damaged to name its node; omit this --data-dir")
         return None
-    epoch, models, changes = NO_EPOCH, {}, []
+    epoch, models = NO_EPOCH, {}
     if (path / STATE_FILE).is_file():
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
             with suppress(StorageError):
                 epoch = archive.read_newest_epoch(store)
             models = read_newest_models(store, epoch)
-            changes = [change for _, change in store.scan_prefix(CHANGE_KEY_PREFIX)]
     node = next(iter(identities.values())).node
-    return Survivor(node, path, is_explicit, identities, epoch, models, changes)
+    return Survivor(node, path, is_explicit, identities, epoch, models)
 
 
 def read_newest_models(store: Store, epoch: Epoch) -> dict[str, tuple[int, bytes]]:
@@ -137,10 +136,10 @@ def read_newest_models(store: Store, epoch: Epoch) -> dict[str, tuple[int, bytes
 def list_devices(
     operator: OperatorState, survivors: Sequence[Survivor]
 ) -> dict[str, list[DeviceSpec]]:
-    """Return each survivor's devices, after the enrollments and revocations that any one knows."""
-    # The nodes verified the signatures before they stored the changes.
+    """Return each survivor's devices, after all enrollments and revocations."""
+    # The registry holds only changes that the operator signed.
     change_log = ChangeLog(verify_signature=lambda payload, signature: None)
-    for signed_change in {change for survivor in survivors for change in survivor.signed_changes}:
+    for signed_change in operator.registry.changes:
         change_log.add_change(signed_change)
     names = {survivor.node for survivor in survivors}
     return {
@@ -154,18 +153,23 @@ def list_devices(
 
 def convert_directory(
     survivor: Survivor,
-    fleet_id: str,
+    fleet_ids: Sequence[str],
     voters: Sequence[int] = (),
     epoch: Epoch = NO_EPOCH,
     models: Sequence[bytes] = (),
 ) -> None:
-    """Give both stores to generation `fleet_id`. Devices other than `voters` become empty."""
-    identity = Identity(fleet_id, survivor.node)
-    for file_name in (STATE_FILE, READINGS_FILE):
+    """Give the stores to the last of `fleet_ids`. Devices other than `voters` become empty.
+
+    A readings store that stayed on the device is converted by the node, from GENERATIONS_KEY.
+    """
+    identity = Identity(fleet_ids[-1], survivor.node)
+    for file_name in dict.fromkeys([STATE_FILE, *survivor.identities]):
         previous = survivor.identities.get(file_name)
         if previous == identity:
             continue
         rows = build_rows(identity, voters if file_name == STATE_FILE else (), epoch, models)
+        if file_name == STATE_FILE:
+            rows[GENERATIONS_KEY] = json.encode(fleet_ids[:-1])
         with open_store(survivor.data_directory / file_name, previous or identity) as store:
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             store.write_batch(batch | rows)
