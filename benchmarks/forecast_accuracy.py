@@ -2,6 +2,7 @@
 
 Each FLEET is a fleet directory or the name of a generator scenario. Clusters are the true groups,
 or with --found-clusters the partition that the product computes from the signatures.
+Run it as `python -m benchmarks.forecast_accuracy`.
 """
 
 import argparse

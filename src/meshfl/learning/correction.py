@@ -8,13 +8,12 @@ import numpy as np
 
 from meshfl.learning import regression
 from meshfl.learning.baseline import compute_baseline_terms
-from meshfl.learning.features import compute_moving_mean, group_blocks
-from meshfl.learning.window import Floats, LoadWindow, stack_lags, stack_shifts
+from meshfl.learning.features import group_blocks
+from meshfl.learning.window import Floats, LoadWindow, compute_moving_mean, stack_lags, stack_shifts
 
 NEWTON_STEP_COUNT = 2
 # The ridge penalty, as a number of origins at which the cluster model had no error.
 PRIOR_ORIGINS = 200.0
-_FOLD_COUNT = 2
 _SHRINKAGE_FACTORS = np.linspace(0, 1, 4, dtype=np.float32)
 
 
@@ -61,25 +60,28 @@ def fit_correction(window: LoadWindow, forecasts: Floats) -> Floats:
     builder = _CorrectionFeatures(window, forecasts)
     targets, is_target = window.get_targets()
     days = window.calendar.cells[: window.loads.shape[1]] // window.calendar.slot_count
-    folds = [window.observed * (days % _FOLD_COUNT == fold) for fold in range(_FOLD_COUNT)]
+    folds = [np.flatnonzero(days % 2 == parity) for parity in (0, 1)]
     weights = []
     for blocks in group_blocks(window.horizon):
         block = blocks[len(blocks) // 2]
         errors = (targets[:, block] - forecasts[:, block]) * is_target[:, block]
-        features = builder.build_features(block)
-        weights.append(_fit_cross_validated(features, errors, is_target[:, block], folds))
+        samples = builder.build_features(block), errors, is_target[:, block], window.observed
+        halves = [[array.take(fold, axis=-1) for array in samples] for fold in folds]
+        weights.append(_fit_cross_validated(*halves))
     return np.stack(weights, axis=1)
 
 
-def _fit_cross_validated(
-    features: Floats, errors: Floats, is_target: Floats, folds: list[Floats]
-) -> Floats:
-    origins = np.sum(folds, axis=0)
-    fits = [_fit_weights(features, errors, is_target, origins - fold) for fold in folds]
-    held_out = sum(fit @ features * fold[:, None] for fit, fold in zip(fits, folds, strict=True))
-    held_out *= is_target
-    losses = [np.abs(errors - factor * held_out).sum(axis=(1, 2)) for factor in _SHRINKAGE_FACTORS]
-    factors = _SHRINKAGE_FACTORS[np.argmin(losses, axis=0)]
+def _fit_cross_validated(first: list[Floats], second: list[Floats]) -> Floats:
+    """Average the fits to two folds, scaled by the factor that suits each on the other fold.
+
+    A fold holds the arguments of _fit_weights.
+    """
+    fits = _fit_weights(*first), _fit_weights(*second)
+    losses = np.zeros((len(_SHRINKAGE_FACTORS), len(fits[0])))
+    for fit, (features, errors, is_target, origins) in zip(fits, (second, first), strict=True):
+        offsets = fit @ features * is_target * origins[:, None]
+        losses += [np.abs(errors - factor * offsets).sum((1, 2)) for factor in _SHRINKAGE_FACTORS]
+    factors = _SHRINKAGE_FACTORS[losses.argmin(axis=0)]
     return np.asarray(np.mean(fits, axis=0) * factors[:, None, None])
 
 

@@ -27,14 +27,6 @@ def group_blocks(horizon: int) -> list[list[slice]]:
     return [blocks[(1 << group) >> 1 : 1 << group] for group in range(group_count)]
 
 
-def compute_moving_mean(series: Floats, step_count: int) -> Floats:
-    """Return the mean of the last `step_count` values at each step, or of all if fewer."""
-    sums = series.cumsum(axis=1)
-    sums[:, step_count:] = sums[:, step_count:] - sums[:, :-step_count]
-    sums /= np.minimum(np.arange(1, series.shape[1] + 1, dtype=np.float32), step_count)
-    return sums
-
-
 class FeatureBuilder:
     """Combines two forecasts with the recent state of the load.
 

@@ -7,10 +7,16 @@ import numpy as np
 from meshfl.learning import network
 from meshfl.learning.baseline import compute_baseline_terms
 from meshfl.learning.codec import Parameters
-from meshfl.learning.features import compute_moving_mean
 from meshfl.learning.model import ForecastModel, flatten_parameters
 from meshfl.learning.optimizers import get_configured_optimizer
-from meshfl.learning.window import Floats, LoadWindow, draw_private_noise, stack_lags, stack_shifts
+from meshfl.learning.window import (
+    Floats,
+    LoadWindow,
+    compute_moving_mean,
+    draw_private_noise,
+    stack_lags,
+    stack_shifts,
+)
 from meshfl.protocol.settings import FleetSettings
 
 UNIT_COUNT = 16

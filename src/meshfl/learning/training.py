@@ -35,7 +35,7 @@ def retain_heap(device_count: int) -> None:
 
     Otherwise the heap shrinks after each batch, and page faults triple the cost of the next.
     """
-    np.empty(min(device_count + 1, 24) << 19, np.uint8)
+    np.empty(min(device_count + 4, 24) << 19, np.uint8)
 
 
 def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:

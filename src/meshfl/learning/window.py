@@ -166,6 +166,14 @@ def stack_lags(series: Floats, lag_count: int) -> Floats:
     return stack_shifts(np.concatenate([padding, series], axis=1), lag_count)[:, ::-1]
 
 
+def compute_moving_mean(series: Floats, step_count: int) -> Floats:
+    """Return the mean of the last `step_count` values at each step, or of all if fewer."""
+    sums = series.cumsum(axis=1)
+    sums[:, step_count:] = sums[:, step_count:] - sums[:, :-step_count]
+    sums /= np.minimum(np.arange(1, series.shape[1] + 1, dtype=np.float32), step_count)
+    return sums
+
+
 def draw_private_noise(secrets: NDArray[np.generic], count: int) -> Floats:
     """Return [device, count] uniform values in [-1, 1], keyed by each device's row of `secrets`.
 

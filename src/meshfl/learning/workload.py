@@ -15,7 +15,12 @@ from meshfl.learning.forecaster import Forecaster, forecast_fallback_loads
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.registry import load_model
 from meshfl.learning.signature import compute_signatures
-from meshfl.learning.training import has_enough_history, measure_losses, split_training_windows
+from meshfl.learning.training import (
+    has_enough_history,
+    measure_losses,
+    retain_heap,
+    split_training_windows,
+)
 from meshfl.learning.window import WINDOW_STEPS, Floats, LoadWindow, find_readings, slice_batch
 from meshfl.protocol.settings import FleetSettings
 
@@ -47,6 +52,7 @@ class ForecastWorkload:
         self._corrections: dict[tuple[int, bytes, int], Floats] = {}
 
     def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
+        retain_heap(len(devices))
         signatures: dict[int, bytes | None] = {}
         for members, batch in self._buffer.get_batches(devices):
             results = compute_signatures(batch, self._settings.seed)

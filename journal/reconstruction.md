@@ -1,0 +1,36 @@
+# Reconstructing readings from a leaf's messages
+
+**Problem.** A parent sees a leaf's update unmerged, in consecutive rounds that are one reading
+apart. The difference of two sums of products is the newest reading's own term.
+
+`python -m experiments.reconstruct_readings FLEET [--unprotected]` trains ridge and boosted-tree
+decoders on half of the 537 Swiss households and scores the other half. Figures are measured R² of
+scaled readings, beyond the fleet's mean at that time. The differenced rounds are the 24 after
+midnight, with one fixed model. Signatures are decoded by ridge only.
+
+| Source | Protection | 1 day | 2 days | 4 days | 7 days | 27 days |
+|---|---|---|---|---|---|---|
+| Signature | Two days at least | | 0.27 | 0.24 | 0.20 | 0.18 |
+| Profile | None | **1.00** | 0.69 | 0.49 | 0.49 | 0.28 |
+| | Noise, and 1.5 days per day type | | 0.44 | 0.40 | 0.37 | 0.25 |
+| Two consecutive updates and losses | None | 0.94 | 0.86 | 0.86 | 0.84 | **0.91** |
+| | Secret weights in the output layer | | 0.74 | | | 0.79 |
+| | Secret weights everywhere | | 0.50 | 0.41 | 0.35 | 0.23 |
+| One update, for comparison | Secret weights everywhere | | 0.39 | 0.24 | 0.19 | 0.13 |
+| Two consecutive `mlp` updates and losses | Secret sample order | | 0.03 | | | 0.04 |
+
+**Decisions.**
+
+- One day's profile is the readings, so the minimum is 1.5 days of readings: two days with a quarter
+  missing. The noise on a slot's sum has at least twice the deviation of one reading.
+- A longer minimum history does nothing against differencing. Nor does clipping, which only rescales
+  and is active in every row, so its bounds were set by robustness (`forecast-model.md`).
+- Secret weights are keyed by a hash of the readings. Equal readings give equal weights, so a
+  repeated round cannot be averaged. Extending them to all statistics changed the fleet error by at
+  most 0.1% on 11 fleets. Drawing them takes about 20 µs per device.
+
+**Wrong guess.** Weighting the large Gram matrix looked sufficient. The 37 blend and autocovariance
+values and the validation loss leaked nearly as much. Autocovariances get a smooth secret gain,
+since independent weights would add white noise to the series.
+
+**Not tried.** Decoders that combine more than two rounds, and an observer that chooses the models.
