@@ -23,10 +23,10 @@ def receive_envelopes(router, *envelopes):
 
 def test_only_provisioned_links_that_are_up_carry_messages(router):
     receive_envelopes(router, (3, 2, Shed()), (4, 2, LinkUp()), (4, 2, Shed()), (3, 0, LinkUp()))
-    assert not router.urgent_inbox
+    assert not router.inbox
     receive_envelopes(router, (3, 2, LinkUp()), (3, 2, Shed()))
     router.disconnect_peer("peer")
-    assert list(router.urgent_inbox) == [(3, 2, LinkUp()), (3, 2, Shed()), (3, 2, LinkDown())]
+    assert list(router.inbox) == [(3, 2, LinkUp()), (3, 2, Shed()), (3, 2, LinkDown())]
 
 
 @pytest.mark.parametrize("source", [1, 9])

@@ -27,7 +27,7 @@ from meshfl.protocol.status import DeviceStatus
 from meshfl.protocol.workload import Workload
 
 # Events per call of advance. Fewer pass a wave to other nodes sooner, at more system calls.
-SLICE_EVENT_COUNT = 300
+SLICE_EVENT_COUNT = 1000
 _BOOT_NONCE_BITS = 62
 _DEVICE_ERRORS = (ConflictError, ValueError, msgspec.DecodeError)
 
@@ -113,8 +113,7 @@ class Host:
 
     @property
     def has_work(self) -> bool:
-        router = self._router
-        return bool(router.inbox or router.urgent_inbox or self._completions or self._jobs.batches)
+        return bool(self._router.inbox or self._completions or self._jobs.batches)
 
     @property
     def next_deadline(self) -> float | None:
@@ -248,10 +247,10 @@ class Host:
         self._recorder.flush_entries()
 
     def _deliver_messages(self, budget: int) -> int:
-        urgent_inbox, inbox, devices = self._router.urgent_inbox, self._router.inbox, self._devices
-        while budget and (queue := urgent_inbox or inbox):
+        inbox, devices = self._router.inbox, self._devices
+        while inbox and budget:
             budget -= 1
-            source, target, message = queue.popleft()
+            source, target, message = inbox.popleft()
             if target in devices:
                 try:
                     devices[target].receive_message(source, message)

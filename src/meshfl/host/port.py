@@ -65,9 +65,6 @@ class DevicePort:
         queues.byte_count += byte_count
         queues.message_count += count
 
-    def prioritize_link(self, target: int) -> None:
-        self._queues.router.prioritize_link(self._routes, target)
-
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         queues = self._queues
         queues.timer_count += 1

@@ -44,8 +44,6 @@ class Router:
         self.capture = capture
         self.link_model: LinkModel | None = None
         self.inbox: deque[Envelope] = deque()
-        # Delivered first: messages from other nodes, and those on links with priority.
-        self.urgent_inbox: deque[Envelope] = deque()
         # Has an entry for each running device.
         self._routes: dict[int, Routes] = {}
         self._peers: dict[str, _Peer] = {}
@@ -106,10 +104,6 @@ class Router:
         for local in self._boundary.pop(index, ()):
             self._drop_link(local, index)
 
-    def prioritize_link(self, routes: Routes, target: int) -> None:
-        if routes.get(target) is self.inbox:
-            routes[target] = self.urgent_inbox
-
     def connect_peer(self, name: str, devices: Container[int]) -> None:
         peer = self._peers.setdefault(name, _Peer(devices))
         peer.devices = devices
@@ -147,7 +141,7 @@ class Router:
             elif routes.get(source) is peer.outbox:
                 if type(message) is LinkDown:
                     del routes[source]
-                self.urgent_inbox.append(envelope)
+                self.inbox.append(envelope)
 
     def take_frames(self) -> list[tuple[str, bytes]]:
         frames = []
@@ -167,7 +161,7 @@ class Router:
             queue.append(envelope)
             return
         size_bytes = len(encoded) + ENVELOPE_BYTES
-        is_remote = target not in self.specs
+        is_remote = queue is not self.inbox
         for delay in self.link_model.get_delays(source, target, size_bytes, is_remote, now):
             self._delayed_count += 1
             heapq.heappush(self._delayed, (now + delay, self._delayed_count, routes, envelope))
@@ -183,16 +177,13 @@ class Router:
     def get_release_time(self) -> float | None:
         return self._delayed[0][0] if self._delayed else None
 
-    def _get_inbox(self, source: int) -> deque[Envelope]:
-        return self.inbox if source in self.specs else self.urgent_inbox
-
     def _raise_link(self, local: int, neighbor: int, queue: deque[Envelope]) -> None:
         self._routes[local][neighbor] = queue
-        self._get_inbox(neighbor).append((neighbor, local, LinkUp()))
+        self.inbox.append((neighbor, local, LinkUp()))
 
     def _drop_link(self, local: int, neighbor: int) -> None:
         if self._routes.get(local, {}).pop(neighbor, None) is not None:
-            self._get_inbox(neighbor).append((neighbor, local, LinkDown()))
+            self.inbox.append((neighbor, local, LinkDown()))
 
     def _notify_remote(self, local: int, neighbor: int, message: Message) -> None:
         if neighbor in self._boundary:

@@ -19,9 +19,6 @@ from meshfl.protocol.messages import NO_DEVICE, Answer, Beacon, Flush, Reply, Re
 MAX_LOAD = 14
 RECORD_LOAD = 2
 MIN_CHILDREN = 2
-# Links to subtrees this high have priority. A wave then reaches all nodes before any has passed it
-# to all of its own devices, and the nodes work in parallel.
-TRUNK_HEIGHT = 8
 # A late subtree is waited for if it holds at least 1 / LATE_RATIO of the relay's devices.
 LATE_RATIO = 16
 REPAIR_HOP_COUNT = 12
@@ -136,8 +133,6 @@ class Waves:
             self.participant.add_answer(source, reply.answer)
         if self.children.pop(source, None) is not None:
             self.children[source] = reply
-            if reply.height >= TRUNK_HEIGHT:
-                self._port.prioritize_link(source)
             if not reply.is_final or (not self.is_open and reply.answer is not None):
                 self._wait_for(source)
         pending = self.pending

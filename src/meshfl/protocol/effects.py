@@ -56,9 +56,6 @@ class Port(Protocol):
 
     def multicast(self, targets: Iterable[int], message: Message) -> None: ...
 
-    def prioritize_link(self, target: int) -> None:
-        """Deliver later messages to `target` ahead of the other work of its host."""
-
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
 
     def persist(self, state: DurableState) -> None:
