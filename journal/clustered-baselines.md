@@ -11,8 +11,8 @@ Bytes and radio time are computed for models and updates only. Each cell is line
 | Algorithm | Error | With the correction | ARI | kB per device-round | Round, s |
 |---|---|---|---|---|---|
 | Signatures and exact sum | 0.0778 / 0.0778 | 0.0775 / 0.0775 | 1.00 | 2.0 / 2.6 | 2.4 / 2.7 |
-| IFCA over the tree | 0.0782 / 0.0788 | 0.0778 / 0.0781 | 0.49 / 0.36 | 7.1 / 15.0 | 5.1 / 9.3 |
-| DFCA | 0.0784 / 0.0788 | 0.0782 / 0.0782 | 0.37 / 0.24 | 2.9 / 7.1 | 0.4 / 0.6 |
+| IFCA over the tree | 0.0784 / 0.0788 | 0.0778 / 0.0781 | 0.43 / 0.36 | 7.1 / 15.0 | 5.1 / 9.3 |
+| DFCA | 0.0784 / 0.0788 | 0.0781 / 0.0782 | 0.37 / 0.24 | 2.9 / 7.1 | 0.4 / 0.6 |
 | Unclustered gossip learning, 4 steps | 0.0823 / 0.0816 | 0.0787 / 0.0783 | 0 | 2.9 / 7.1 | 0.8 / 1.3 |
 
 **Decision.** Signatures stay. Choosing by loss forecasts within about 1% of them, but does not
