@@ -1,3 +1,5 @@
+from random import Random
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -42,6 +44,14 @@ def test_quorum_in_a_roster_of_twelve(confirmed, unconfirmed, empty, expected):
 def test_devices_outside_the_roster_are_present_but_do_not_vote():
     tally = count_votes(encode_votes((i, CONFIRMED) for i in range(3, 20)), BitMap(range(5)))
     assert (tally.voter_count, len(tally.present), tally.has_quorum()) == (2, 17, False)
+
+
+def test_a_large_vote_set_is_exact_and_under_two_bytes_per_absent_device():
+    roster = BitMap(range(100_000))
+    present = roster - BitMap(Random(0).sample(range(100_000), 2000))
+    encoded = merge_votes([present.serialize()], build_vote(100_005, EMPTY))
+    assert len(encoded) < 4000
+    assert count_votes(encoded, roster).present == present | BitMap([100_005])
 
 
 @settings(derandomize=True, max_examples=50, deadline=None)

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from meshfl.device.models import ModelCache
-from meshfl.protocol.messages import ClusterSum, TrialGroup, TrialResult
+from meshfl.protocol.messages import ClusterSum, TrialGroup, TrialResult, TrialScope
 from meshfl.protocol.records import WITNESS_COUNT, Epoch, Version, compute_hash
 from meshfl.protocol.workload import Aggregation
 
@@ -25,10 +25,13 @@ class Contest:
     head_model: bytes | None
     candidates: list[bytes]
 
-    def build_group(self) -> TrialGroup:
+    def build_group(self, scope: TrialScope, member_count: int) -> TrialGroup:
         baseline = () if self.head_model is None else (self.head_model,)
         model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
-        return TrialGroup(self.position, SAMPLE_SIZE, model_hashes)
+        if not self.candidates:
+            return TrialGroup(self.position, 2 * WITNESS_COUNT, model_hashes, score_stride=0)
+        stride = 1 if scope == TrialScope.SAMPLE else max(1, member_count // (2 * SAMPLE_SIZE))
+        return TrialGroup(self.position, SAMPLE_SIZE, model_hashes, stride)
 
     def choose_winner(self, result: TrialResult) -> tuple[bytes, float | None] | None:
         """Return the model to commit and its mean loss, or None if all are clearly worse."""

@@ -21,6 +21,9 @@ from meshfl.protocol.records import Bundle, Epoch, open_bundle
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.protocol.workload import Aggregation
 
+# A device that relays for more clusters is among the busiest senders, and does not gossip.
+MAX_GOSSIP_RELAY_CLUSTERS = 4
+
 
 class Platform(NamedTuple):
     """Constants that are the same for all devices of a node."""
@@ -96,6 +99,8 @@ class Device:
             self.replica.confirm_boot()
 
     def get_gossip_peers(self) -> list[int]:
+        if self._is_busy_relay():
+            return []
         links = self.tree.neighbor_depths
         return [peer for peer in self.membership.get_edges(self.get_head())[2] if peer in links]
 
@@ -118,6 +123,9 @@ class Device:
         self.proposer.runner.cancel_steps()
         self.proposer = None
         return True
+
+    def _is_busy_relay(self) -> bool:
+        return self.waves.measure_subtree()[2].bit_count() > MAX_GOSSIP_RELAY_CLUSTERS
 
     def _handle_own_signature(self, signature: bytes | None) -> None:
         membership = self.membership
@@ -171,7 +179,7 @@ class Device:
         self.responder.resume()
 
     def _handle_gossip(self, source: int, gossip: messages.Gossip) -> None:
-        if self.responder.training is not None:
+        if self.responder.training is not None and not (gossip.is_offer and self._is_busy_relay()):
             self.responder.training.handle_gossip(source, gossip)
         elif gossip.is_offer:
             decline_offer(self.port, source, gossip)

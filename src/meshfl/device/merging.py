@@ -6,12 +6,8 @@ from meshfl.clustering.coarsening import merge_summaries
 from meshfl.consensus.quorum import merge_votes
 from meshfl.consensus.receipts import Source
 from meshfl.device.trial import merge_trial_results
-from meshfl.protocol.messages import Answer, ClusterSum, Findings
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.messages import MAX_DOMAIN_COUNT, Answer, ClusterSum, Findings
 from meshfl.protocol.workload import Aggregation
-
-# One spare, so that a trial still reaches enough failure domains if the path to one breaks.
-MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
 
 
 class Accumulator:
@@ -46,8 +42,7 @@ class Accumulator:
         if not self.domains:
             self.domains = domains
         elif domains != self.domains:
-            self.domains = tuple(dict.fromkeys(domains[:1] + self.domains + domains))
-            self.domains = self.domains[:MAX_DOMAIN_COUNT]
+            self.domains = tuple(dict.fromkeys(self.domains + domains))[:MAX_DOMAIN_COUNT]
 
     def take_sum(self, position: int, aggregation: Aggregation) -> ClusterSum:
         sums = self.sums.pop(position)

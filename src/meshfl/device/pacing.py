@@ -31,24 +31,27 @@ class Pacer:
         self._versionless_epoch_count = 0
         self._voter_count = 0
         self._growth_time = 0.0
+        self._was_complete = False
         # The number of present devices when it last changed notably, and that time.
         self._present_count = 0
         self._change_time = 0.0
 
-    def is_complete(self, present_count: int, roster_size: int) -> bool:
-        return present_count >= COMPLETE_SHARE * roster_size > 0
+    def check_presence(self, present_count: int, roster_size: int) -> bool:
+        """Return whether this wave or an earlier one of the epoch reached nearly every voter."""
+        self._was_complete |= present_count >= COMPLETE_SHARE * roster_size > 0
+        return self._was_complete
 
     def may_proceed(self, tally: Tally, now: float, census_seconds: float) -> bool:
         if abs(len(tally.present) - self._present_count) >= RESTARTED_SHARE * tally.roster_size:
             self._present_count, self._change_time = len(tally.present), now
         if tally.has_confirmed_majority() or not tally.has_quorum():
-            self._voter_count = 0
+            self._voter_count, self._was_complete = 0, False
             return tally.has_quorum()
         if COMPLETE_SHARE * tally.voter_count > self._voter_count:
             self._voter_count, self._growth_time = tally.voter_count, now
             self._retry_seconds = MIN_RETRY_SECONDS
         is_settled = now - self._growth_time >= max(GRACE_SECONDS, census_seconds)
-        return is_settled or self.is_complete(tally.voter_count, tally.roster_size)
+        return is_settled or self.check_presence(tally.voter_count, tally.roster_size)
 
     def take_retry_delay(self) -> float:
         delay_seconds = self._retry_seconds

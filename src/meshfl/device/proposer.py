@@ -28,7 +28,7 @@ from meshfl.device.drafting import (
     may_repartition,
 )
 from meshfl.device.pacing import Pacer
-from meshfl.device.trial import has_enough_witnesses
+from meshfl.device.trial import choose_domains, has_enough_witnesses
 from meshfl.device.wave_runner import WaveRunner
 from meshfl.protocol.history import Save
 from meshfl.protocol.messages import (
@@ -109,7 +109,7 @@ class Proposer:
 
     def _handle_tree(self, _: Answer) -> None:
         device_count = self._device.waves.measure_subtree()[0]
-        if self._pacer.is_complete(device_count, len(self._head.roster)):
+        if self._pacer.check_presence(device_count, len(self._head.roster)):
             self._start_next_wave()
         else:
             self._start_census()
@@ -125,7 +125,7 @@ class Proposer:
 
     def _build_header(self, kind: str) -> WaveHeader:
         saved = None
-        if self._unannounced and kind != "trial":
+        if self._unannounced and not kind.endswith("trial"):
             heads = enumerate(entry.head for entry in self._head.record.clusters)
             witnesses, self._unannounced = self._unannounced, {}
             saved = SavedHeads(
@@ -260,12 +260,12 @@ class Proposer:
         for contest in contests:
             for candidate in contest.candidates:
                 self._device.models.add_model(candidate)
-        groups = tuple(contest.build_group() for contest in contests)
-        needs_scores = any(contest.candidates for contest in contests)
-        domains = attempt.answer.domains if scope else self._device.responder.find_near_domains()
-        self._run_wave(
-            Trial(self._build_header("trial"), scope, groups, domains, needs_scores), handle_trial
-        )
+        member_counts = {part.position: part.member_count for part in attempt.answer.sums}
+        groups = tuple(c.build_group(scope, member_counts[c.position]) for c in contests)
+        own_domains = self._device.responder.describe_leaf()[1]
+        domains = choose_domains(own_domains, self._device.waves.children.values())
+        kind = "trial" if scope == TrialScope.SAMPLE else "wide-trial"
+        self._run_wave(Trial(self._build_header(kind), scope, groups, domains), handle_trial)
 
     def _settle_contest(
         self, attempt: _Attempt, contest: Contest, result: TrialResult | None

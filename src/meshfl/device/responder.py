@@ -16,7 +16,7 @@ from meshfl.clustering.coarsening import summarize_signature
 from meshfl.consensus.quorum import CONFIRMED, STANDING_NAMES, build_vote
 from meshfl.device.merging import Accumulator
 from meshfl.device.training import TrainingRound
-from meshfl.device.trial import choose_domains, route_trial
+from meshfl.device.trial import route_trial
 from meshfl.protocol import history
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.messages import (
@@ -41,10 +41,10 @@ _CATCHING_UP, _WAITING, _READY, _REFUSED, _ANSWERED = range(5)
 
 class Responder:
     __slots__ = (
-        "_collected",
         "_device",
         "_is_scoring",
         "_losses",
+        "_member_counts",
         "_request",
         "_stage",
         "accumulator",
@@ -56,8 +56,8 @@ class Responder:
         self._request: Request | None = None
         self._stage = _ANSWERED
         self.accumulator = Accumulator()
-        # The children's answers to the last collect wave, which route the next trial.
-        self._collected: list[tuple[int, Answer]] = []
+        # By child and cluster position, from the last collect wave; they route the trials.
+        self._member_counts: dict[tuple[int, int], int] = {}
         self.training: TrainingRound | None = None
         self._is_scoring = False
         self._losses: tuple[float, ...] | None = None
@@ -80,7 +80,7 @@ class Responder:
         else:
             device.waves.open_wave(request)
             if type(request) is Collect:
-                self._collected = []
+                self._member_counts = {}
                 if self.training is not None:
                     self.training.stop_waiting()
         replica = device.replica
@@ -118,13 +118,15 @@ class Responder:
             self._stage = _READY
         device.waves.finish_own_answer()
 
-    def get_cluster_mask(self) -> int:
-        return self._device.membership.cluster_mask
+    def describe_leaf(self) -> tuple[int, tuple[int, ...]]:
+        device = self._device
+        domains = () if device.port.is_storage_failing() else (device.failure_domain,)
+        return device.membership.cluster_mask, domains
 
     def add_answer(self, child: int, answer: Answer) -> None:
         self.accumulator.add_answer(child, answer)
-        if type(self._request) is Collect:
-            self._collected.append((child, answer))
+        for cluster_sum in answer.sums:
+            self._member_counts[child, cluster_sum.position] = cluster_sum.member_count
 
     def take_early_answers(self, last: Answer | None) -> Sequence[Answer]:
         """Return one answer per finished cluster sum, in ascending position."""
@@ -168,11 +170,6 @@ class Responder:
         if self._stage == _CATCHING_UP:
             self._device.replica.request_head(self._device.waves.parent)
 
-    def find_near_domains(self) -> tuple[int, ...]:
-        device = self._device
-        own_domains = () if device.port.is_storage_failing() else (device.failure_domain,)
-        return choose_domains(own_domains, device.waves.children, self._collected)
-
     def _forward_trial(self, trial: Trial) -> None:
         device = self._device
         can_store = not device.port.is_storage_failing()
@@ -180,9 +177,9 @@ class Responder:
         routes = route_trial(
             trial,
             device.waves.children,
-            self._collected,
+            self._member_counts,
             device.membership.position if is_member else None,
-            device.failure_domain if can_store else None,
+            self.describe_leaf()[1],
         )
         device.waves.open_wave(trial, reversed(list(routes)))
         for group in trial.groups:
@@ -221,7 +218,8 @@ class Responder:
         self._is_scoring, self._losses = False, None
         is_member = device.replica.acceptor.standing == CONFIRMED
         for group in trial.groups:
-            if trial.needs_scores and is_member and group.position == device.membership.position:
+            is_drawn = group.score_stride and not hash((device.port.index, 0)) % group.score_stride
+            if is_drawn and is_member and group.position == device.membership.position:
                 models = tuple(filter(None, map(device.models.get_model, group.model_hashes)))
                 self._is_scoring = len(models) == len(group.model_hashes)
                 if self._is_scoring:

@@ -4,18 +4,15 @@ A sampling trial visits only as much of the tree as it needs: it hands each clus
 smallest subtrees first, whose members are the nearest.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import groupby
 
 from msgspec.structs import replace
 
 from meshfl.protocol.messages import (
-    Answer,
     Beacon,
     Reply,
     Trial,
-    TrialGroup,
     TrialResult,
     TrialScope,
     Witness,
@@ -26,49 +23,49 @@ from meshfl.protocol.records import WITNESS_COUNT
 def route_trial(
     trial: Trial,
     children: Mapping[int, Beacon | Reply],
-    collected: Iterable[tuple[int, Answer]],
+    member_counts: Mapping[tuple[int, int], int],
     own_position: int | None,
-    own_domain: int | None,
+    own_domains: tuple[int, ...],
 ) -> Iterator[tuple[int, Trial]]:
-    """Yield the part of `trial` for each child. `collected` holds the last collect's answers."""
-    member_counts: Counter[tuple[int, int]] = Counter()
-    child_domains: set[tuple[int, int]] = set()
-    for child, answer in collected:
-        child_domains.update((child, domain) for domain in answer.domains)
-        for cluster_sum in answer.sums:
-            member_counts[child, cluster_sum.position] += cluster_sum.member_count
-    quotas = {
-        group.position: max(0, group.quota - (group.position == own_position))
-        for group in trial.groups
-    }
-    remaining_domains = [domain for domain in trial.domains if domain != own_domain]
-    for child in sorted(children, key=lambda child: children[child].device_count):
-        domains = tuple(domain for domain in remaining_domains if (child, domain) in child_domains)
+    """Yield the part of `trial` for each child.
+
+    `member_counts` is by child and cluster position, as of the last collect wave. Repairs may have
+    outdated it, so the largest subtree with members gets all of the quota that is left.
+    """
+    order = sorted(children, key=lambda child: children[child].device_count)
+    quotas: dict[tuple[int, int], int] = {}
+    for group in trial.groups:
+        remaining_quota = max(0, group.quota - (group.position == own_position))
+        holders = [child for child in order if children[child].cluster_mask >> group.position & 1]
+        for child in holders:
+            key = child, group.position
+            limit = remaining_quota if child == holders[-1] else member_counts.get(key, 1)
+            quotas[key] = min(remaining_quota, limit)
+            remaining_quota -= quotas[key]
+    remaining_domains = [domain for domain in trial.domains if domain not in own_domains]
+    for child in order:
+        domains = tuple(d for d in remaining_domains if d in children[child].subtree_domains)
         remaining_domains = [domain for domain in remaining_domains if domain not in domains]
         groups = []
         for group in trial.groups:
-            quota = min(quotas[group.position], member_counts[child, group.position])
-            quotas[group.position] -= quota
-            has_members = children[child].cluster_mask >> group.position & 1
-            is_in_scope = trial.scope >= (TrialScope.MEMBERS if has_members else TrialScope.FLEET)
+            quota = quotas.get((child, group.position))
+            is_in_scope = trial.scope >= (TrialScope.FLEET if quota is None else TrialScope.MEMBERS)
             if quota or domains or is_in_scope:
-                groups.append(TrialGroup(group.position, quota, group.model_hashes))
+                groups.append(replace(group, quota=quota or 0))
         if groups:
             yield child, replace(trial, groups=tuple(groups), domains=domains)
 
 
 def choose_domains(
-    own_domains: tuple[int, ...],
-    children: Mapping[int, Beacon | Reply],
-    collected: Iterable[tuple[int, Answer]],
+    own_domains: tuple[int, ...], children: Iterable[Beacon | Reply]
 ) -> tuple[int, ...]:
-    """Return enough failure domains for a trial, from as few and as small subtrees as possible."""
-    domains = dict.fromkeys(own_domains)
-    subtrees = sorted((children[c].device_count, a.domains) for c, a in collected if c in children)
-    for _, child_domains in subtrees:
-        if len(domains) < WITNESS_COUNT:
-            domains |= dict.fromkeys(child_domains)
-    return tuple(domains)[:WITNESS_COUNT]
+    """Return enough failure domains for a trial, if possible all from one small subtree."""
+
+    def list_domains(*subtrees: Beacon | Reply) -> tuple[int, ...]:
+        others = (domain for subtree in subtrees for domain in subtree.subtree_domains)
+        return tuple(dict.fromkeys((*own_domains, *others)))[:WITNESS_COUNT]
+
+    return list_domains(*sorted(children, key=lambda c: (-len(list_domains(c)), c.device_count)))
 
 
 def select_witnesses(witnesses: Iterable[Witness]) -> tuple[Witness, ...]:

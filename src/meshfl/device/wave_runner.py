@@ -53,6 +53,8 @@ class WaveRunner:
     def build_header(
         self, kind: str, saved: SavedHeads | None, shortfall: tuple[int, int] | None
     ) -> WaveHeader:
+        """Return the header for the next call of run_wave."""
+        self._kind = kind
         device = self._device
         head = device.get_head()
         get_timeout = self._timeouts.get_timeout
@@ -80,7 +82,7 @@ class WaveRunner:
         self.schedule_step(self._timeouts.get_timeout(kind), self._flush_wave)
 
     def run_wave(self, request: Request, on_answer: Callable[[Answer], None]) -> None:
-        self.await_wave(type(request).__name__.lower(), on_answer)
+        self.await_wave(self._kind, on_answer)
         self._device.responder.handle_request(NO_DEVICE, request)
 
     def handle_progress(self, is_complete: bool) -> None:
@@ -110,7 +112,7 @@ class WaveRunner:
         assert on_answer is not None
         device = self._device
         duration_seconds = device.port.get_time() - self._start_time
-        device_count, height, _ = device.waves.measure_subtree()
+        device_count, height, *_ = device.waves.measure_subtree()
         device.port.record(WaveEnd(self._kind, device_count, duration_seconds, self._is_flushed))
         self.is_tree_broken = is_broken
         # A wave outlasts its timeout without a flush if the process was paused.

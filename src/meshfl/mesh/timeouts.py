@@ -3,7 +3,13 @@
 from meshfl.mesh.election import estimate_traversal_seconds
 
 # By wave kind: a constant for local work in seconds, and a multiple of the traversal time.
-_INITIAL_TIMEOUTS = {"census": (5, 8), "collect": (30, 30), "trial": (10, 15), "propose": (5, 20)}
+_INITIAL_TIMEOUTS = {
+    "census": (5, 8),
+    "collect": (30, 30),
+    "trial": (10, 15),
+    "wide-trial": (10, 20),
+    "propose": (5, 20),
+}
 MIN_TIMEOUT_SECONDS = 2.0
 # A timeout is this multiple of the recent wave time.
 _MARGIN = 3

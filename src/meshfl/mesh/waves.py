@@ -12,7 +12,17 @@ from itertools import accumulate
 from typing import Protocol
 
 from meshfl.protocol.effects import Port
-from meshfl.protocol.messages import NO_DEVICE, Answer, Beacon, Flush, Reply, Request, Shed, Wake
+from meshfl.protocol.messages import (
+    MAX_DOMAIN_COUNT,
+    NO_DEVICE,
+    Answer,
+    Beacon,
+    Flush,
+    Reply,
+    Request,
+    Shed,
+    Wake,
+)
 
 # A child costs its parent a record and one model per cluster of its subtree. In units of a model,
 # a relay sheds the children beyond MIN_CHILDREN that exceed this load. Less makes the tree deeper.
@@ -23,6 +33,10 @@ MIN_CHILDREN = 2
 LATE_RATIO = 16
 REPAIR_HOP_COUNT = 12
 MIN_REPAIR_SECONDS = 0.1
+MAX_REPORTS_PER_WAVE = 8
+
+# Device count, height, cluster mask and nearest failure domains.
+Subtree = tuple[int, int, int, tuple[int, ...]]
 
 # Members of Waves.pending that are not neighbors.
 _OWN_ANSWER = -2
@@ -32,7 +46,8 @@ _REPAIR_HOLD = -3
 class Participant(Protocol):
     """The contents of the waves."""
 
-    def get_cluster_mask(self) -> int: ...
+    def describe_leaf(self) -> tuple[int, tuple[int, ...]]:
+        """Return the cluster mask and the failure domains of this device alone."""
 
     def add_answer(self, child: int, answer: Answer) -> None: ...
 
@@ -57,6 +72,8 @@ class Waves:
         "_has_sent_wake",
         "_is_flushed",
         "_port",
+        "_report_count",
+        "_reported",
         "_request",
         "_serial",
         "_serials",
@@ -89,7 +106,8 @@ class Waves:
         # The parent, or at the root the proposer, expects a final reply.
         self.is_open = False
         self._is_flushed = self._has_sent_wake = False
-        self.wave_id = 0
+        self.wave_id = self._report_count = 0
+        self._reported: Subtree = (1, 0, 0, ())
         self._request: Request | None = None
         self._shed_children: tuple[int, ...] = ()
 
@@ -107,6 +125,7 @@ class Waves:
         self.hop_seconds = header.hop_microseconds * 1e-6
         self.is_open = True
         self._is_flushed = self._has_sent_wake = False
+        self._report_count = 0
         self.pending = pending = {_OWN_ANSWER}
         if routes is not None:
             self._request = None
@@ -126,7 +145,12 @@ class Waves:
             self.reply_if_complete()
 
     def handle_reply(self, source: int, reply: Reply) -> None:
-        if reply.wave_id != self.wave_id or reply.serial <= self._serials.get(source, 0):
+        if reply.wave_id != self.wave_id or not reply.wave_id:
+            if source in self.children and reply.serial > self.children[source].serial:
+                self.children[source] = reply
+                self._report_changes()
+            return
+        if reply.serial <= self._serials.get(source, 0):
             return
         self._serials[source] = reply.serial
         if reply.answer is not None:
@@ -138,7 +162,9 @@ class Waves:
         pending = self.pending
         if reply.is_final:
             pending.discard(source)
-        if not pending:
+        if not self.is_open:
+            self._report_changes()
+        elif not pending:
             self.reply_if_complete()
         elif self.parent == NO_DEVICE:
             self.participant.handle_root_progress(False)
@@ -180,6 +206,7 @@ class Waves:
         elif beacon.sequence == self.sequence:
             self.pending.discard(child)
             self.reply_if_complete()
+        self._report_changes()
         if not self.is_open and len(self.children) > MIN_CHILDREN:
             self._shed_excess_children()
 
@@ -187,6 +214,8 @@ class Waves:
         subtree = self.children.pop(child, None)
         pending = self.pending
         if child not in pending:
+            if subtree is not None:
+                self._report_changes()
             return
         pending.remove(child)
         is_relay = subtree is not None and subtree.device_count > 1
@@ -215,15 +244,17 @@ class Waves:
         if len(self.children) > MIN_CHILDREN:
             self._shed_excess_children()
 
-    def measure_subtree(self) -> tuple[int, int, int]:
-        """Return the device count, height and cluster mask of this device's subtree."""
-        device_count, height, cluster_mask = 1, 0, self.participant.get_cluster_mask()
+    def measure_subtree(self) -> Subtree:
+        device_count, height = 1, 0
+        cluster_mask, domains = self.participant.describe_leaf()
         for child in self.children.values():
             device_count += child.device_count
             cluster_mask |= child.cluster_mask
             if child.height >= height:
                 height = child.height + 1
-        return device_count, height, cluster_mask
+            if child.subtree_domains != domains and len(domains) < MAX_DOMAIN_COUNT:
+                domains = tuple(dict.fromkeys(domains + child.subtree_domains))[:MAX_DOMAIN_COUNT]
+        return device_count, height, cluster_mask, domains
 
     def take_serial(self) -> int:
         self._serial += 1
@@ -244,14 +275,28 @@ class Waves:
 
     def _send_replies(self, answers: Sequence[Answer | None], *, is_final: bool) -> None:
         """Send one reply per answer. `is_final` applies to the last."""
-        count, height, mask = self.measure_subtree()
+        self._reported = subtree = self.measure_subtree()
         final_serial = self._serial + len(answers) if is_final else 0
         for answer in answers:
             self._serial = serial = self._serial + 1
             self._port.send(
                 self.parent,
-                Reply(self.wave_id, serial, serial == final_serial, count, height, mask, answer),
+                Reply(self.wave_id, serial, serial == final_serial, *subtree, answer),
             )
+
+    def _report_changes(self) -> None:
+        """Between waves, tell the parent about repairs that affect routing."""
+        if self.is_open or self.parent == NO_DEVICE:
+            return
+        count, _, cluster_mask, domains = subtree = self.measure_subtree()
+        old_count, _, old_mask, old_domains = self._reported
+        is_resized = not old_count / 2 - LATE_RATIO < count < 2 * old_count + LATE_RATIO
+        is_changed = is_resized or cluster_mask != old_mask or set(domains) != set(old_domains)
+        # The limit ends the reports that would circulate in a transient loop.
+        if is_changed and self._report_count < MAX_REPORTS_PER_WAVE:
+            self._reported = subtree
+            self._report_count += 1
+            self._port.send(self.parent, Reply(0, self.take_serial(), True, *subtree))
 
     def _end_hold(self, wave_id: int) -> None:
         if wave_id == self.wave_id:

@@ -122,7 +122,7 @@ class Save(BaseEvent, frozen=True, tag="save"):
 
 
 class WaveEnd(BaseEvent, frozen=True, tag="wave"):
-    """The device, as root of a tree, closed a wave: census, collect, trial or propose."""
+    """The device, as root of a tree, closed a census, collect, trial, wide-trial or propose."""
 
     kind: str
     reply_count: int

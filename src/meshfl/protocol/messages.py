@@ -9,9 +9,11 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from meshfl.protocol.records import NO_BALLOT, Ballot, Bundle
+from meshfl.protocol.records import NO_BALLOT, WITNESS_COUNT, Ballot, Bundle
 
 MAX_CLUSTER_COUNT = 64
+# Lists of failure domains hold one more than a version needs.
+MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
 NO_DEVICE = -1
 # The depth of a device that has no path to the root.
 DETACHED = 0xFFFF
@@ -39,6 +41,7 @@ class Beacon(WireStruct, frozen=True, tag=1):
     device_count: Count
     height: Count
     cluster_mask: ClusterMask
+    subtree_domains: tuple[int, ...]
     # The sender still owes a reply to wave `sequence`.
     is_pending: bool
     # From the same counter as Reply.serial, so that a late beacon cannot remove a child.
@@ -104,6 +107,8 @@ class TrialGroup(WireStruct, frozen=True):
     # Number of members to reach in the receiver's subtree, for TrialScope.SAMPLE.
     quota: Count
     model_hashes: tuple[bytes, ...]
+    # One in this many of the members that are reached validates the models; none if 0.
+    score_stride: Count = 1
 
 
 class Trial(WireStruct, frozen=True, tag=6):
@@ -114,7 +119,6 @@ class Trial(WireStruct, frozen=True, tag=6):
     groups: tuple[TrialGroup, ...]
     # Failure domains in the receiver's subtree that must get a copy of all groups.
     domains: tuple[int, ...]
-    needs_scores: bool = True
 
 
 class Propose(WireStruct, frozen=True, tag=7):
@@ -184,6 +188,7 @@ class Answer(WireStruct, frozen=True):
 
 
 class Reply(WireStruct, frozen=True, tag=9):
+    # 0 in a reply that only updates the statistics.
     wave_id: int
     # Increases with each reply of the sender, so that a duplicate is not counted.
     serial: int
@@ -193,6 +198,8 @@ class Reply(WireStruct, frozen=True, tag=9):
     device_count: Count
     height: Count
     cluster_mask: ClusterMask
+    # The nearest few failure domains.
+    subtree_domains: tuple[int, ...]
     answer: Answer | None = None
 
 
