@@ -1,0 +1,43 @@
+# Confirming restarted devices, and old disks beyond the fault model
+
+## Receipts
+
+A restarted device needs proof that some committed record was created after its boot. Parents echo
+nonces down the path that the answer took. At 400,000 devices that path is about 140 relays long, and
+with 1.25% churn per round about half of the paths break before the echo arrives (computed). At a cold
+start every device waits for a receipt, so reaching 99% would take about 7 epochs.
+
+| Option (all on paper) | Why not |
+|---|---|
+| A bitmap of the devices that answered, in the record | Unsafe: the bit may come from an earlier boot that answered the same wave |
+| All nonces in the record | 3.2 MB to every device at a cold start, 40 kB in a steady round |
+| One nonce per node | Works only where devices share a process, which field devices do not |
+| Broadcast nonces for subtrees above 1/128 of the fleet | 1 kB per device-round, and still about 12% broken paths |
+| Two parents for every nonce | Backup parents would have to wait, which slows every wave |
+
+Chosen: an answer also lists its children's nonces. A device whose child has died floods those among
+the dead relay's neighbors, about 400 small messages. A receipt is then lost only if two consecutive
+relays die or that neighborhood is disconnected. Measured at 400,000 devices with churn: 99% of the
+devices served round 1 in each of 6 runs.
+
+## Version numbers after a mass restore
+
+With three quarters of the disks silently old and all newer evidence cut off, nothing can prevent a
+fork. `benchmarks/fault_campaign.py --beyond-model --count 300` (simulated):
+
+| Schedules | Forks |
+|---|---|
+| 65 with an intact disk reachable | 0 |
+| 138 with under three quarters of the disks replaced | 0 |
+| 97 others | 33 |
+
+With consecutive epoch numbers, 26 of the 33 reused a cluster's version or round, and 2 halted a device.
+In the rest, the side with the lower number silently adopted the other chain.
+
+A record decided without a confirmed majority now skips a random 500,000 to 1,000,000 numbers, and a
+device whose head lies in another chain's newest gap halts. Then 2 of the 33 reuse a version number
+and 7 halt a device. In those 2, the old disks predate the bootstrap, which cannot be told from a first
+start. The cost is that versions jump after every fleet-wide restart.
+
+Rejected: a clock-based jump (13-digit versions, and a stated dependence on clocks), and an offset
+between version and epoch (a version would no longer name its epoch).
