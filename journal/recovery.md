@@ -44,3 +44,4 @@ only `state.sqlite` travels; it lists the earlier generations, and the node conv
 
 **Measured**, 2,400 devices on 6 nodes, 4 data directories deleted: `recover` took 1.3 s, and all
 2,400 devices served round 1 of the new generation 2.0 s after `meshfl up` started.
+With 450 constructed data directories of a 1,000-node fleet of 400,000 devices, `recover` took 16 s.

@@ -4,7 +4,7 @@ import subprocess
 import sys
 from contextlib import contextmanager
 
-from tests.runtime.harness import wait_until
+from tests.support.waiting import wait_until
 
 COUNT_PIXELS_SCRIPT = """
 const canvas = document.getElementById("map");

@@ -1,6 +1,6 @@
 import json
 
-from tests.runtime.harness import run_command
+from tests.support.commands import run_command
 
 
 def run_json(*arguments):

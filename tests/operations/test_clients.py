@@ -20,7 +20,8 @@ from meshfl.runtime.api import NodeApi
 from meshfl.runtime.config import read_config
 from tests.operations.helpers import kill_nodes, run_json
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes
-from tests.runtime.harness import run_command, wait_until
+from tests.support.commands import run_command
+from tests.support.waiting import wait_until
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -179,3 +180,10 @@ def test_status_of_1000_nodes_is_short_and_lists_problems_first():
     assert PAUSE_REASON in output
     assert "HTTP 503" in output
     assert len(output.splitlines()) < 40
+
+
+def test_status_names_the_error_of_a_node_that_fails_between_two_requests():
+    with MockNodes(["a", "b"], 1) as nodes:
+        del nodes.bodies["/0/v1/fleet"]
+        with pytest.raises(MeshflError, match="HTTP 503"):
+            run_command("status", *nodes.url_options)

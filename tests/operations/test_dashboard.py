@@ -12,8 +12,8 @@ from selenium.webdriver.support.select import Select
 from tests.operations.dashboard_page import count_pixels, get_text, open_dashboard
 from tests.operations.helpers import kill_nodes
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes
-from tests.runtime.harness import wait_until
 from tests.support.browser import start_browser
+from tests.support.waiting import wait_until
 
 FIRST_CLUSTER_COLOR, PROBLEM_COLOR, UNREACHABLE_COLOR = 0x4269D0, 0xD7191C, 0xD0D5DB
 

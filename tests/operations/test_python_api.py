@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from meshfl.api import InputError, generate_fleet, read_report, simulate_fleet
-from tests.runtime.harness import run_command
+from tests.support.commands import run_command
 
 
 def test_simulate_fleet_equals_the_command(tmp_path):

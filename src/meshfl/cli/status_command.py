@@ -27,7 +27,7 @@ def run_status(
     if as_json:
         options.print_json(status)
     if status.fleet is None:
-        node = status.nodes[0]
+        node = next(node for node in status.nodes if node.error)
         raise MeshflError(f"0 of {len(status.nodes)} nodes responded; {node.url}: {node.error}")
     if not as_json:
         print_clusters(status, status.fleet)

@@ -12,6 +12,8 @@ from meshfl.errors import InputError, MeshflError
 
 # Each request holds a file descriptor, and the usual limit per process is 1,024.
 MAX_CONCURRENT_REQUESTS = 512
+# Nodes that are asked in turn for the newest epoch.
+MAX_EPOCH_REQUESTS = 3
 
 Result = TypeVar("Result")
 Summaries = dict[NodeClient, NodeSummary | NodeError]
@@ -54,14 +56,14 @@ class FleetClient:
 
     def get_status(self, summaries: Summaries | None = None) -> FleetStatus:
         """Merge the views of all nodes. Nodes that fail are listed, and raise no error."""
-        summaries = summaries or self.get_summaries()
+        summaries = dict(summaries or self.get_summaries())
         fleet: FleetInfo | None = None
-        for node in sort_by_epoch(summaries)[:3]:
+        for node in sort_by_epoch(summaries)[:MAX_EPOCH_REQUESTS]:
             try:
                 fleet = node.get_fleet()
                 break
-            except NodeError:
-                continue
+            except NodeError as error:
+                summaries[node] = error
         return build_status(summaries, fleet)
 
     def find_node(self, device_id: str) -> NodeClient:

@@ -1,7 +1,6 @@
 """Network addresses and the choice of default ports."""
 
 import fcntl
-import ipaddress
 import os
 import secrets
 import socket
@@ -11,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from meshfl.client.node import is_loopback
 from meshfl.errors import InputError
 from meshfl.runtime.files import PRIVATE_FILE_MODE
 
@@ -33,10 +33,7 @@ class Address(NamedTuple):
 
     @property
     def is_loopback(self) -> bool:
-        try:
-            return ipaddress.ip_address(self.host).is_loopback
-        except ValueError:
-            return self.host == "localhost"
+        return is_loopback(self.host)
 
     def get_listen_address(self) -> "Address":
         """Return the address to bind. A host's public name need not resolve to an interface."""

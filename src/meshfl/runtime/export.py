@@ -6,12 +6,13 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from meshfl.client.schema import SavedVersion
 from meshfl.errors import InputError, StorageError
-from meshfl.host.archive import StoredVersion, list_versions, read_model
+from meshfl.host.archive import list_versions, read_model
 from meshfl.host.store import Store
-from meshfl.protocol.records import compute_hash
+from meshfl.protocol.records import Version, compute_hash
 from meshfl.runtime.data_directory import STATE_FILE
 from meshfl.runtime.store import CorruptStoreError, SqliteStore, salvage_rows
 
@@ -20,17 +21,15 @@ MAX_COPY_ATTEMPTS = 20
 logger = logging.getLogger(__name__)
 
 
-def describe_version(stored: StoredVersion) -> SavedVersion:
-    version = stored.version
-    return SavedVersion(
-        cluster_id=version.cluster_id,
-        version=version.version,
-        round=version.round,
-        record_hash=version.record_hash.hex(),
-        parent_hash=version.parent_hash.hex(),
-        model_hash=version.model_hash.hex(),
-        witnesses=list(stored.witnesses),
-    )
+def describe_version(version: Version) -> dict[str, Any]:
+    return {
+        "cluster_id": version.cluster_id,
+        "version": version.version,
+        "round": version.round,
+        "record_hash": version.record_hash.hex(),
+        "parent_hash": version.parent_hash.hex(),
+        "model_hash": version.model_hash.hex(),
+    }
 
 
 class VersionReader:
@@ -41,7 +40,10 @@ class VersionReader:
 
     def list_versions(self) -> list[SavedVersion]:
         """Include versions without witnesses: a witness can fail before it learns of the others."""
-        versions = map(describe_version, list_versions(self._store))
+        versions = (
+            SavedVersion(**describe_version(stored.version), witnesses=list(stored.witnesses))
+            for stored in list_versions(self._store)
+        )
         return sorted(versions, key=lambda saved: (saved.cluster_id, saved.version))
 
     def get_model(self, model_hash: str) -> bytes:

@@ -16,6 +16,7 @@ from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 from meshfl.runtime.config import NodeConfig
+from meshfl.runtime.export import describe_version
 from meshfl.runtime.store import SqliteStore, StorePage
 
 # Each page takes about a millisecond.
@@ -87,7 +88,7 @@ async def iterate_version_pages(
         selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
         limit -= len(selected)
         yield [
-            schema.SavedVersion(**_describe_version(stored.version), witnesses=[*stored.witnesses])
+            schema.SavedVersion(**describe_version(stored.version), witnesses=[*stored.witnesses])
             for stored in selected
         ]
         await asyncio.sleep(0)
@@ -96,7 +97,7 @@ async def iterate_version_pages(
 def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:
     clusters = [
         schema.ClusterInfo(
-            **_describe_version(entry.head),
+            **describe_version(entry.head),
             member_count=entry.member_count,
             conductance=entry.conductance_permille and entry.conductance_permille / 1000,
             validation_loss=entry.validation_loss,
@@ -112,14 +113,3 @@ def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:
         clusters=clusters,
         cut_certificates=msgspec.to_builtins(list(certificates)),
     )
-
-
-def _describe_version(version: Version) -> dict[str, Any]:
-    return {
-        "cluster_id": version.cluster_id,
-        "version": version.version,
-        "round": version.round,
-        "record_hash": version.record_hash.hex(),
-        "parent_hash": version.parent_hash.hex(),
-        "model_hash": version.model_hash.hex(),
-    }
