@@ -11,7 +11,7 @@ from meshfl.mesh.tree import Tree
 from meshfl.protocol.effects import Port
 from meshfl.protocol.messages import NO_DEVICE, Receipt
 
-_MAX_ENTRY_COUNT = 6
+_MAX_ENTRY_COUNT = 16
 
 # A child and the nonces of its answer.
 Source = tuple[int, tuple[int, ...]]

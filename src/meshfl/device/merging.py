@@ -13,11 +13,12 @@ from meshfl.protocol.workload import Aggregation
 class Accumulator:
     """The answers that a device has received and not yet passed on."""
 
-    __slots__ = ("domains", "findings", "own_vote", "sources", "sums", "vote_sets")
+    __slots__ = ("domains", "findings", "own_vote", "sources", "sums", "vote_count", "vote_sets")
 
     def __init__(self) -> None:
         self.sums: dict[int, list[ClusterSum]] = {}
         self.vote_sets: tuple[bytes, ...] = ()
+        self.vote_count = 0
         self.own_vote: int | None = None
         self.domains: tuple[int, ...] = ()
         self.sources: tuple[Source, ...] = ()
@@ -28,6 +29,7 @@ class Accumulator:
             self.add_sum(cluster_sum)
         if answer.votes:
             self.vote_sets += (answer.votes,)
+            self.vote_count += answer.vote_count
         if answer.domains:
             self.add_domains(answer.domains)
         if answer.nonces:
@@ -49,8 +51,8 @@ class Accumulator:
         return sums[0] if len(sums) == 1 else merge_sums(sums, aggregation)
 
     def build_votes(self) -> bytes | None:
-        if self.own_vote is None and not self.vote_sets:
-            return None
+        if self.own_vote is None and len(self.vote_sets) < 2:
+            return next(iter(self.vote_sets), None)
         return merge_votes(self.vote_sets, self.own_vote)
 
     def build_answer(self, aggregation: Aggregation, nonces: tuple[int, ...]) -> Answer:
@@ -58,7 +60,8 @@ class Accumulator:
         while self.sums:
             sums += (self.take_sum(min(self.sums), aggregation),)
         findings = merge_findings(self.findings) if self.findings else None
-        return Answer(sums, self.build_votes(), self.domains, nonces, findings)
+        vote_count = self.vote_count + (self.own_vote is not None)
+        return Answer(sums, self.build_votes(), self.domains, nonces, findings, vote_count)
 
 
 def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterSum:

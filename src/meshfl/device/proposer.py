@@ -58,6 +58,9 @@ from meshfl.protocol.records import (
 if TYPE_CHECKING:
     from meshfl.device.device import Device
 
+# A sample mostly fails because a relay died during the wave, so the first retry is another sample.
+_TRIAL_SCOPES = (TrialScope.SAMPLE, *TrialScope)
+
 
 @dataclass
 class _Attempt:
@@ -225,7 +228,7 @@ class Proposer:
                 device.settings.exchange_interval_rounds,
             )
             finish_round = partial(self._finish_round, attempt)
-            self._start_trial(attempt, contests, TrialScope.SAMPLE, finish_round)
+            self._start_trial(attempt, contests, _TRIAL_SCOPES, finish_round)
 
     def _needs_certificate(self, contest: Contest) -> bool:
         head = contest.head
@@ -236,14 +239,15 @@ class Proposer:
         self,
         attempt: _Attempt,
         contests: list[Contest],
-        scope: TrialScope,
+        scopes: tuple[TrialScope, ...],
         on_finished: Callable[[], None],
     ) -> None:
         """Find witnesses for `contests`, widening the scope for those that get too few."""
         contests = [c for c in contests if c.candidates or self._needs_certificate(c)]
-        if not contests:
+        if not contests or not scopes:
             on_finished()
             return
+        scope = scopes[0]
 
         def handle_trial(answer: Answer) -> None:
             results = {result.position: result for result in (answer.findings or Findings()).trials}
@@ -252,10 +256,8 @@ class Proposer:
                 for contest in contests
                 if not self._settle_contest(attempt, contest, results.get(contest.position))
             ]
-            if scope == TrialScope.FLEET or self.runner.is_tree_broken:
-                on_finished()
-            else:
-                self._start_trial(attempt, unsettled, TrialScope(scope + 1), on_finished)
+            retry_scopes = () if self.runner.is_tree_broken else scopes[1:]
+            self._start_trial(attempt, unsettled, retry_scopes, on_finished)
 
         for contest in contests:
             for candidate in contest.candidates:
@@ -332,4 +334,4 @@ class Proposer:
             Contest(position, epoch.record.clusters[position].head, model, [])
             for position, (model, _) in attempt.winners.items()
         ]
-        self._start_trial(attempt, contests, TrialScope.SAMPLE, start_next_wave)
+        self._start_trial(attempt, contests, _TRIAL_SCOPES, start_next_wave)

@@ -140,13 +140,27 @@ class Responder:
                 return ()
             positions = sorted(accumulator.sums)[:-1]
         else:
-            limit = last.sums[-1].position if last.sums else -1
+            limit = last.sums[-1].position
             positions = [position for position in sorted(accumulator.sums) if position <= limit]
         return [Answer((accumulator.take_sum(p, device.aggregation),)) for p in positions]
 
+    def take_votes(self, min_count: int) -> Answer | None:
+        accumulator, request = self.accumulator, self._request
+        if accumulator.vote_count < min_count or (
+            type(request) is Collect and request.needs_summary
+        ):
+            return None
+        sums, accumulator.sums = accumulator.sums, {}
+        answer = self._take_accumulated()
+        self.accumulator.sums = sums
+        return answer
+
     def take_answer(self) -> Answer:
-        device = self._device
         self._add_own_answer()
+        return self._take_accumulated()
+
+    def _take_accumulated(self) -> Answer:
+        device = self._device
         accumulator, self.accumulator = self.accumulator, Accumulator()
         needs_receipt = accumulator.sources or (
             device.replica.acceptor.standing != CONFIRMED and type(self._request) is Collect

@@ -31,6 +31,10 @@ RECORD_LOAD = 2
 MIN_CHILDREN = 2
 # A late subtree is waited for if it holds at least 1 / LATE_RATIO of the relay's devices.
 LATE_RATIO = 16
+# A large subtree forwards its votes in batches. The root then has a majority before the deepest
+# devices answer, and the last reply is small.
+VOTE_BATCH_COUNT = 6
+MIN_VOTE_BATCH = 500
 REPAIR_HOP_COUNT = 12
 MIN_REPAIR_SECONDS = 0.1
 MAX_REPORTS_PER_WAVE = 8
@@ -59,6 +63,9 @@ class Participant(Protocol):
 
         `last` is the newest part from the only pending child, or None if nothing is pending.
         """
+
+    def take_votes(self, min_count: int) -> Answer | None:
+        """Return all but the sums of the added answers, if they hold `min_count` votes."""
 
     def handle_root_progress(self, is_complete: bool) -> None: ...
 
@@ -168,8 +175,14 @@ class Waves:
             self.reply_if_complete()
         elif self.parent == NO_DEVICE:
             self.participant.handle_root_progress(False)
-        elif len(pending) == 1 and source in pending and reply.answer is not None:
-            self._send_replies(self.participant.take_early_answers(reply.answer), is_final=False)
+        elif reply.answer is not None:
+            if len(pending) == 1 and source in pending and reply.answer.sums:
+                self._send_replies(
+                    self.participant.take_early_answers(reply.answer), is_final=False
+                )
+            min_count = max(MIN_VOTE_BATCH, self._reported[0] // VOTE_BATCH_COUNT)
+            if votes := self.participant.take_votes(min_count):
+                self._send_replies((votes,), is_final=False)
 
     def handle_flush(self, source: int, flush: Flush) -> None:
         if flush.wave_id != self.wave_id or not self.is_open:

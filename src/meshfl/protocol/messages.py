@@ -185,6 +185,8 @@ class Answer(WireStruct, frozen=True):
     # If unconfirmed devices answered: the sender's nonce, then its children's.
     nonces: tuple[int, ...] = ()
     findings: Findings | None = None
+    # Approximate size of `votes`. It decides when to forward them, and never a quorum.
+    vote_count: Count = 0
 
 
 class Reply(WireStruct, frozen=True, tag=9):
