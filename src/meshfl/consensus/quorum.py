@@ -27,9 +27,10 @@ def build_vote(device_index: int, standing: int) -> int:
 
 
 def merge_votes(vote_sets: Iterable[bytes], own_vote: int | None = None) -> bytes:
-    votes = BitMap()
-    for vote_set in vote_sets:
-        votes |= _decode_votes(vote_set)
+    decoded = map(_decode_votes, vote_sets)
+    votes = next(decoded, None) or BitMap()
+    for other in decoded:
+        votes |= other
     if own_vote is not None:
         votes.add(own_vote)
     votes.run_optimize()

@@ -1,5 +1,7 @@
 """The models that a device holds, and their transfer along the tree."""
 
+from collections.abc import Iterable
+
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.messages import (
@@ -16,12 +18,14 @@ MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 
 
 class ModelCache:
-    __slots__ = ("_port", "_waves", "models", "pushed_mask", "requests")
+    __slots__ = ("_port", "_waves", "models", "pinned", "pushed_mask", "requests")
 
     def __init__(self, port: Port, waves: Waves, models: frozenset[Model]) -> None:
         self._port = port
         self._waves = waves
         self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
+        # The models that this device witnesses. Others that it only relays stay in memory.
+        self.pinned = models
         # For each hash requested from the parent, the neighbors that wait for it.
         self.requests: dict[bytes, set[int]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
@@ -33,7 +37,7 @@ class ModelCache:
 
     def add_model(self, data: bytes) -> None:
         model = open_model(data)
-        self.models[model.hash] = model
+        self.models.setdefault(model.hash, model)
         if len(self.models) > MAX_MODEL_COUNT:
             del self.models[next(iter(self.models))]
         if self.requests and (requesters := self.requests.pop(model.hash, None)):
@@ -42,6 +46,12 @@ class ModelCache:
     def retain_heads(self, epoch: Epoch) -> None:
         heads = epoch.model_masks
         self.models = {key: model for key, model in self.models.items() if key in heads}
+        if self.pinned:
+            self.pinned = self.pinned.intersection(self.models.values())
+
+    def pin_models(self, model_hashes: Iterable[bytes]) -> None:
+        keys = {*model_hashes, *(model.hash for model in self.pinned)}
+        self.pinned = frozenset(self.models[key] for key in keys & self.models.keys())
 
     def handle_transfer(self, transfer: ModelTransfer) -> None:
         self.add_model(transfer.model)

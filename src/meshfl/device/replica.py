@@ -81,7 +81,8 @@ class Replica:
         self.version_floor = self.acceptor.head.number
 
     def persist_state(self) -> None:
-        acceptor = self.acceptor
+        acceptor, models = self.acceptor, self._models
+        head_model = models.models.get(self._get_head_model_hash())
         self._submitted = state = DurableState(
             acceptor.head,
             acceptor.standing == EMPTY,
@@ -89,7 +90,7 @@ class Replica:
             acceptor.accepted_ballot,
             acceptor.accepted,
             self._membership.cluster_id if acceptor.standing == CONFIRMED else None,
-            frozenset(self._models.models.values()),
+            models.pinned if head_model is None else models.pinned | {head_model},
             self.saved,
         )
         self.is_durable = False
@@ -124,11 +125,13 @@ class Replica:
         return True
 
     def get_missing_model_hash(self) -> bytes | None:
-        if self._membership.cluster_mask:
-            head = self.acceptor.head.record.clusters[self._membership.position].head
-            if head.model_hash and head.model_hash not in self._models.models:
-                return head.model_hash
-        return None
+        model_hash = self._get_head_model_hash()
+        return model_hash if model_hash and model_hash not in self._models.models else None
+
+    def _get_head_model_hash(self) -> bytes:
+        if not self._membership.cluster_mask:
+            return b""
+        return self.acceptor.head.record.clusters[self._membership.position].head.model_hash
 
     def request_head_model(self) -> None:
         if model_hash := self.get_missing_model_hash():

@@ -221,17 +221,18 @@ class Responder:
             if not acceptor.promise_ballot(request.ballot):
                 return False
         elif type(request) is Trial:
-            self._start_scoring(request)
+            self._pin_and_score(request)
             is_changed = True
         if is_changed:
             replica.persist_state()
         return True
 
-    def _start_scoring(self, trial: Trial) -> None:
+    def _pin_and_score(self, trial: Trial) -> None:
         device = self._device
         self._is_scoring, self._losses = False, None
         is_member = device.replica.acceptor.standing == CONFIRMED
         for group in trial.groups:
+            device.models.pin_models(group.model_hashes)
             is_drawn = group.score_stride and not hash((device.port.index, 0)) % group.score_stride
             if is_drawn and is_member and group.position == device.membership.position:
                 models = tuple(filter(None, map(device.models.get_model, group.model_hashes)))
