@@ -61,8 +61,10 @@ def find_clusters(fleet: Fleet, workload: ForecastWorkload) -> dict[str, list[in
     return dict(clusters)
 
 
-def train_round(workload, rows, model: bytes | None, round_number: int) -> bytes | None:
-    updates = list(filter(None, workload.compute_updates(rows, model, round_number)))
+def train_round(
+    workload, rows, model: bytes | None, round_number: int, member_count: int = 1
+) -> bytes | None:
+    updates = list(filter(None, workload.compute_updates(rows, model, round_number, member_count)))
     if not updates:
         return model
     return workload.aggregation.build_candidate(model, workload.aggregation.merge_updates(updates))
@@ -100,7 +102,8 @@ def report_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
     models = dict.fromkeys(clusters)
     for round_number in range(1, arguments.rounds + 1):
         for name, members in clusters.items():
-            models[name] = train_round(workload, members, models[name], round_number)
+            member_count = arguments.members or len(members)
+            models[name] = train_round(workload, members, models[name], round_number, member_count)
         is_last = round_number == arguments.rounds
         evaluation = evaluate_models(
             fleet, settings, list_served(clusters, models), baselines=is_last, correction=is_last
@@ -149,6 +152,7 @@ def main() -> None:
     parser.add_argument("--model", default="linear")
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--members", type=int, help="use the minibatch of a cluster this large")
     parser.add_argument("--found-clusters", action="store_true")
     parser.add_argument("--shorten-histories", action="store_true", help="for an imported fleet")
     arguments = parser.parse_args()

@@ -4,7 +4,7 @@ import argparse
 import tempfile
 import time
 import timeit
-from functools import reduce
+from functools import partial, reduce
 from itertools import count
 from pathlib import Path
 
@@ -69,9 +69,12 @@ def main() -> None:
     pair = workload.compute_updates([0, 1], model, 2)
     print(f"bytes: updates {len(first_updates[0])} then {len(pair[0])}, model {len(model)}")
     batch = range(workload.batch_size)
-    print_time("first update", lambda: workload.compute_updates(batch, None, 1), len(batch))
-    print_time("later update", lambda: workload.compute_updates(batch, model, 2), len(batch))
-    print_time("later update, one device", lambda: workload.compute_updates([0], model, 2))
+    for member_count in (16, 16_384):
+        update = partial(workload.compute_updates, member_count=member_count)
+        label = f"update in a cluster of {member_count}"
+        print_time(f"first {label}", partial(update, batch, None, 1), len(batch))
+        print_time(f"later {label}", partial(update, batch, model, 2), len(batch))
+        print_time(f"later {label}, one device", partial(update, [0], model, 2))
     print_time("score, one device", lambda: workload.score_models([0], [model]))
     print_time("merge of two", lambda: aggregation.merge_updates(pair), call_count=1000)
     print_time("candidate", lambda: aggregation.build_candidate(None, total))

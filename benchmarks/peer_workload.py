@@ -75,7 +75,7 @@ class PeerWorkload:
     def compute_signatures(self, devices):
         return [self._signature] * len(devices)
 
-    def compute_updates(self, devices, model, round_number):
+    def compute_updates(self, devices, model, round_number, member_count=1):
         parameters = self.aggregation.decode_model(model)
         size = len(flatten_parameters(parameters))
         first = (round_number - 1) * STEP_COUNT % MINIBATCH_COUNT

@@ -71,7 +71,7 @@ def decode_profiles(window) -> float:
     return decode_targets(observations, window.loads[:, steps])
 
 
-def decode_differences(forecaster, series, step_count: int) -> list[float]:
+def decode_differences(forecaster, series, step_count: int, member_count: int) -> list[float]:
     """Estimate the newest reading from one round's messages, then from two rounds' difference.
 
     The model is the same in all rounds, which is the best case for the observer.
@@ -80,7 +80,9 @@ def decode_differences(forecaster, series, step_count: int) -> list[float]:
     for stop in range(step_count + 1, step_count + ROUND_COUNT + 2):
         batch = slice_batch(series, slice(None), stop - WINDOW_STEPS, stop)
         window = build_window(batch, 4, is_training=True)
-        update = forecaster.model.compute_updates(forecaster.parameters, window, 2)
+        update = forecaster.model.compute_minibatch_updates(
+            forecaster.parameters, window, 2, member_count
+        )
         loss = measure_losses(forecaster.predict_scaled_loads(window), window)
         messages.append(np.column_stack([update, loss]))
         readings.append(window.loads[:, -1])
@@ -100,6 +102,7 @@ def main() -> None:
     parser.add_argument("fleet", metavar="FLEET")
     parser.add_argument("--model", default="linear")
     parser.add_argument("--days", type=int, nargs="+", default=[2, 7, 27])
+    parser.add_argument("--members", type=int, default=1, help="cluster size, for the minibatch")
     parser.add_argument("--unprotected", action="store_true", help="no noise, no minimum history")
     arguments = parser.parse_args()
     fleet = open_fleet(arguments.fleet)
@@ -121,7 +124,7 @@ def main() -> None:
             scores = [
                 decode_signatures(batch, window) if days >= 2 else np.nan,
                 decode_profiles(window) if arguments.model == "linear" else np.nan,
-                *decode_differences(forecaster, series, step_count),
+                *decode_differences(forecaster, series, step_count, arguments.members),
             ]
             print(days, *(f"{score:.2f}" for score in scores), flush=True)
 

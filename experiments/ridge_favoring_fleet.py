@@ -33,6 +33,9 @@ def generate_groups(size: int, days: int, step_seconds: int, seed: int) -> dict[
     def draw_cycle(period_hours):
         return (hours / period_hours + random.random((size, 1))) % 1 < 0.4
 
+    def draw_sine(period_hours):
+        return np.sin(2 * np.pi * (hours / period_hours + random.random((size, 1))))
+
     shift = (hour >= 6) & (hour < 18)
     homes = 0.6 + 0.5 * compute_peak(7.5, 1) + compute_peak(19, 2)
     sun = np.maximum(np.sin((hour - 6) / 12 * np.pi), 0)
@@ -60,6 +63,20 @@ def generate_groups(size: int, days: int, step_seconds: int, seed: int) -> dict[
         "flat": 1 + draw_noise(0.01, 0.5),
         "lighting": ((hour < 6) | (hour >= 19)) * (1 + draw_noise(0.02)),
         "spikes": 0.2 + (random.random(shape) < 0.1 * homes) * random.exponential(2, shape),
+        "sine": 1 + 0.5 * np.sin(2 * np.pi * hours / 24) + draw_noise(0.01),
+        "shifted-sine": 1 + 0.5 * draw_sine(24) + draw_noise(0.05),
+        "weekly-sine": 1 + 0.4 * np.sin(2 * np.pi * hours / 168) + draw_noise(0.03),
+        "weekday-levels": 1 + weekday * 3 % 7 / 7 + draw_noise(0.05, 0.5),
+        "three-shifts": 0.3 + (1 + (hour + 2) // 8 % 3) * (weekday < 5) + draw_noise(0.05, 0.6),
+        "common-cycle": 0.5 + (hours % 7 < 3) + draw_noise(0.05),
+        "homes-and-cycle": homes + 0.5 * draw_cycle(5) + draw_noise(0.05),
+        "homes-and-sine": homes + 0.3 * draw_sine(3.7) + draw_noise(0.03),
+        "slow-sine": 1 + 0.5 * draw_sine(17) + draw_noise(0.02),
+        "alternating": homes + draw_noise(0.15, -0.7),
+        "echo": homes + lfilter([1], [1, -0.3, 0, 0, 0, 0, 0, 0, -0.6], draw_noise(0.08)),
+        "random-walk": 2 + homes + draw_noise(0.4, 0.998),
+        "trend": homes * (1 + hours / 1500) + draw_noise(0.03),
+        "quiet-homes": homes * (1 + 0.2 * (weekday > 4)) + draw_noise(0.01, 0.7),
     }
 
 

@@ -36,8 +36,8 @@ class MoverWorkload(LightWorkload):
         pool = compute_signature_pool()
         return [pool[device % 2 if device else self.has_moved][device] for device in devices]
 
-    def compute_updates(self, devices, model, round_number):
-        updates = super().compute_updates(devices, model, round_number)
+    def compute_updates(self, devices, model, round_number, member_count=1):
+        updates = super().compute_updates(devices, model, round_number, member_count)
         return [
             None if device % 2 and round_number > 2 else update
             for device, update in zip(devices, updates, strict=True)

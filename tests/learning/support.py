@@ -46,10 +46,12 @@ def create_workload(buffer, **options):
     return ForecastWorkload(FleetSettings(fleet_id="test", **timing, **options), buffer)
 
 
-def train_model(workload, devices, round_count=1):
+def train_model(workload, devices, round_count=1, member_count=1):
     model, aggregation = None, workload.aggregation
     for round_number in range(1, round_count + 1):
-        updates = list(filter(None, workload.compute_updates(devices, model, round_number)))
+        updates = list(
+            filter(None, workload.compute_updates(devices, model, round_number, member_count))
+        )
         model = aggregation.build_candidate(model, aggregation.merge_updates(updates))
         assert model is not None
     return model

@@ -280,6 +280,7 @@ class Responder:
             head.round + 1,
             base_round,
             base_model,
+            epoch.record.clusters[epoch.positions[cluster_id]].member_count,
             device.settings.gossip_steps,
             device.get_gossip_peers,
             self.resume,

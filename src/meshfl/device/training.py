@@ -47,6 +47,7 @@ class TrainingRound:
         round_number: int,
         base_round: int,
         base_model: bytes | None,
+        member_count: int,
         gossip_step_count: int,
         get_peers: Callable[[], Sequence[int]],
         on_finished: Callable[[], None],
@@ -69,7 +70,8 @@ class TrainingRound:
         self._offered = b""
         self._deferred_offers: dict[int, Gossip] = {}
         self._is_computing = True
-        port.compute(UpdateJob(base_model, round_number, 0), self._handle_update)
+        rounded_count = 1 << member_count.bit_length() >> 1
+        port.compute(UpdateJob(base_model, round_number, 0, rounded_count), self._handle_update)
 
     def handle_gossip(self, source: int, gossip: Gossip) -> None:
         is_same_round = (

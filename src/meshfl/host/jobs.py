@@ -71,7 +71,7 @@ class JobQueue:
         if job.gossip_step:
             return workload.refine_updates(devices, job.model, job.round, job.gossip_step, operands)
         self.update_count += len(devices)
-        return workload.compute_updates(devices, job.model, job.round)
+        return workload.compute_updates(devices, job.model, job.round, job.member_count)
 
     def _remove_job(self, index: int, job: Job) -> None:
         del self._jobs[type(job)][index]

@@ -7,30 +7,33 @@ from functools import lru_cache
 
 import numpy as np
 
-from meshfl.learning.window import Floats, stack_lags, stack_leads
+from meshfl.learning.window import Floats, split_devices, stack_lags, stack_leads
 
 ORDER = 24
-_TAPER_KNOT_COUNT = 12
+_TAPER_KNOT_STEPS = 256
+_TAPER_EDGE_STEPS = 96
 _LAGS = np.arange(ORDER)
 _TOEPLITZ_INDEXES = np.abs(_LAGS[:, None] - _LAGS)
 _RELATIVE_RIDGE = 1e-4 * np.eye(ORDER)
 
 
 def compute_taper(weights: Floats) -> Floats:
-    """Return a smooth gain near 1 that follows a few of the `weights`, [device, step].
+    """Return a smooth gain that follows a few of the `weights` and falls to 0 at both ends.
 
-    Weighting each step by itself would add white noise, which would bias the filters.
+    Abrupt ends, or a weight for each step, would add white noise, which would bias the filters.
     """
     basis = _build_taper_basis(weights.shape[1])
-    knots = weights.take(range(_TAPER_KNOT_COUNT), axis=1, mode="wrap")
+    knots = weights.take(range(len(basis)), axis=1, mode="wrap")
     return np.asarray(((0.5 + 0.5 * knots[:, None]) @ basis)[:, 0])
 
 
 @lru_cache(maxsize=16)
 def _build_taper_basis(step_count: int) -> Floats:
-    positions = np.linspace(0, _TAPER_KNOT_COUNT - 1, step_count, dtype=np.float32)
-    distances = np.abs(positions - np.arange(_TAPER_KNOT_COUNT, dtype=np.float32)[:, None])
-    return np.asarray((1 - distances).clip(0, 1))
+    knots = np.arange(2 + step_count // _TAPER_KNOT_STEPS)
+    distances = np.abs(np.linspace(0, knots[-1], step_count) - knots[:, None])
+    positions = (np.arange(step_count) + 0.5) / min(_TAPER_EDGE_STEPS, step_count / 6)
+    rise = np.sin(np.pi / 2 * np.minimum(positions, 1))
+    return np.asarray((1 - distances).clip(0, 1) * rise * rise[::-1], np.float32)
 
 
 def compute_autocovariances(series: Floats, horizon: int) -> Floats:
@@ -55,6 +58,12 @@ def solve_filters(autocovariances: Floats) -> Floats:
     return np.ascontiguousarray(filters.mT, np.float32)
 
 
+@lru_cache(maxsize=128)
+def solve_cluster_filters(correlations: bytes) -> Floats:
+    """Return the filters for a model's float32 `correlations`, which all members share."""
+    return solve_filters(np.frombuffer(correlations, np.float32))
+
+
 def compare_errors(old_correlations: Floats, new_correlations: Floats) -> float:
     """Return the squared one-step error of the old filter over that of the new, on the new data."""
     filters = solve_filters(np.array([old_correlations, new_correlations])[:, : ORDER + 1])[:, 0]
@@ -66,9 +75,10 @@ def compare_errors(old_correlations: Floats, new_correlations: Floats) -> float:
 def apply_filters(filters: Floats, series: Floats) -> Floats:
     """Return the forecasts of `series` from every origin, as [device, horizon, origin]."""
     device_count, step_count = series.shape
-    filters = np.broadcast_to(filters, (device_count, *filters.shape[-2:]))
-    forecasts = np.empty((device_count, filters.shape[1], step_count), np.float32)
-    # BLAS needs a copy of the overlapping lags; one device's copy stays in the cache.
-    for device, lags in enumerate(stack_lags(series, ORDER)):
-        np.matmul(filters[device], lags.copy(), out=forecasts[device])
+    forecasts = np.empty((device_count, filters.shape[-2], step_count), np.float32)
+    lags = stack_lags(series, ORDER)
+    # BLAS needs a copy of the overlapping lags.
+    for devices in split_devices(device_count, step_count):
+        weights = filters[devices] if filters.ndim == 3 else filters
+        np.matmul(weights, lags[devices].copy(), out=forecasts[devices])
     return forecasts

@@ -2,7 +2,8 @@
 
     baseline = cluster profile of the day type (working day or weekend)
              + the device's mean deviation from it on other days of that type
-             + blend . (further deviations on the same weekday, on recent days and yesterday)
+             + blend . (further deviations on days of the other type, on the same weekday,
+                        on recent days, yesterday, and in the two adjacent slots)
 
 The device's mean counts the cluster profile as `prior_days` extra days, so that a short history
 relies on the cluster. A day never enters its own baseline.
@@ -14,10 +15,15 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.window import Floats, LoadWindow, draw_private_noise
+from meshfl.learning.autoregression import ORDER
+from meshfl.learning.regression import solve_nonnegative
+from meshfl.learning.segment import Layout, Segment
+from meshfl.learning.window import Floats, LoadWindow, draw_private_noise, sum_steps
 
 DAY_TYPE_COUNT = 2
-BLEND_SIZE = 3
+BLEND_SIZE = 5
+# The blend's terms for the same weekday, recent days and yesterday.
+SIMILAR_DAY_TERMS = slice(1, 4)
 MIN_PRIOR_DAYS = 0.05
 # Weather that devices share inflates the estimate of `prior_days`, hence the low bound.
 MAX_PRIOR_DAYS = 1.0
@@ -27,6 +33,9 @@ MIN_PROFILE_DAYS = 1.5
 # of the number of readings.
 MIN_PROFILE_NOISE = 2.0
 MAX_PROFILE_LOAD = 8.0
+_BLEND_DAMPING = 0.003
+# In a shorter window, a day type has too few days to leave one more out.
+_MIN_DAYS_WITHOUT_NEXT = 15
 _MEMORY_DAYS = 28.0
 _RECENT_MEMORY_DAYS = 2.0
 _FIRST_WEEKEND_DAY = 5
@@ -48,43 +57,67 @@ class BaselineTerms:
 
 
 def compute_baseline_terms(
-    window: LoadWindow, profile: Floats | None = None, prior_days: Floats = _WEAK_PRIOR
+    segment: Segment, profile: Floats | None = None, prior_days: Floats = _WEAK_PRIOR
 ) -> BaselineTerms:
     """Without a cluster `profile`, [day type, slot], the mean of all other days replaces it."""
-    calendar = window.calendar
-    any_day, same_type, blend_kernels = _build_day_kernels(
-        calendar.first_weekday, calendar.day_count, window.is_training
+    window = segment.window
+    day_types, kernels = _build_part_kernels(segment.layout, window.is_training)
+    day_types, kernels = day_types[segment.parts], kernels[segment.parts]
+    sums, weights = (
+        (kernels @ grid).reshape(len(grid), BLEND_SIZE, -1) for grid in window.day_grids
     )
-    is_usable = window.observed
-    if not isinstance(calendar.cell_index, slice):
-        # When clocks move forward, a slot can recur in fewer than `horizon` steps.
-        spans = calendar.cells[window.horizon - 1 : -1] - calendar.cells[: -window.horizon]
-        is_usable = is_usable * (spans < calendar.slot_count)
-    observed = calendar.fold_series(is_usable)
-    loads = calendar.fold_series(window.typical_loads * is_usable)
-    day_types = _get_day_types(calendar.weekdays)
-    prior = any_day @ loads / (any_day @ observed + 1e-6) if profile is None else profile[day_types]
-    day_weights = prior_days[day_types, None].repeat(calendar.slot_count, axis=1)
-    mean = same_type @ loads
-    mean += day_weights * prior
-    mean /= same_type @ observed + day_weights
-    weights = blend_kernels @ observed[:, None]
-    deviations = blend_kernels @ loads[:, None]
-    deviations -= mean[:, None] * weights
+    if profile is None:
+        prior = np.divide(sums[:, 0] + sums[:, 1], weights[:, 0] + weights[:, 1] + 1e-6)
+    else:
+        prior = profile[day_types].reshape(len(day_types), -1)
+    day_weights = prior_days[day_types].repeat(window.calendar.slot_count, axis=1)
+    grid = np.empty((len(sums), 1 + BLEND_SIZE, sums.shape[2]), np.float32)
+    mean, deviations, adjacent = grid[:, 0], grid[:, 1:-1], grid[:, -1]
+    np.divide(sums[:, 0] + day_weights * prior, weights[:, 0] + day_weights, out=mean)
+    np.multiply(mean[:, None], weights[:, 1:], out=deviations)
+    np.subtract(sums[:, 1:], deviations, out=deviations)
+    # With a blend weight of 1, days of the other type count as much as those of the same type.
+    weights[:, 1] += weights[:, 0]
     weights += MIN_PRIOR_DAYS
-    deviations /= weights
-    return BaselineTerms(calendar.unfold_grid(mean), calendar.unfold_grid(deviations))
+    deviations /= weights[:, 1:]
+    adjacent.fill(0)
+    # A day ahead, the next slot of the previous day lies after the origin.
+    if 2 * window.horizon <= window.calendar.slot_count:
+        adjacent[:, 1:-1] = np.diff(mean, 2) * np.float32(1 / 3)
+    terms = segment.unfold_grid(grid)
+    return BaselineTerms(terms[:, 0], terms[:, 1:])
+
+
+def solve_blend(gram: Floats, products: Floats) -> Floats:
+    """Return the blend [device, BLEND_SIZE] for the normal equations of each device.
+
+    The baseline stays a weighted mean. Negative weights would exploit that a cycle cancels over
+    all days, so that the other days of the training window predict the missing one.
+    """
+    blend = solve_nonnegative(gram, products, _BLEND_DAMPING)
+    blend[:, :-1] /= np.maximum(blend[:, :-1].sum(axis=1, keepdims=True), 1)
+    return np.asarray(np.minimum(blend, 1))
+
+
+@lru_cache(maxsize=32)
+def _build_part_kernels(layout: Layout, is_training: bool) -> tuple[NDArray[np.intp], Floats]:
+    """Return the day types [part, day] and the weights [part, kernel and day, other day]."""
+    calendar = layout.calendar
+    kernels = _build_day_kernels(calendar.first_weekday, calendar.day_count, is_training)
+    horizon = layout.cells.shape[1] - layout.step_count
+    if calendar.slot_count < ORDER + horizon and calendar.day_count > _MIN_DAYS_WITHOUT_NEXT:
+        # The next day would put an origin's targets into the baseline of its oldest lags.
+        kernels *= 1 - np.eye(calendar.day_count, k=1, dtype=np.float32)
+    rows = kernels[:, layout.days].swapaxes(0, 1).reshape(len(layout.days), -1, calendar.day_count)
+    return _get_day_types(calendar.weekdays)[layout.days], rows
 
 
 def _get_day_types(weekdays: NDArray[np.int64]) -> NDArray[np.intp]:
     return (weekdays >= _FIRST_WEEKEND_DAY).astype(np.intp)
 
 
-@lru_cache(maxsize=16)
-def _build_day_kernels(
-    first_weekday: int, day_count: int, is_training: bool
-) -> tuple[Floats, Floats, Floats]:
-    """Return weights [day, other day] for any day, the same day type, and the blended terms.
+def _build_day_kernels(first_weekday: int, day_count: int, is_training: bool) -> Floats:
+    """Return weights [kernel, day, other day]: the same day type, then the blended days.
 
     In training, the following days stand in for those before the window's start. Every training
     origin then has as much history as a forecast has.
@@ -99,10 +132,13 @@ def _build_day_kernels(
     same_weekday = any_day * (offsets % 7 == 0)
     recent_of_type = is_usable * is_same_type * np.exp((3 - ages) / _RECENT_MEMORY_DAYS)
     yesterday = is_usable * np.exp(3 - 1.5 * ages)
-    blend_kernels = np.array([same_weekday, recent_of_type, yesterday], np.float32)
+    kernels = np.array(
+        [any_day * is_same_type, any_day * ~is_same_type, same_weekday, recent_of_type, yesterday],
+        np.float32,
+    )
     # Subnormal weights would slow the products down.
-    blend_kernels[blend_kernels < 1e-6] = 0
-    return any_day.astype(np.float32), (any_day * is_same_type).astype(np.float32), blend_kernels
+    kernels[kernels < 1e-6] = 0
+    return kernels
 
 
 def count_profile_statistics(slot_count: int) -> int:
@@ -120,24 +156,28 @@ def compute_profile_statistics(window: LoadWindow) -> Floats:
     days = slice(-(-calendar.cells[0] // slot_count), calendar.cells[step_count] // slot_count)
     day_types = _get_day_types(calendar.weekdays[days])
     membership = (np.arange(DAY_TYPE_COUNT)[:, None] == day_types).astype(np.float32)
-    observed = calendar.fold_series(window.observed)[:, days]
-    loads = calendar.fold_series(window.typical_loads)[:, days]
+    loads, observed = (grid[:, days] for grid in window.day_grids)
 
-    counts = membership @ observed
-    means = (membership @ (loads * observed) / np.maximum(counts, 1)).clip(
-        -MAX_PROFILE_LOAD, MAX_PROFILE_LOAD
-    )
-    is_shared = (counts.mean(axis=2) >= MIN_PROFILE_DAYS) & counts.all(axis=2)
-    day_counts = counts.mean(axis=2) * is_shared
-    deviations = (loads - means[:, day_types]) * observed
-    degrees_of_freedom = np.maximum(np.maximum(counts - 1, 0).sum(axis=(1, 2)), 1)
-    day_variances = _compute_mean_square(deviations).sum(axis=1) * slot_count / degrees_of_freedom
+    counts, totals = membership @ observed, membership @ loads
+    divisors = np.maximum(counts, 1)
+    means = (totals / divisors).clip(-MAX_PROFILE_LOAD, MAX_PROFILE_LOAD)
+    day_counts = sum_steps(counts) / slot_count
+    is_shared = (day_counts >= MIN_PROFILE_DAYS) & (counts.min(axis=2) > 0)
+    day_counts *= is_shared
+    deviations = means.take(day_types, axis=1)
+    deviations *= observed
+    deviations -= loads
+    deviations = deviations.reshape(device_count, -1)
+    degrees_of_freedom = np.maximum(sum_steps(divisors.reshape(device_count, -1) - 1), 1)
+    day_variances = np.vecdot(deviations, deviations) / degrees_of_freedom
 
     # The order of the readings is a secret that does not change with the device's scale.
-    rises = np.diff(calendar.fold_series(window.loads)[:, days]) > 0
+    start, stop = calendar.cells.searchsorted([days.start * slot_count, days.stop * slot_count])
+    readings = window.loads[:, start:stop]
+    rises = np.packbits(readings[:, 1:] > readings[:, :-1], axis=1)
     noise = draw_private_noise(rises, DAY_TYPE_COUNT * slot_count).reshape(means.shape)
     noise *= np.sqrt(3 * day_variances[:, None, None] * np.maximum(counts, MIN_PROFILE_NOISE**2))
-    noised = means + noise / np.maximum(counts, 1)
+    noised = means + noise / divisors
     # Erratic devices count less, which also bounds the variance terms.
     mean_squares = _compute_mean_square(means)
     trust = 1 / np.maximum(day_variances + mean_squares.max(axis=1), 3)

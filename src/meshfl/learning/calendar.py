@@ -65,7 +65,8 @@ def build_calendar(first_step: int, step_count: int, step_seconds: int, time_zon
     return Calendar(
         first_step=first_step,
         slot_count=slot_count,
-        day_count=int(cells.max()) // slot_count + 1,
+        # The grid includes the cell after the last step.
+        day_count=(int(cells.max()) + 1) // slot_count + 1,
         first_weekday=(first_day + _EPOCH_WEEKDAY) % 7,
         cells=cells,
         cell_index=slice(int(cells[0]), int(cells[-1]) + 1) if is_consecutive else cells,

@@ -7,8 +7,9 @@ scales it down, to zero if it does not help.
 import numpy as np
 
 from meshfl.learning import regression
-from meshfl.learning.baseline import compute_baseline_terms
+from meshfl.learning.baseline import SIMILAR_DAY_TERMS, compute_baseline_terms
 from meshfl.learning.features import group_blocks
+from meshfl.learning.segment import select_whole_window
 from meshfl.learning.window import Floats, LoadWindow, compute_moving_mean, stack_lags, stack_shifts
 
 NEWTON_STEP_COUNT = 2
@@ -21,9 +22,10 @@ class _CorrectionFeatures:
     def __init__(self, window: LoadWindow, forecasts: Floats) -> None:
         loads = window.loads
         step_count = loads.shape[1]
-        terms = compute_baseline_terms(window)
+        terms = compute_baseline_terms(select_whole_window(window))
+        deviations = terms.deviations[:, SIMILAR_DAY_TERMS]
         self._changes = forecasts - loads[:, None]
-        seasonal_series = [terms.mean, *terms.deviations.swapaxes(0, 1)]
+        seasonal_series = [terms.mean, *deviations.swapaxes(0, 1)]
         self._seasonal = [stack_shifts(series, window.horizon + 1) for series in seasonal_series]
         anomalies = (loads - terms.mean[:, :step_count])[:, None]
         lags = stack_lags(loads, 9)
@@ -43,7 +45,7 @@ class _CorrectionFeatures:
                 anomalies,
                 np.abs(anomalies),
                 anomalies * phase,
-                terms.deviations[:, :, :step_count],
+                deviations[:, :, :step_count],
                 0.1 * phase,
                 np.full_like(anomalies, 0.1),
             ],

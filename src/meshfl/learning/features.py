@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from meshfl.learning.window import Floats, LoadWindow, stack_lags
+from meshfl.learning.segment import Segment
+from meshfl.learning.window import Floats, stack_lags
 
 # Leads are forecast in blocks of this size. The leads of a block share one feature vector.
 BLOCK_SIZE = 4
@@ -30,21 +31,21 @@ def group_blocks(horizon: int) -> list[list[slice]]:
 class FeatureBuilder:
     """Combines two forecasts with the recent state of the load.
 
-    `baseline` covers the window's steps and `horizon` more. `anomalies` is the load minus the
+    `baseline` covers the segment's steps and `horizon` more. `anomalies` is the load minus the
     baseline, and `anomaly_forecasts` is [device, horizon, origin].
     """
 
     def __init__(
-        self, window: LoadWindow, baseline: Floats, anomalies: Floats, anomaly_forecasts: Floats
+        self, segment: Segment, baseline: Floats, anomalies: Floats, anomaly_forecasts: Floats
     ) -> None:
-        device_count, step_count = window.loads.shape
+        device_count, step_count = segment.series.loads.shape
         self._baseline = baseline
         self._anomalies = anomalies
         self._anomaly_forecasts = anomaly_forecasts
-        shape = (device_count, count_features(window.horizon), step_count)
+        shape = (device_count, count_features(segment.series.horizon), step_count)
         self._features = np.empty(shape, np.float32)
         state = self._features[:, -STATE_FEATURE_COUNT:]
-        _write_state_features(state, window, baseline[:, :step_count], anomalies)
+        _write_state_features(state, segment, baseline[:, :step_count], anomalies)
 
     def build_features(self, block: slice) -> Floats:
         """Return [device, feature, origin] for the leads in `block`, valid until the next call.
@@ -76,19 +77,19 @@ def create_default_weights(horizon: int) -> Floats:
 
 
 def _write_state_features(
-    state: Floats, window: LoadWindow, baseline: Floats, anomalies: Floats
+    state: Floats, segment: Segment, baseline: Floats, anomalies: Floats
 ) -> None:
-    loads = window.typical_loads
+    loads = segment.series.typical_loads
     lags = stack_lags(loads, 8)
     np.subtract(loads, lags[:, 1], out=state[:, 0])
     state[:, 1] = anomalies
     np.abs(anomalies, out=state[:, 2])
     # Anomalies persist longer at some times of day, as cloud cover does in the morning.
-    np.multiply(anomalies[:, None], window.calendar.harmonics[:, : loads.shape[1]], state[:, 3:7])
+    np.multiply(anomalies[:, None], segment.layout.harmonics[segment.parts], state[:, 3:7])
     # Order statistics let a linear layer ignore short peaks, as a median forecast should.
     low, high = np.minimum(lags[:, 1], lags[:, 2]), np.maximum(lags[:, 1], lags[:, 2])
     np.subtract(np.maximum(low, np.minimum(high, loads)), loads, out=state[:, 7])
     np.subtract(lags.min(axis=1), loads, out=state[:, 8])
     np.multiply(baseline, 0.1, out=state[:, 9])
     state[:, 10] = 0.1
-    np.subtract(window.loads, loads, out=state[:, 11])
+    np.subtract(segment.series.loads, loads, out=state[:, 11])

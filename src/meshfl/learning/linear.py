@@ -1,7 +1,7 @@
 """The default model: four linear stages, each solved in closed form from summed statistics.
 
 1. The cluster's profile of a working day and of a weekend day (baseline.py).
-2. The blend of same-weekday, recent and previous-day deviations in the baseline.
+2. The blend of other days and adjacent slots in the baseline.
 3. An autoregression of the anomaly, which is the load minus the baseline (autoregression.py).
 4. An output layer that minimizes the absolute error (features.py, regression.py).
 
@@ -20,7 +20,8 @@ from meshfl.learning.codec import Parameters
 from meshfl.learning.features import FeatureBuilder, create_default_weights, group_blocks
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.regression import clip_rows, pack_statistics, solve_step, unpack_statistics
-from meshfl.learning.window import Floats, LoadWindow
+from meshfl.learning.segment import Segment, draw_segment, select_whole_window
+from meshfl.learning.window import Floats, LoadSeries, LoadWindow, sum_steps
 from meshfl.protocol.settings import FleetSettings
 
 # Profile statistics change once a day, so only rounds 1, 17, 33 and so on carry them.
@@ -31,7 +32,6 @@ MAX_AUTOCOVARIANCE_NORM = 0.4
 MAX_OUTPUT_NORM = 2.0
 # The output layer restarts if a new autoregression cuts the squared error by more than this factor.
 RESTART_ERROR_RATIO = 1.5
-BLEND_DAMPING = 0.003
 OUTPUT_DAMPING = 1e-3
 # Ridge penalty toward the default weights, relative to the median curvature.
 OUTPUT_PENALTY = 1e-3
@@ -68,7 +68,7 @@ class LinearModel(ForecastModel):
         }
 
     def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
-        builder = _run_stages(parameters, window).builder
+        builder = _run_stages(parameters, select_whole_window(window)).builder
         device_count, step_count = window.loads.shape
         changes = np.empty((device_count, window.horizon, step_count), np.float32)
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
@@ -80,16 +80,22 @@ class LinearModel(ForecastModel):
     def compute_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int
     ) -> Floats:
+        return self.compute_minibatch_updates(parameters, window, round_number, 1)
+
+    def compute_minibatch_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
+    ) -> Floats:
         # Secret weights keep the difference of two rounds' updates from isolating a new reading.
-        secret_weights = window.draw_secret_weights()
-        stages = _run_stages(parameters, window, secret_weights)
-        statistics = stages.statistics
-        targets, is_target = window.get_targets()
-        origin_weights = window.get_training_origins() * secret_weights
+        segment, secret_weights = draw_segment(window, round_number, member_count)
+        stages = _run_stages(parameters, segment, secret_weights)
+        statistics, series = stages.statistics, segment.series
+        targets, is_target = series.get_targets()
+        origin_weights = segment.layout.training_origins[segment.parts] * secret_weights
+        origin_weights *= series.observed
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
             block = blocks[len(blocks) // 2]
             features = stages.builder.build_features(block)
-            errors = targets[:, block] - window.loads[:, None]
+            errors = targets[:, block] - series.loads[:, None]
             errors -= weights.astype(np.float32) @ features
             errors *= is_target[:, block]
             layer = regression.compute_newton_statistics(features, errors, origin_weights)
@@ -113,17 +119,18 @@ class LinearModel(ForecastModel):
             raise ValueError(f"update has {len(mean_update)} values, which fits no linear update")
         blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
 
-        moments = parameters["moments"].copy()
+        moments, is_initial = parameters["moments"].copy(), _is_initial(parameters)
         gram, products = unpack_statistics(blend, BLEND_SIZE)
-        moments[_BLEND] = regression.solve_nonnegative(gram[None], products[None], BLEND_DAMPING)[0]
+        moments[_BLEND] = baseline.solve_blend(gram[None], products[None])[0]
         moments[_CORRELATIONS] = autoregression.compute_correlations(autocovariances)
         default_weights = create_default_weights(self.settings.horizon)
+        relaxation = regression.FIRST_RELAXATION if is_initial else regression.RELAXATION
         for weights, layer in zip(output, layers, strict=True):
-            weights += _solve_output_step(layer, weights - default_weights)
+            weights += relaxation * _solve_output_step(layer, weights - default_weights)
         error_ratio = autoregression.compare_errors(
             parameters["moments"][_CORRELATIONS], moments[_CORRELATIONS]
         )
-        if error_ratio > RESTART_ERROR_RATIO and not _is_initial(parameters):
+        if error_ratio > RESTART_ERROR_RATIO and not is_initial:
             # The layer has learned to compensate for an autoregression that is now replaced.
             output[:] = default_weights
         quantized_profile = parameters["profile"]
@@ -147,60 +154,61 @@ def _solve_output_step(statistics: Floats, offsets_from_default: Floats) -> Floa
     # The weight of a feature that hardly varies stays at its default instead of drifting.
     penalty = OUTPUT_PENALTY * np.median(curvature.diagonal())
     curvature += penalty * np.eye(len(curvature))
-    step = solve_step(curvature, descent - penalty * offsets_from_default, OUTPUT_DAMPING)
-    return regression.RELAXATION * step
+    return solve_step(curvature, descent - penalty * offsets_from_default, OUTPUT_DAMPING)
 
 
 def _run_stages(
-    parameters: Parameters, window: LoadWindow, secret_weights: Floats | None = None
+    parameters: Parameters, segment: Segment, secret_weights: Floats | None = None
 ) -> _Stages:
     """Run the stages that precede the output layer. Their statistics need `secret_weights`."""
-    moments = parameters["moments"]
+    moments, series = parameters["moments"], segment.series
     is_initial = _is_initial(parameters)
     profile_unit, prior_days = moments[0], moments[_PRIOR_DAYS]
     if profile_unit > 0:
         profile = parameters["profile"] * profile_unit
-        terms = baseline.compute_baseline_terms(window, profile, prior_days)
+        terms = baseline.compute_baseline_terms(segment, profile, prior_days)
     else:
-        terms = baseline.compute_baseline_terms(window)
-    blend, autocovariances = moments[_BLEND], moments[_CORRELATIONS]
+        terms = baseline.compute_baseline_terms(segment)
+    blend = moments[_BLEND]
+    filters = autoregression.solve_cluster_filters(moments[_CORRELATIONS].tobytes())
     statistics = []
     if secret_weights is None and is_initial:
-        secret_weights = np.ones_like(window.loads)
+        secret_weights = np.ones_like(series.loads)
     if secret_weights is not None:
-        gram, products, device_weights = _compute_blend_statistics(window, terms, secret_weights)
+        gram, products, device_weights = _compute_blend_statistics(series, terms, secret_weights)
         statistics.append(
             clip_rows(pack_statistics(gram, products) * device_weights, MAX_BLEND_NORM)
         )
         if is_initial:
-            blend = regression.solve_nonnegative(gram, products, BLEND_DAMPING)
+            blend = baseline.solve_blend(gram, products)
     expected_loads = terms.apply_blend(blend)
-    anomalies = window.typical_loads - expected_loads[:, : -window.horizon]
-    window.fill_gaps(anomalies)
+    anomalies = series.typical_loads - expected_loads[:, : -series.horizon]
+    series.fill_gaps(anomalies)
     if secret_weights is not None:
-        tapered = anomalies * window.observed * autoregression.compute_taper(secret_weights)
-        own = autoregression.compute_autocovariances(tapered, window.horizon)
+        tapered = anomalies * series.observed * autoregression.compute_taper(secret_weights)
+        own = autoregression.compute_autocovariances(tapered, series.horizon)
         statistics.append(clip_rows(own * device_weights, MAX_AUTOCOVARIANCE_NORM))
         if is_initial:
-            autocovariances = own
-    filters = autoregression.solve_filters(autocovariances)
+            filters = autoregression.solve_filters(own)
     anomaly_forecasts = autoregression.apply_filters(filters, anomalies)
-    return _Stages(FeatureBuilder(window, expected_loads, anomalies, anomaly_forecasts), statistics)
+    return _Stages(
+        FeatureBuilder(segment, expected_loads, anomalies, anomaly_forecasts), statistics
+    )
 
 
 def _compute_blend_statistics(
-    window: LoadWindow, terms: BaselineTerms, secret_weights: Floats
+    series: LoadSeries, terms: BaselineTerms, secret_weights: Floats
 ) -> tuple[Floats, Floats, Floats]:
     """Return the normal equations of the blend on two-step changes, and each device's weight.
 
     The weight turns sums of squares into the units of the mean absolute error.
     """
-    step_count = window.loads.shape[1]
-    residuals = window.typical_loads - terms.mean[:, :step_count]
-    series = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
-    changes = series[:, :, 2:] - series[:, :, :-2]
-    weights = window.observed[:, 2:] * window.observed[:, :-2] * secret_weights[:, 2:]
+    step_count = series.loads.shape[1]
+    residuals = series.typical_loads - terms.mean[:, :step_count]
+    rows = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
+    changes = rows[:, :, 2:] - rows[:, :, :-2]
+    weights = series.observed[:, 2:] * series.observed[:, :-2] * secret_weights[:, 2:]
     weighted_changes = changes * weights[:, None]
     products = np.vecdot(weighted_changes[:, :, None], changes[:, None, :-1])
-    total_errors = np.abs(weighted_changes[:, -1]).sum(axis=1, keepdims=True)
+    total_errors = sum_steps(np.abs(weighted_changes[:, -1:]))
     return products[:, :-1], products[:, -1:], 1 / (total_errors + np.float32(1e-3 * step_count))

@@ -9,6 +9,7 @@ from meshfl.learning.baseline import compute_baseline_terms
 from meshfl.learning.codec import Parameters
 from meshfl.learning.model import ForecastModel, flatten_parameters
 from meshfl.learning.optimizers import get_configured_optimizer
+from meshfl.learning.segment import select_whole_window
 from meshfl.learning.window import (
     Floats,
     LoadWindow,
@@ -79,7 +80,9 @@ class MlpModel(ForecastModel):
 
     def _build_inputs(self, window: LoadWindow) -> tuple[Floats, Floats, Floats]:
         """Return the inputs, the baseline at each lead and the unit, all [device, :, origin]."""
-        baselines = stack_shifts(compute_baseline_terms(window).mean, window.horizon + 1)
+        baselines = stack_shifts(
+            compute_baseline_terms(select_whole_window(window)).mean, window.horizon + 1
+        )
         anomalies = window.loads - baselines[:, 0]
         window.fill_gaps(anomalies)
         units = compute_moving_mean(np.abs(anomalies), window.calendar.slot_count)[:, None] + 1e-3

@@ -56,6 +56,12 @@ class ForecastModel(FederatedModel):
     ) -> Floats:
         """Return [device, size]: the vectors that leave the devices, to be averaged."""
 
+    def compute_minibatch_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
+    ) -> Floats:
+        """Return the updates in a cluster of `member_count`, which may need fewer origins each."""
+        return self.compute_updates(parameters, window, round_number)
+
     def refine_updates(
         self,
         parameters: Parameters,

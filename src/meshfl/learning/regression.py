@@ -5,13 +5,15 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.window import Floats
+from meshfl.learning.window import Floats, split_devices, sum_steps
 
 # The loss is quadratic for errors under this fraction of the device's mean absolute error.
 SMOOTHING_FRACTION = 0.2
 MIN_SMOOTHING = 1e-3
 # The reweighted curvature bounds the true one from above, so any step multiple under 2 descends.
 RELAXATION = 1.6
+# A step from the default weights mostly falls short even at the largest safe multiple.
+FIRST_RELAXATION = 1.95
 
 
 def compute_newton_statistics(
@@ -23,25 +25,24 @@ def compute_newton_statistics(
     [device, lead, origin]. This is iteratively reweighted least squares with one curvature for all
     leads; the descent direction is exact for each lead, so the fixed point minimizes its loss.
     """
-    shares = origin_weights / np.maximum(origin_weights.sum(axis=1, keepdims=True), 1)
+    (device_count, size, origin_count), lead_count = features.shape, errors.shape[1]
+    shares = origin_weights / np.maximum(sum_steps(origin_weights), 1)[:, None]
     magnitudes = np.abs(errors)
     mean_errors = magnitudes @ shares[:, :, None]
     magnitudes += SMOOTHING_FRACTION * mean_errors + MIN_SMOOTHING
     weights = np.divide(shares[:, None], magnitudes, out=magnitudes)
-    lead_totals = weights.sum(axis=2, keepdims=True) + np.float32(1e-20)
-    lead_factors = lead_totals.mean(axis=1, keepdims=True) / lead_totals
-    roots = np.sqrt((lead_factors.mT / errors.shape[1]) @ weights)
+    lead_totals = sum_steps(weights)[:, :, None] + np.float32(1e-20)
+    lead_factors = lead_totals.sum(axis=1, keepdims=True) / (lead_count * lead_totals)
+    roots = np.sqrt((lead_factors.mT / lead_count) @ weights)
     # One symmetric product yields both results, in half the time of two general ones.
-    device_count, size, origin_count = features.shape
-    rows = np.empty((size + errors.shape[1], origin_count), np.float32)
-    products = np.empty((device_count, len(rows), len(rows)), np.float32)
+    products = np.empty((device_count, size + lead_count, size + lead_count), np.float32)
     weights *= errors
     weights /= roots + np.float32(1e-20)
-    # One device's rows stay in the cache.
-    for device in range(device_count):
-        np.multiply(features[device], roots[device], out=rows[:size])
-        rows[size:] = weights[device]
-        np.matmul(rows, rows.T, out=products[device])
+    for devices in split_devices(device_count, origin_count):
+        rows = np.empty((*products[devices].shape[:2], origin_count), np.float32)
+        np.multiply(features[devices], roots[devices], out=rows[:, :size])
+        rows[:, size:] = weights[devices]
+        np.matmul(rows, rows.mT, out=products[devices])
     return products[:, :size, :size], lead_factors * products[:, size:, :size]
 
 
@@ -54,17 +55,17 @@ def solve_step(curvature: Floats, descent: Floats, damping: float) -> Floats:
 
 
 def solve_nonnegative(gram: Floats, products: Floats, damping: float) -> Floats:
-    """Return the nonnegative least-squares weights [device, feature], by trying every support.
+    """Return least-squares weights [device, feature], dropping the lowest while any is negative.
 
     `gram` is [device, feature, feature] for very few features; `products` is [device, 1, feature].
     """
-    size = gram.shape[-1]
-    supports = (np.arange(2**size)[:, None, None] >> np.arange(size) & 1).astype(np.float32)
-    weights = solve_step(
-        gram[:, None] * (supports * supports.mT), products[:, None] * supports, damping
-    )[:, :, 0]
-    gains = np.vecdot(weights, products) * (weights >= 0).all(axis=2)
-    return np.asarray(weights[np.arange(len(gram)), gains.argmax(axis=1)])
+    support = np.ones_like(products)
+    while True:
+        weights = solve_step(gram * (support * support.mT), products * support, damping)
+        lowest = weights.min(axis=2, keepdims=True)
+        if not (lowest < 0).any():
+            return weights[:, 0]
+        support *= (weights > lowest) | (lowest >= 0)
 
 
 def count_statistics(feature_count: int, lead_count: int) -> int:

@@ -41,7 +41,7 @@ def retain_heap(device_count: int) -> None:
 def has_enough_history(window: LoadWindow) -> NDArray[np.bool_]:
     """Return, per device, whether it may contribute an update or a score."""
     min_reading_count = MIN_HISTORY_DAYS * window.calendar.slot_count
-    return np.asarray(window.observed.sum(axis=1) >= min_reading_count)
+    return np.asarray(window.reading_counts >= min_reading_count)
 
 
 def measure_losses(forecasts: Floats, window: LoadWindow) -> Floats:

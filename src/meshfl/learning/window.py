@@ -2,6 +2,7 @@
 
 import hashlib
 from dataclasses import dataclass
+from functools import cached_property, lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +20,8 @@ MAX_LOAD_KW = 1e8
 MAX_SCALED_LOAD = 40.0
 # The scale of a device whose loads are all zero.
 MIN_SCALE_KW = 1e-9
+# Secret weights differ from 1 by up to this much.
+SECRET_WEIGHT_RANGE = np.float32(0.7)
 # One block of origins in every _VALIDATION_PERIOD is kept for validation. The period is coprime
 # to the lengths of a day and a week, so that the blocks cover all times of day.
 _VALIDATION_BLOCK_STEPS = 4
@@ -31,8 +34,8 @@ _LEVEL_SHIFT_STEPS = 4
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class LoadWindow:
-    """Recent readings of a few devices. Every step is also a forecast origin."""
+class LoadSeries:
+    """Consecutive readings of a few devices. Every step is also a forecast origin."""
 
     # [device, step]: load over the device's scale. A gap repeats the previous value.
     loads: Floats
@@ -40,13 +43,7 @@ class LoadWindow:
     typical_loads: Floats
     # [device, step]: 1 for a reading, 0 for a gap.
     observed: Floats
-    # [device]: mean absolute load in kW, without outliers.
-    scales: Floats
-    # Covers the steps of `loads` and `horizon` more.
-    calendar: Calendar
     horizon: int
-    # In training, inputs may draw on other days of the whole window; otherwise only on the past.
-    is_training: bool
     # Flat indexes of the gaps, and of the reading before each of them.
     gap_indexes: NDArray[np.intp]
     gap_sources: NDArray[np.intp]
@@ -59,18 +56,55 @@ class LoadWindow:
         """Return the future loads and their `observed` mask, as [device, horizon, origin]."""
         return stack_leads(self.loads, self.horizon), stack_leads(self.observed, self.horizon)
 
+
+@dataclass(frozen=True, eq=False)
+class LoadWindow(LoadSeries):
+    """The recent readings of devices that share a time range."""
+
+    # [device]: mean absolute load in kW, without outliers.
+    scales: Floats
+    # [device]: the sum of `observed`.
+    reading_counts: Floats
+    # Covers the steps of `loads` and `horizon` more.
+    calendar: Calendar
+    # In training, inputs may draw on other days of the whole window; otherwise only on the past.
+    is_training: bool
+
+    @cached_property
+    def day_grids(self) -> tuple[Floats, Floats]:
+        """`typical_loads` and `observed` as [device, day, slot], both 0 at gaps."""
+        calendar, is_usable = self.calendar, self.observed
+        if not isinstance(calendar.cell_index, slice):
+            # When clocks move forward, a slot can recur in fewer than `horizon` steps.
+            spans = calendar.cells[self.horizon - 1 : -1] - calendar.cells[: -self.horizon]
+            is_usable = is_usable * (spans < calendar.slot_count)
+        loads, observed = calendar.fold_series(self.typical_loads), calendar.fold_series(is_usable)
+        loads *= observed
+        return loads, observed
+
     def get_validation_origins(self) -> NDArray[np.bool_]:
         """Return the [origin] mask of the origins on which candidates are scored."""
-        steps = self.calendar.first_step + np.arange(self.loads.shape[1])
-        return np.equal(steps // _VALIDATION_BLOCK_STEPS % _VALIDATION_PERIOD, 0)
+        return find_validation_origins(self.calendar.first_step + np.arange(self.loads.shape[1]))
 
     def get_training_origins(self) -> Floats:
         """Return [device, origin]: 1 where the origin has a reading and is not for validation."""
         return self.observed * (~self.get_validation_origins()).astype(np.float32)
 
     def draw_secret_weights(self) -> Floats:
-        """Return [device, origin] weights from 0.5 to 1.5 that only the device can reproduce."""
-        return 1 + np.float32(0.5) * draw_private_noise(self.loads, self.loads.shape[1])
+        """Return [device, origin] weights around 1 that only the device can reproduce."""
+        return 1 + SECRET_WEIGHT_RANGE * draw_private_noise(self.loads, self.loads.shape[1])
+
+
+def find_validation_origins(steps: NDArray[np.intp]) -> NDArray[np.bool_]:
+    return np.equal(steps // _VALIDATION_BLOCK_STEPS % _VALIDATION_PERIOD, 0)
+
+
+def find_gaps(is_gap: NDArray[np.bool_]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return `gap_indexes` and `gap_sources`. This clears the first column of `is_gap`."""
+    is_gap[:, 0] = False
+    (indexes,) = is_gap.ravel().nonzero()
+    previous = indexes - 1
+    return indexes, np.maximum.accumulate(previous * ~is_gap.take(previous))
 
 
 def find_readings(values: Floats) -> NDArray[np.bool_]:
@@ -83,61 +117,79 @@ def build_window(
 ) -> LoadWindow:
     """Normalize `batch` by the scale of its first `scale_step_count` steps (default: all)."""
     is_reading = find_readings(batch.values)
-    loads = np.where(is_reading, batch.values, np.float32(0))
-    loads = np.ascontiguousarray(loads, np.float32)
+    is_gap = ~is_reading
+    loads = np.array(batch.values, np.float32, order="C")
+    loads[is_gap] = 0
     observed = is_reading.astype(np.float32)
-    scales = _compute_scales(loads[:, :scale_step_count], observed[:, :scale_step_count])
+    reading_counts = scale_counts = sum_steps(observed)
+    if scale_step_count is not None:
+        scale_counts = sum_steps(observed[:, :scale_step_count])
+    scales = _compute_scales(loads[:, :scale_step_count], np.maximum(scale_counts, 1))
     loads /= scales[:, None]
     loads.clip(-MAX_SCALED_LOAD, MAX_SCALED_LOAD, out=loads)
-
-    is_reading[:, 0] = True
-    gap_indexes = np.flatnonzero(~is_reading)
-    follows_reading = is_reading.take(gap_indexes - 1)
-    gap_sources = np.maximum.accumulate((gap_indexes - 1) * follows_reading)
-    calendar = build_calendar(
-        batch.first_step, loads.shape[1] + horizon, batch.step_seconds, batch.time_zone
-    )
+    gap_indexes, gap_sources = find_gaps(is_gap)
     loads.put(gap_indexes, loads.take(gap_sources))
-    typical_loads = _remove_spikes(loads, observed[:, :scale_step_count])
     return LoadWindow(
-        loads,
-        typical_loads,
-        observed,
-        scales,
-        calendar,
-        horizon,
-        is_training,
-        gap_indexes,
-        gap_sources,
+        loads=loads,
+        typical_loads=_remove_spikes(loads, scale_step_count, scale_counts),
+        observed=observed,
+        horizon=horizon,
+        gap_indexes=gap_indexes,
+        gap_sources=gap_sources,
+        scales=scales,
+        reading_counts=reading_counts,
+        calendar=build_calendar(
+            batch.first_step, loads.shape[1] + horizon, batch.step_seconds, batch.time_zone
+        ),
+        is_training=is_training,
     )
 
 
-def _remove_spikes(loads: Floats, observed: Floats) -> Floats:
-    """Clip `loads` to their range on the steps of `observed`, unless the excess has lasted."""
-    ordered = np.sort(loads[:, : observed.shape[1]], axis=1)
-    ranks = (observed.sum(axis=1, keepdims=True) * _OUTLIER_FRACTION).astype(np.intp)
-    devices = np.arange(len(loads))[:, None]
+def _remove_spikes(loads: Floats, step_count: int | None, reading_counts: Floats) -> Floats:
+    """Clip `loads` to their range on the first `step_count` steps, unless the excess has lasted."""
+    ordered = np.sort(loads[:, :step_count], axis=1)
+    ranks = (reading_counts * _OUTLIER_FRACTION).astype(np.intp)
+    devices = np.arange(len(loads))
     low, high = ordered[devices, ranks], ordered[devices, ~ranks]
     margin = (high - low) * np.float32(_RANGE_MARGIN)
-    clipped = loads.clip(low - margin, high + margin)
-    excess = loads - clipped
-    if excess.any():
-        clipped += np.copysign(stack_lags(np.abs(excess), _LEVEL_SHIFT_STEPS).min(axis=1), excess)
-    return clipped
+    low -= margin
+    high += margin
+    (rows,) = ((loads.min(axis=1) < low) | (loads.max(axis=1) > high)).nonzero()
+    if not len(rows):
+        return loads
+    excess = loads[rows]
+    clipped = np.minimum(np.maximum(excess, low[rows, None]), high[rows, None])
+    excess -= clipped
+    (spikes,) = (excess != 0).ravel().nonzero()
+    lags = np.minimum(np.arange(_LEVEL_SHIFT_STEPS)[:, None], spikes % loads.shape[1])
+    recent = excess.take(spikes - lags)
+    clipped.ravel()[spikes] += np.copysign(np.abs(recent).min(axis=0), recent[0])
+    typical_loads = loads.copy()
+    typical_loads[rows] = clipped
+    return typical_loads
 
 
-def _compute_scales(loads: Floats, observed: Floats) -> Floats:
+def _compute_scales(loads: Floats, reading_counts: Floats) -> Floats:
     magnitudes = np.abs(loads)
-    reading_counts = np.maximum(observed.sum(axis=1), 1)
-    scales = magnitudes.sum(axis=1) / reading_counts
+    scales = sum_steps(magnitudes) / reading_counts
     # Each pass shrinks the share of isolated spikes in the mean by a large factor.
     for _ in range(3):
         limits = scales * np.float32(MAX_SCALED_LOAD)
         if (magnitudes.max(axis=1) <= limits).all():
             break
         np.minimum(magnitudes, limits[:, None], out=magnitudes)
-        scales = magnitudes.sum(axis=1) / reading_counts
+        scales = sum_steps(magnitudes) / reading_counts
     return np.asarray(np.maximum(scales, MIN_SCALE_KW), np.float32)
+
+
+def sum_steps(series: Floats) -> Floats:
+    """Sum over the last axis. A dot product is faster than `ndarray.sum`."""
+    return np.asarray(np.vecdot(series, _get_ones(series.shape[-1])))
+
+
+@lru_cache(maxsize=64)
+def _get_ones(count: int) -> Floats:
+    return np.ones(count, np.float32)
 
 
 def slice_batch(batch: SeriesBatch, rows: slice, start: int, stop: int) -> SeriesBatch:
@@ -147,10 +199,16 @@ def slice_batch(batch: SeriesBatch, rows: slice, start: int, stop: int) -> Serie
     return SeriesBatch(values, batch.first_step + start, batch.step_seconds, batch.time_zone)
 
 
+def split_devices(device_count: int, step_count: int) -> list[slice]:
+    """Return groups of devices whose feature matrices fit the processor's cache together."""
+    size = max(WINDOW_STEPS // max(step_count, 1), 1)
+    return [slice(start, start + size) for start in range(0, device_count, size)]
+
+
 def stack_shifts(series: Floats, shift_count: int) -> Floats:
-    """Return a view with view[device, k, t] = series[device, t + k] for k < shift_count."""
+    """Return a view with view[..., k, t] = series[..., t + k] for k < shift_count."""
     series = np.ascontiguousarray(series)
-    shape = (len(series), shift_count, series.shape[1] - shift_count + 1)
+    shape = (*series.shape[:-1], shift_count, series.shape[-1] - shift_count + 1)
     return np.ndarray(shape, series.dtype, series.data, 0, (*series.strides, series.itemsize))
 
 
@@ -180,7 +238,7 @@ def draw_private_noise(secrets: NDArray[np.generic], count: int) -> Floats:
     Equal readings give equal noise, so that repeating a round reveals nothing new. Without all
     the readings in `secrets`, the noise cannot be reproduced.
     """
-    keys = [hashlib.sha256(row.tobytes()).digest() for row in secrets]
+    keys = [hashlib.sha256(row).digest() for row in np.ascontiguousarray(secrets)]
     stream = b"".join([hashlib.shake_128(key).digest(count) for key in keys])
     values = np.frombuffer(stream, np.uint8).reshape(len(keys), count).astype(np.float32)
     return values * np.float32(2 / 255) - np.float32(1)

@@ -60,12 +60,14 @@ class ForecastWorkload:
         return [signatures.get(device) for device in devices]
 
     def compute_updates(
-        self, devices: Sequence[int], model: bytes | None, round_number: int
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
     ) -> list[bytes | None]:
         parameters = self.aggregation.decode_model(model)
 
         def compute_window(members: list[int], window: LoadWindow) -> list[bytes | None]:
-            vectors = self._model.compute_updates(parameters, window, round_number)
+            vectors = self._model.compute_minibatch_updates(
+                parameters, window, round_number, member_count
+            )
             return self.aggregation.encode_updates(vectors)
 
         return self._map_windows(devices, compute_window)

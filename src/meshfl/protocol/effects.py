@@ -34,6 +34,8 @@ class UpdateJob(Struct, frozen=True):
     model: bytes | None
     round: int
     gossip_step: int
+    # The cluster's size, rounded down to a power of two so that more jobs are equal.
+    member_count: int = 1
 
 
 class ScoreJob(Struct, frozen=True):

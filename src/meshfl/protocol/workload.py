@@ -48,9 +48,12 @@ class Workload(Protocol):
     def compute_signatures(self, devices: Sequence[int]) -> Sequence[bytes | None]: ...
 
     def compute_updates(
-        self, devices: Sequence[int], model: bytes | None, round_number: int
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
     ) -> Sequence[bytes | None]:
-        """Run the local steps of round `round_number` that precede the first gossip step."""
+        """Run the local steps of round `round_number` that precede the first gossip step.
+
+        In a cluster with a larger `member_count`, each device may use a smaller minibatch.
+        """
 
     def refine_updates(
         self,

@@ -29,10 +29,10 @@ class PacedWorkload(ForecastWorkload):
         return super().compute_forecast(device, model)
 
     def compute_updates(
-        self, devices: Sequence[int], model: bytes | None, round_number: int
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
     ) -> list[bytes | None]:
         start_time = time.monotonic()
-        updates = super().compute_updates(devices, model, round_number)
+        updates = super().compute_updates(devices, model, round_number, member_count)
         if not self.is_pacing():
             self.batch_size = self._full_batch_size
         elif len(devices) == self.batch_size:

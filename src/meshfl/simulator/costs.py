@@ -34,10 +34,10 @@ class MeteredWorkload:
         return self._workload.compute_signatures(devices)
 
     def compute_updates(
-        self, devices: Sequence[int], model: bytes | None, round_number: int
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
     ) -> Sequence[bytes | None]:
         self._charge_devices(devices, UPDATE_SECONDS)
-        return self._workload.compute_updates(devices, model, round_number)
+        return self._workload.compute_updates(devices, model, round_number, member_count)
 
     def refine_updates(
         self,

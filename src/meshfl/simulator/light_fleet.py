@@ -137,7 +137,7 @@ class LightWorkload:
         return [self._signatures[device] for device in devices]
 
     def compute_updates(
-        self, devices: Sequence[int], model: bytes | None, round_number: int
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
     ) -> list[bytes]:
         return [_encode_update(zlib.crc32(device.to_bytes(4), round_number)) for device in devices]
 
