@@ -45,6 +45,7 @@ def prepare_node(log_directory, disk, config_path, root_directory):
     An old disk is the data directory as it was at the last start on another kind of disk.
     """
     name = config_path.parent.name
+    log_event(log_directory, disk, [name])
     data_directory, snapshot_directory = root_directory / "data", root_directory / "snapshot"
     sources = {"formatted": config_path.with_name("data"), "old": snapshot_directory}
     if disk != "same":
@@ -55,7 +56,6 @@ def prepare_node(log_directory, disk, config_path, root_directory):
     if disk != "old":
         shutil.rmtree(snapshot_directory, ignore_errors=True)
         copy_durably(data_directory, snapshot_directory)
-    log_event(log_directory, disk, [name])
     options = ["--data-dir", data_directory, "--history", log_directory / f"{name}.jsonl"]
     return [sys.executable, "-m", "meshfl", "node", config_path, *options]
 

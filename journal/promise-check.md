@@ -1,0 +1,66 @@
+# The independent promise check
+
+**Problem.** Histories are written by the code under test, and a simulator's disk is a model. The
+promises need a check that sees only what clients see, on machines that really lose power. Its
+author wrote none of the protocol or runtime.
+
+## Design
+
+The promises of the brief and the manual are the 19 checks in `benchmarks/promise_check/results.py`.
+A run passes only if each was exercised.
+
+| Way to tell that a reading survived | Verdict |
+|---|---|
+| Read it back | No such request exists, by design |
+| The forecast's origin | Kept, but it proves only a device's newest reading: a later post hides a lost one |
+| Post another load for the same timestamp | Kept. 409 proves that this reading is there. Every acknowledged reading is probed after a final blackout |
+
+The first client posted its own forecasts back, and no device changed cluster in a local run. It now
+posts a new load pattern at Zipf-distributed rates, which causes moves and repartitions under faults.
+
+## Runs
+
+Measured on 9 one-core virtual machines and a two-core client: 1,800 devices, round interval 1 s,
+TLS. Processor speeds can differ by a factor of 2 between machines. Faults came 2.5 s apart on
+average: power loss on one machine or all, kills, pauses (also of the proposer), two-way, three-way
+and one-way partitions, lossy links with slow disks, and old disks on two of the machines.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Commit | 7aabaed | e99c7b9 |
+| Faults | 94 | 106 |
+| Machines destroyed and replaced / old disks restored | 2 / 7 | 2 / 8 |
+| Requests | 575,659 | 633,921 |
+| Saved versions | 5,786 | 3,925 |
+| Devices that changed cluster | 82 | 122 |
+| Acknowledged readings on surviving disks, all present | 112,590 | 124,404 |
+| Time until within 3 rounds: after a long cut / the last blackout | 1.6 / 4.6 s | 1.2 / 4.0 s |
+| Median collect wave | 0.50 s | 0.73 s |
+| Violations, from HTTP and from `meshfl verify` | 0 | 0 |
+
+Run 1 drew fewer than 100 faults, so run 2 extended the same seeds. Run 2 saved fewer versions
+partly because its two destroyed machines were absent together, which left connected parts of 3 and
+4 machines: the fleet rightly paused for 66 s. Whether its slower waves came from the code or the
+machines was not determined.
+
+**The check can fail.** Run 1's record, checked without the log of disk replacements, gives 1,941
+lost readings, 1,654 missing models and 3,491 missing versions. Each of the 19 checks also fails on a
+scripted defect in `tests/checker/test_promise_check.py`.
+
+## Found by review instead
+
+- A retried POST rewrites an identical row, which SQLite need not sync. After a kill between write
+  and fsync, the retry could be acknowledged from the page cache. Stores now sync their log when they
+  open. This was not reproduced; it needs a kill and then a power loss within narrow windows.
+- With a 15-minute interval and churn, an idle simulated fleet ran about 545 census waves per round.
+  With a doubling interval it runs 15.
+
+## Limits and failures
+
+- Lag, progress and the paused state are checked from 15 s after a logged phase starts, not during
+  the random faults. Safety and durability are checked throughout.
+- A restored old disk excuses everything acknowledged on that machine before, also what the copy held.
+- The runs are shorter than the eviction timeout, so only the simulator tests roster changes.
+- HTTP shows nothing about the wire; P5 is left to `meshfl audit`.
+- gzip's window is smaller than one device listing, so run 1's record took 128 MB; xz takes 32 MB.
+  Concurrent probes cut the final sweep from 169 s to 85 s.
