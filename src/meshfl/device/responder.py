@@ -126,7 +126,8 @@ class Responder:
     def add_answer(self, child: int, answer: Answer) -> None:
         self.accumulator.add_answer(child, answer)
         for cluster_sum in answer.sums:
-            self._member_counts[child, cluster_sum.position] = cluster_sum.member_count
+            key = child, cluster_sum.position
+            self._member_counts[key] = self._member_counts.get(key, 0) + cluster_sum.member_count
 
     def take_early_answers(self, last: Answer | None) -> Sequence[Answer]:
         """Return one answer per finished cluster sum, in ascending position."""
