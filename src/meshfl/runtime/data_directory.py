@@ -84,7 +84,7 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
     ):
         for store in (state, readings):
             if read_identity(store) != identity:
-                write_identity(store, identity)
+                store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
         yield Stores(state, readings)
 
 

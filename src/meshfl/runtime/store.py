@@ -53,16 +53,23 @@ class CorruptStoreError(StorageError):
     """The content of a store is damaged."""
 
 
+class UnavailableStoreError(StorageError):
+    """The disk is full or failing, or the store is locked or not writable."""
+
+
 class SqliteStore:
     """Implements host.store.Store. One thread may write while another reads.
 
-    Reads have their own connection, so they never wait for an fsync.
+    Reads have their own connection, so they never wait for an fsync. Opening needs no free
+    space: a new store that cannot be initialized reads as empty, and each write tries again.
     """
 
     def __init__(self, path: Path, *, sync_writes: bool = True) -> None:
         """Without `sync_writes`, the caller must sync the file after closing the store."""
         self.path = path
         self._connections: list[sqlite3.Connection] = []
+        self._has_schema = False
+        self._deferred_rows: dict[bytes, bytes | None] = {}
         # After a crash, the log can hold a commit that is readable but was never synced.
         with suppress(FileNotFoundError):
             sync_path(path.with_name(f"{path.name}-wal"))
@@ -70,9 +77,11 @@ class SqliteStore:
             with self._translate_errors():
                 self._writer = self._connect()
                 level = "FULL" if sync_writes else "OFF"
-                self._writer.executescript(f"PRAGMA synchronous={level}; PRAGMA journal_mode=WAL")
-                if not self._writer.execute("SELECT 1 FROM sqlite_master").fetchall():
-                    self._writer.executescript(SCHEMA)
+                self._writer.execute(f"PRAGMA synchronous={level}")
+                # This read must succeed, or a store with content could be taken for empty.
+                self._has_schema = self._find_schema()
+                with suppress(UnavailableStoreError):
+                    self._initialize_file()
                 if sync_writes:
                     sync_directory(path.parent)
                 self._reader = self._connect()
@@ -101,6 +110,9 @@ class SqliteStore:
         return list(self._select_rows(f"{KEY_RANGE} DESC LIMIT {row_count}", start, stop))
 
     def write_batch(self, batch: WriteBatch) -> None:
+        if not self._has_schema:
+            self._initialize_file()
+        batch = {**self._deferred_rows, **batch}
         rows = ((key, _compute_checksum(key, value or b""), value) for key, value in batch.items())
         with self._translate_errors(), self._writer:
             if len(batch) > MAX_STATEMENT_ROWS:
@@ -110,9 +122,18 @@ class SqliteStore:
                 self._writer.execute(
                     f"INSERT INTO changes VALUES {placeholders}", list(chain.from_iterable(chunk))
                 )
+        self._deferred_rows.clear()
+
+    def write_or_defer_batch(self, batch: WriteBatch) -> None:
+        """If the disk refuses `batch`, make it part of the next successful write."""
+        self._deferred_rows.update(batch)
+        with suppress(UnavailableStoreError):
+            self.write_batch({})
 
     def verify_content(self) -> None:
         """Raise CorruptStoreError unless the schema, all pages and all checksums are intact."""
+        if not self._has_schema:
+            return
         with self._translate_errors():
             statements = self._reader.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL")
             schema = "".join(f"{statement};\n" for (statement,) in statements)
@@ -122,14 +143,29 @@ class SqliteStore:
         for _ in self._select_rows(""):
             pass
 
+    def _find_schema(self) -> bool:
+        return bool(self._writer.execute("SELECT 1 FROM sqlite_master").fetchall())
+
+    def _initialize_file(self) -> None:
+        with self._translate_errors(), self._writer:
+            self._writer.executescript("PRAGMA journal_mode=WAL")
+            if not self._find_schema():
+                self._writer.executescript(SCHEMA)
+        self._has_schema = True
+
     def _connect(self) -> sqlite3.Connection:
+        # This VFS admits one process, and keeps the log's index in memory. The default one needs
+        # disk space for the index before it can read.
+        uri = f"{self.path.absolute().as_uri()}?vfs=unix-excl"
         connection = sqlite3.connect(
-            self.path, isolation_level=None, check_same_thread=False, cached_statements=32
+            uri, uri=True, isolation_level=None, check_same_thread=False, cached_statements=32
         )
         self._connections.append(connection)
         return connection
 
     def _select_rows(self, clause: str, *parameters: bytes) -> Iterator[tuple[bytes, bytes]]:
+        if not self._has_schema:
+            return
         with self._translate_errors():
             for key, checksum, value in self._reader.execute(f"{SELECT_ROWS} {clause}", parameters):
                 if not _is_intact(key, checksum, value):
@@ -142,7 +178,7 @@ class SqliteStore:
             yield
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in ENVIRONMENT_ERROR_CODES:
-                raise StorageError(f"cannot use {self.path}: {error}") from None
+                raise UnavailableStoreError(f"cannot use {self.path}: {error}") from None
             # The message of the error can quote the content of a row.
             error_name = getattr(error, "sqlite_errorname", type(error).__name__)
             raise CorruptStoreError(f"{self.path} is corrupt ({error_name})") from None
