@@ -5,6 +5,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from meshfl.data.fleet import open_fleet
+from meshfl.data.reader_process import open_node_source
 from meshfl.errors import InputError
 from tests.data.files import START, format_series, write_fleet
 
@@ -76,11 +77,12 @@ def test_topology_needs_no_readings_and_keeps_identifiers_as_text(tmp_path):
     [
         ("devices.csv", "device_id\na\na\n", "listed 2 times"),
         ("devices.csv", "name\na\n", "no header with the columns device_id"),
+        ("devices.csv", "device_id\na\nGrand Total\n", "'Grand Total' has no links.*summary row"),
         ("links.csv", "source,target\na,z\n", "line 2: 'z' is not a listed device"),
         ("readings/a.csv", "timestamp,load_kw\n2024-01-01 00:00,1\n", "line 2.*with an offset"),
         ("readings/a.csv", "timestamp,load_kw\n2024-01-01T00:00Z,x\n", "line 2.*not a number"),
         ("readings/a.csv", "timestamp,load_kw\n9999-01-01T00:00Z,1\n", "1970 to 2099"),
-        ("readings/a.parquet", "", "remove one"),
+        ("readings/a.CSV", "timestamp,load_kw\n", "remove one"),
         ("readings.parquet", "text", "not a readable table"),
         ("fleet.json", '{"format_version": 2}', "format_version 2"),
         ("fleet.json", '{"format_version": 1, "time_zone": "Mars"}', "unknown time zone"),
@@ -92,3 +94,25 @@ def test_invalid_file_is_named_with_its_cause(tmp_path, name, content, message):
     with pytest.raises(InputError, match=message):
         fleet = open_fleet(tmp_path)
         fleet.load_series([0, *fleet.links.ravel()])
+
+
+def test_linked_device_may_be_named_total(tmp_path):
+    write_fleet(tmp_path, {"a": "", "Total": ""})
+    (tmp_path / "links.csv").write_text("source,target\na,Total\n")
+    assert open_fleet(tmp_path).links.tolist() == [[0, 1]]
+
+
+@pytest.mark.parametrize("device_count", [4, 1000])
+def test_node_source_skips_each_unreadable_file(tmp_path, device_count):
+    write_fleet(tmp_path, {"a": format_series([1, 2]), "b": "noon,1\n", "c": ""})
+    (tmp_path / "readings/c.parquet").touch()
+    (tmp_path / "readings/d.csv").symlink_to("absent")
+    source = open_node_source(tmp_path, device_count, tmp_path / "cache")
+    assert source.find_time_range() == (START, START + 900)
+    histories = source.load_series("abcd", 900)
+    assert [history.values.tolist() for history in histories] == [[1, 2], [], [], []]
+    assert source.errors.keys() == set("bcd")
+    assert "b.csv, line 2: an entry is not an ISO 8601 timestamp" in source.errors["b"]
+    (tmp_path / "readings/b.csv").unlink()
+    source.read_file_versions("abcd")
+    assert source.errors.keys() == set("cd")

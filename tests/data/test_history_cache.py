@@ -10,7 +10,6 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from meshfl.data.series import StepAverager
 from meshfl.data.sources import FileSource
-from meshfl.errors import InputError
 from tests.data.files import START, format_series, get_window, open_buffer, write_fleet
 
 ROW_COUNT = 150 * 900
@@ -106,9 +105,3 @@ print(get_window(buffer)[1], {"pyarrow", "scipy"} & set(sys.modules))
 """
     command = [sys.executable, "-c", script, tmp_path]
     assert subprocess.check_output(command, cwd=pytestconfig.rootpath) == b"[1. 2.] set()\n"
-
-
-def test_child_process_reports_input_errors(tmp_path):
-    write_fleet(tmp_path, {"a": format_series([1, "high"])})
-    with pytest.raises(InputError, match="line 3: 'high' is not a number"):
-        open_buffer(tmp_path, "a", cache_directory=tmp_path / "cache")

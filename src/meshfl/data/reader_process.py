@@ -13,8 +13,11 @@ import msgspec
 import numpy as np
 
 from meshfl.data.series import EMPTY_SERIES, Series
-from meshfl.data.sources import FileSource
+from meshfl.data.sources import FileSource, ReadingSource, TolerantFileSource, open_source
 from meshfl.errors import InputError, MeshflError
+
+# Larger nodes parse files in their own process: they start sooner, and amortize PyArrow's memory.
+MAX_SUBPROCESS_DEVICES = 256
 
 
 class _Request(msgspec.Struct):
@@ -28,10 +31,11 @@ class _Request(msgspec.Struct):
 class _Reply(msgspec.Struct):
     time_range: tuple[int, int] | None = None
     series: tuple[tuple[int, bytes], ...] = ()
+    file_errors: dict[str, str] = {}
     error: str | None = None
 
 
-class SubprocessFileSource(FileSource):
+class SubprocessFileSource(TolerantFileSource):
     def find_time_range(self) -> tuple[int, int] | None:
         return self._run_child(None, 0).time_range
 
@@ -39,6 +43,8 @@ class SubprocessFileSource(FileSource):
         if not any(self.find_paths(device_ids)):
             return [EMPTY_SERIES] * len(device_ids)
         reply = self._run_child(list(device_ids), step_seconds)
+        self.clear_errors(device_ids)
+        self.errors.update(reply.file_errors)
         return [Series(step, np.frombuffer(values, np.float32)) for step, values in reply.series]
 
     def _run_child(self, device_ids: list[str] | None, step_seconds: int) -> _Reply:
@@ -57,16 +63,26 @@ class SubprocessFileSource(FileSource):
         return reply
 
 
+def open_node_source(fleet_path: Path, device_count: int, cache_directory: Path) -> ReadingSource:
+    """Return the readings for a node of `device_count` devices."""
+    source = open_source(fleet_path)
+    if not isinstance(source, FileSource):
+        return source
+    is_small = device_count <= MAX_SUBPROCESS_DEVICES
+    return (SubprocessFileSource if is_small else TolerantFileSource)(fleet_path, cache_directory)
+
+
 def _answer_request(request: _Request) -> _Reply:
     cache_directory = Path(request.cache_directory) if request.cache_directory else None
-    source = FileSource(Path(request.fleet_path), cache_directory)
+    source = TolerantFileSource(Path(request.fleet_path), cache_directory)
     try:
         if request.device_ids is None:
             return _Reply(time_range=source.find_time_range())
         histories = source.load_series(request.device_ids, request.step_seconds)
     except (InputError, OSError) as error:
         return _Reply(error=str(error))
-    return _Reply(series=tuple((step, values.tobytes()) for step, values in histories))
+    series = tuple((step, values.tobytes()) for step, values in histories)
+    return _Reply(series=series, file_errors=source.errors)
 
 
 if __name__ == "__main__":

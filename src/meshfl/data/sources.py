@@ -1,12 +1,15 @@
 """Locates a fleet's metadata and readings. PyArrow is loaded only when a file must be parsed."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from itertools import chain, compress
 from pathlib import Path
 from typing import Protocol
 
 import msgspec
 
+from meshfl.data.file_errors import redact_error
 from meshfl.data.recipe import Recipe, RecipeSource
 from meshfl.data.series import EMPTY_SERIES, STEP_CHOICES_SECONDS, Series
 from meshfl.data.time_zones import load_zone
@@ -15,8 +18,8 @@ from meshfl.errors import InputError
 METADATA_FILE_NAME = "fleet.json"
 FLEET_FORMAT_VERSION = 1
 
-# Size in bytes and modification time in nanoseconds; None without a file.
-FileVersion = tuple[int, int] | None
+# Size in bytes and status change time in nanoseconds of a device's files; None without a file.
+FileVersion = tuple[tuple[int, int], ...] | None
 
 
 class FleetMetadata(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -50,19 +53,23 @@ class FileSource:
     def list_paths(self) -> list[Path]:
         if self._fleet_file.exists():
             return [self._fleet_file]
-        return [self._directory / name for name in sorted(self._list_file_names().values())]
+        names = chain.from_iterable(self._list_file_names().values())
+        return [self._directory / name for name in sorted(names)]
 
-    def find_paths(self, device_ids: Sequence[str]) -> list[Path | None]:
-        """Return each device's file. Identifiers are matched against names, never made paths."""
+    def find_paths(self, device_ids: Sequence[str]) -> list[tuple[Path, ...]]:
+        """Return each device's files. Identifiers are matched against names, never made paths."""
         if self._fleet_file.exists():
-            return [self._fleet_file] * len(device_ids)
-        names = map(self._list_file_names().get, device_ids)
-        return [self._directory / name if name else None for name in names]
+            return [(self._fleet_file,)] * len(device_ids)
+        names = self._list_file_names()
+        return [
+            tuple(self._directory / name for name in names.get(device_id, ()))
+            for device_id in device_ids
+        ]
 
     def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:
         paths = self.find_paths(device_ids)
-        statuses = {path: path.stat() for path in set(paths) if path}
-        return [(statuses[p].st_size, statuses[p].st_mtime_ns) if p else None for p in paths]
+        versions = {files: _read_file_version(files) for files in set(paths)}
+        return [versions[files] for files in paths]
 
     def infer_step_and_zone(self) -> tuple[int, str]:
         from meshfl.data.time_survey import infer_step_and_zone
@@ -70,33 +77,89 @@ class FileSource:
         return infer_step_and_zone(self.list_paths())
 
     def find_time_range(self) -> tuple[int, int] | None:
-        from meshfl.data.time_survey import find_time_range
-
-        return find_time_range(self.list_paths())
+        bounds = [bound for path in self.list_paths() for bound in self._read_time_bounds(path)]
+        return (min(bounds), max(bounds)) if bounds else None
 
     def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
-        from meshfl.data.reading_files import read_series
-
         if self._fleet_file.exists():
-            return read_series(self._fleet_file, device_ids, step_seconds, self.cache_directory)
+            return self._read_series((self._fleet_file,), device_ids, step_seconds)
         return [
-            read_series(path, None, step_seconds, self.cache_directory)[0] if path else EMPTY_SERIES
-            for path in self.find_paths(device_ids)
+            self._read_series(paths, [device_id], step_seconds)[0] if paths else EMPTY_SERIES
+            for device_id, paths in zip(device_ids, self.find_paths(device_ids), strict=True)
         ]
 
-    def _list_file_names(self) -> dict[str, str]:
+    def _read_time_bounds(self, path: Path) -> list[int]:
+        from meshfl.data.time_survey import read_time_bounds
+
+        return read_time_bounds(path)
+
+    def _read_series(
+        self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
+    ) -> list[Series]:
+        from meshfl.data.reading_files import read_series
+
+        path, *duplicates = paths
+        if duplicates:
+            raise InputError(
+                f"{self._directory} has both {path.name} and {duplicates[0].name}; remove one"
+            )
+        selection = device_ids if path == self._fleet_file else None
+        return read_series(path, selection, step_seconds, self.cache_directory)
+
+    def _list_file_names(self) -> dict[str, list[str]]:
         """Return the names of the files under readings/ by device_id."""
-        names: dict[str, str] = {}
+        names: dict[str, list[str]] = {}
         for name in os.listdir(self._directory) if self._directory.is_dir() else ():
             device_id, _, extension = name.rpartition(".")
             # macOS stores a file's attributes beside it under the prefix "._".
             if extension.lower() in ("csv", "parquet") and not name.startswith("._"):
-                if device_id in names:
-                    raise InputError(
-                        f"{self._directory} has both {names[device_id]} and {name}; remove one"
-                    )
-                names[device_id] = name
+                names.setdefault(device_id, []).append(name)
         return names
+
+
+class TolerantFileSource(FileSource):
+    """A node's source: an unreadable file counts as empty, so that the other devices run."""
+
+    def __init__(self, fleet_path: Path, cache_directory: Path | None = None) -> None:
+        super().__init__(fleet_path, cache_directory)
+        # By device_id, why the latest read of its file failed. No message quotes the file.
+        self.errors: dict[str, str] = {}
+
+    def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:
+        versions = super().read_file_versions(device_ids)
+        self.clear_errors(compress(device_ids, (version is None for version in versions)))
+        return versions
+
+    def clear_errors(self, device_ids: Iterable[str]) -> None:
+        for device_id in device_ids:
+            self.errors.pop(device_id, None)
+
+    def _read_time_bounds(self, path: Path) -> list[int]:
+        with suppress(InputError, OSError):
+            return super()._read_time_bounds(path)
+        return []
+
+    def _read_series(
+        self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
+    ) -> list[Series]:
+        try:
+            histories = super()._read_series(paths, device_ids, step_seconds)
+        except (InputError, OSError) as error:
+            self.errors.update(dict.fromkeys(device_ids, redact_error(error)))
+            return [EMPTY_SERIES] * len(device_ids)
+        self.clear_errors(device_ids)
+        return histories
+
+
+def _read_file_version(paths: Iterable[Path]) -> FileVersion:
+    version = []
+    for path in paths:
+        try:
+            status = path.stat()
+            version.append((status.st_size, status.st_ctime_ns))
+        except OSError:
+            version.append((0, 0))
+    return tuple(version) or None
 
 
 def read_metadata(fleet_path: Path) -> FleetMetadata:

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as parquet
 
+from meshfl.data.file_errors import ContentError
 from meshfl.errors import InputError
 
 DELIMITERS = ",;\t|"
@@ -135,8 +136,10 @@ class TableFile:
                 ),
             )
         except pa.ArrowInvalid as error:
-            raise InputError(
-                f"{self.path}: {error}; every row needs the header's columns, in UTF-8"
+            raise ContentError(
+                str(self.path),
+                f"a row ({error})",
+                "is malformed; every row needs the header's columns, in UTF-8",
             ) from None
         return [column.combine_chunks() for column in table.columns]
 
@@ -149,7 +152,7 @@ class TableFile:
                     if str(value) in line and value in _split_line(line, self.delimiter):
                         location += f", line {number}"
                         break
-        return InputError(f"{location}: {str(value)[:80]!r} {problem}")
+        return ContentError(location, repr(str(value)[:80]), problem)
 
 
 def open_table(path: Path, is_header: HeaderPredicate, expected: str) -> TableFile:

@@ -52,16 +52,14 @@ def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
     return choose_step(intervals), declared_zone or infer_zone(instants)
 
 
-def find_time_range(paths: Sequence[Path]) -> tuple[int, int] | None:
-    """Return the first and the last timestamp in Unix seconds, or None if there is no row."""
-    bounds = [
+def read_time_bounds(path: Path) -> list[int]:
+    """Return Unix seconds that include the file's first and last timestamp; none without rows."""
+    return [
         int(bound)
-        for path in paths
         for seconds in _read_extremes(path)
         if len(seconds)
         for bound in (seconds.min(), seconds.max())
     ]
-    return (min(bounds), max(bounds)) if bounds else None
 
 
 def _measure_sample_interval(seconds: NDArray[np.int64]) -> int | None:

@@ -1,7 +1,8 @@
 """Reads and writes devices.csv, links.csv and labels.csv."""
 
+import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,25 @@ from numpy.typing import NDArray
 from meshfl.data.cells import parse_numbers, parse_text
 from meshfl.data.tables import open_named_columns, write_csv
 from meshfl.errors import InputError
+
+_SUMMARY_LABEL = re.compile(
+    r"(grand |sub-?)?(totals?|totale|totaal|sum|summe|gesamt|gesamtergebnis|average|count):?",
+    re.IGNORECASE,
+)
+
+
+def find_summary_label(names: Iterable[str]) -> str | None:
+    """Return the first of `names` that a spreadsheet would give to a row or column of totals."""
+    return next(filter(_SUMMARY_LABEL.fullmatch, names), None)
+
+
+def refuse_summary_row(unused_device_ids: Iterable[str], missing_data: str) -> None:
+    """Identifiers are opaque, so only a device that lacks `missing_data` is suspect."""
+    if label := find_summary_label(unused_device_ids):
+        raise InputError(
+            f"the listed device {label!r} has no {missing_data}, and looks like a spreadsheet's "
+            f"summary row; delete that row from the device list, or add its {missing_data}"
+        )
 
 
 def read_devices(path: Path) -> tuple[list[str], NDArray[np.float64] | None]:
@@ -47,6 +67,8 @@ def read_links(path: Path, device_ids: Sequence[str]) -> NDArray[np.int64]:
             endpoints[unknown[0]].as_py(), "is not a listed device; add it or remove the link"
         )
     pairs = rows.astype(np.int64).reshape(2, -1)
+    unlinked_rows = np.flatnonzero(np.bincount(rows + 1, minlength=len(device_ids) + 1)[1:] == 0)
+    refuse_summary_row((device_ids[row] for row in unlinked_rows.tolist()), "links")
     lower, upper = np.minimum(*pairs), np.maximum(*pairs)
     keys = np.sort((lower * len(device_ids) + upper)[lower != upper])
     keys = keys[np.diff(keys, prepend=-1) != 0]

@@ -14,6 +14,7 @@ import psutil
 
 from meshfl.data.fleet import Fleet
 from meshfl.errors import MeshflError
+from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
 from meshfl.launcher.stored_models import StoredModels
@@ -52,6 +53,7 @@ class LocalFleet:
         # One message for each node that exited with an error.
         self.failures: list[str] = []
         self._tails: list[HistoryTail] = []
+        self._log_tails = [LogTail(node.log_path) for node in self.nodes]
         self._started_nodes: set[str] = set()
         self._start_time = 0.0
         self._cleanup = ExitStack()
@@ -97,8 +99,10 @@ class LocalFleet:
         """Observe new entries and exits. Raise MeshflError if the run cannot go on."""
         exit_codes = [node.poll_exit_code() for node in self.nodes]
         self._read_histories()
-        for node, exit_code in zip(self.nodes, exit_codes, strict=True):
+        for node, log_tail, exit_code in zip(self.nodes, self._log_tails, exit_codes, strict=True):
             node.flush_commands()
+            for message in log_tail.read_errors():
+                self.add_annotation(f"{node.name}: {message}")
             if exit_code is not None:
                 self._handle_exit(node, exit_code)
 

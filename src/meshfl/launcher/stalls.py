@@ -33,13 +33,14 @@ class StallReporter:
             return
         self._report_seconds = fleet.elapsed_seconds
         client = connect_fleet(fleet.state_directory, timeout_seconds=STATUS_TIMEOUT_SECONDS)
-        group = max(client.get_status().waiting, key=lambda group: group.device_count, default=None)
+        status = client.get_status()
+        group = max(status.waiting, key=lambda group: group.device_count, default=None)
         if group is None:
             return
         text = f"{group.device_count:,} devices report {group.state}: {group.reason}"
-        is_whole_fleet = group.device_count == fleet.observer.device_count
-        if is_whole_fleet and group.state == "insufficient_history" and not self._awaits_readings:
-            raise InputError(f"all {text}; supply more readings, or a larger --train-fraction")
+        insufficient_count = status.state_counts.get("insufficient_history")
+        if insufficient_count == fleet.observer.device_count and not self._awaits_readings:
+            raise InputError(f"{text}; supply more readings, or a larger --train-fraction")
         self._display.log_line(self._report_seconds, text)
 
     def _get_deadline_seconds(self) -> float:

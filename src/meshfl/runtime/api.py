@@ -23,10 +23,10 @@ from meshfl.data.buffer import ReadingConflictError
 from meshfl.errors import InputError, ProtocolError, StorageError
 from meshfl.host.archive import read_model
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.protocol.status import DeviceStatus
 from meshfl.runtime import views
 from meshfl.runtime.addresses import LISTEN_BACKLOG, parse_address
-from meshfl.runtime.assembly import Forecasting, Node
+from meshfl.runtime.assembly import Node
+from meshfl.runtime.forecasting import Forecasting
 from meshfl.runtime.store import CorruptStoreError
 
 MAX_BODY_BYTES = 8 << 20
@@ -163,9 +163,6 @@ class NodeApi:
             raise web.HTTPNotFound(text=f"{self._node.config.name} has no device {device_id!r}")
         return self._host.specs[self._node.device_indexes[device_id]]
 
-    def _get_status(self, spec: DeviceSpec) -> DeviceStatus:
-        return self._host.get_status(spec.index) or views.STOPPED_STATUS
-
     def _get_forecasting(self) -> Forecasting:
         if self._node.forecasting is None:
             raise web.HTTPNotImplemented(text="this node runs a workload without readings")
@@ -177,21 +174,21 @@ class NodeApi:
 
     async def _get_summary(self, request: web.Request) -> web.Response:
         query = _parse_query(request, SummaryQuery)
-        return _build_json(await views.build_summary(self._host, self._node.config, query.devices))
+        return _build_json(await views.build_summary(self._node, query.devices))
 
     async def _list_devices(self, request: web.Request) -> web.Response:
         pages = [
-            msgspec.json.encode([views.build_device_info(self._host, spec) for spec in specs])
+            msgspec.json.encode([views.build_device_info(self._node, spec) for spec in specs])
             async for specs in views.iterate_device_pages(self._host)
         ]
         return _join_json_arrays(pages)
 
     async def _get_device(self, request: web.Request) -> web.Response:
-        return _build_json(views.build_device_info(self._host, self._find_device(request)))
+        return _build_json(views.build_device_info(self._node, self._find_device(request)))
 
     async def _get_forecast(self, request: web.Request) -> web.Response:
         spec = self._find_device(request)
-        status = self._get_status(spec)
+        status = self._node.get_status(spec)
         workload = self._get_forecasting().workload
         forecast = workload.compute_forecast(spec.index, status.served_model)
         if forecast is None:
@@ -218,7 +215,7 @@ class NodeApi:
 
     async def _get_served_model(self, request: web.Request) -> web.Response:
         spec = self._find_device(request)
-        status = self._get_status(spec)
+        status = self._node.get_status(spec)
         if status.served_model is None:
             raise web.HTTPServiceUnavailable(
                 text=f"device {spec.device_id!r} serves no model: {status.reason or status.state}"
@@ -248,7 +245,7 @@ class NodeApi:
     async def _get_metrics(self, request: web.Request) -> web.Response:
         from meshfl.runtime.metrics import encode_metrics
 
-        body = encode_metrics(self._node, await views.build_summary(self._host, self._node.config))
+        body = encode_metrics(self._node, await views.build_summary(self._node))
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=body, headers=headers)
 
@@ -256,7 +253,7 @@ class NodeApi:
         return _build_json(schema.Health("ok"))
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
-        summary = await views.build_summary(self._host, self._node.config)
+        summary = await views.build_summary(self._node)
         groups = [g for g in summary.groups if g.epoch is None and g.state != "stopped"]
         if groups:
             raise web.HTTPServiceUnavailable(

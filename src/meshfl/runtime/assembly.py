@@ -8,11 +8,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from meshfl.checker.capture import CaptureWriter
-from meshfl.data.buffer import ReadingBuffer, load_buffer
-from meshfl.errors import InputError, MeshflError, ProtocolError
+from meshfl.errors import InputError, ProtocolError
 from meshfl.faults.replay import Replay
 from meshfl.host.host import Host
 from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.status import DeviceStatus
 from meshfl.protocol.workload import Workload
 from meshfl.runtime.changes import (
     CHANGE_KEY_PREFIX,
@@ -26,26 +26,17 @@ from meshfl.runtime.config import NodeConfig, read_provisioning
 from meshfl.runtime.credentials import Credentials, NodeCertificate
 from meshfl.runtime.data_directory import Stores
 from meshfl.runtime.driver import HostDriver
+from meshfl.runtime.forecasting import Forecasting
 from meshfl.runtime.history_file import HistoryFile
 from meshfl.runtime.options import NodeOptions, RevokedError, WorkloadFactory
-from meshfl.runtime.paced_workload import PacedWorkload
-from meshfl.runtime.reading_log import ReadingLog
 from meshfl.runtime.store_writer import StoreWriter
 from meshfl.runtime.transport import Transport
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 CACHE_DIRECTORY = "cache"
+STOPPED_STATUS = DeviceStatus("paused", "the device is stopped", None, None, None, None)
 
 logger = logging.getLogger(__name__)
-
-
-class Forecasting:
-    """The parts of a node that reach readings."""
-
-    def __init__(self, config: NodeConfig, buffer: ReadingBuffer, writer: StoreWriter) -> None:
-        self.buffer = buffer
-        self.workload = PacedWorkload(config.settings, buffer)
-        self.reading_log = ReadingLog(writer, buffer)
 
 
 class Node:
@@ -102,14 +93,21 @@ class Node:
             self.credentials.reload_certificate()
             await self.store_changes()
 
-    async def follow_reading_files(self, buffer: ReadingBuffer) -> None:
+    async def follow_reading_files(self, forecasting: Forecasting) -> None:
         while True:
             await asyncio.sleep(self.config.readings_poll_seconds)
-            try:
-                buffer.replace_histories(await asyncio.to_thread(buffer.read_changed_files))
-            except (MeshflError, OSError) as error:
-                logger.error("cannot read new readings: %s", error)
+            await forecasting.reload_changed_files()
             self.driver.schedule_slice()
+
+    def get_status(self, spec: DeviceSpec) -> DeviceStatus:
+        """Return the host's status of a device, with any error of its reading file as a reason."""
+        status = self.host.get_status(spec.index)
+        if status is None:
+            return STOPPED_STATUS
+        if self.forecasting and (error := self.forecasting.file_errors.get(spec.device_id)):
+            reasons = status.reason, f"ignoring its reading file: {error}"
+            return replace(status, reason="; ".join(filter(None, reasons)))
+        return status
 
     def connect_peer(self, certificate: NodeCertificate) -> None:
         devices = self.changes.get_devices(certificate)
@@ -189,27 +187,14 @@ class Node:
         return self.changes.apply_to_specs(self.config.name, provisioning.specs)
 
     def _load_readings(self, options: NodeOptions, specs: list[DeviceSpec]) -> Forecasting:
-        settings = self.config.settings
         fleet_directory = (
             options.fleet_directory or options.config_path.parent / self.config.fleet_directory
         )
-        if not fleet_directory.is_dir():
-            raise InputError(
-                f"the fleet directory {fleet_directory} does not exist; give its location with "
-                "--fleet, or an empty directory if all readings are posted"
-            )
         devices = {spec.index: spec.device_id for spec in specs}
-        buffer = load_buffer(
-            fleet_directory,
-            devices,
-            train_fraction=settings.train_fraction,
-            step_seconds=settings.step_seconds,
-            time_zone=settings.time_zone,
-            cache_directory=self.store.path.with_name(CACHE_DIRECTORY),
+        cache_directory = self.store.path.with_name(CACHE_DIRECTORY)
+        return Forecasting(
+            self.config.settings, devices, fleet_directory, cache_directory, self.readings_writer
         )
-        forecasting = Forecasting(self.config, buffer, self.readings_writer)
-        forecasting.reading_log.restore_readings(devices)
-        return forecasting
 
     def _create_host(
         self, options: NodeOptions, specs: list[DeviceSpec], workload: Workload

@@ -106,7 +106,7 @@ async def _serve(
             asyncio.create_task(_collect_old_garbage()),
         ]
         if node.forecasting:
-            tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting.buffer)))
+            tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
         done, _ = await asyncio.wait([*tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:
             task.cancel()

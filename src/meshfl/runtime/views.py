@@ -14,15 +14,13 @@ from meshfl.host.archive import list_versions
 from meshfl.host.host import Host
 from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.protocol.status import DeviceStatus
-from meshfl.runtime.config import NodeConfig
+from meshfl.runtime.assembly import STOPPED_STATUS, Node
 from meshfl.runtime.export import describe_version
 from meshfl.runtime.store import SqliteStore, StorePage
 
 # Each page takes about a millisecond.
 DEVICE_PAGE_SIZE = 200
 VERSION_PAGE_SIZE = 100
-STOPPED_STATUS = DeviceStatus("paused", "the device is stopped", None, None, None, None)
 
 
 @lru_cache(maxsize=256)
@@ -34,8 +32,8 @@ def build_serving(version: Version | None) -> schema.Serving | None:
     )
 
 
-def build_device_info(host: Host, spec: DeviceSpec) -> schema.DeviceInfo:
-    status = host.get_status(spec.index) or STOPPED_STATUS
+def build_device_info(node: Node, spec: DeviceSpec) -> schema.DeviceInfo:
+    status = node.get_status(spec)
     serving = build_serving(status.serving)
     return schema.DeviceInfo(
         spec.device_id, status.state, status.reason, status.epoch, status.cluster_id, serving
@@ -49,14 +47,13 @@ async def iterate_device_pages(host: Host) -> AsyncIterator[list[DeviceSpec]]:
         yield [spec for spec in specs[start : start + DEVICE_PAGE_SIZE] if spec.index in host.specs]
 
 
-async def build_summary(
-    host: Host, config: NodeConfig, with_devices: bool = False
-) -> schema.NodeSummary:
+async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSummary:
+    host, config = node.host, node.config
     group_indexes: dict[tuple[Any, ...], int] = {}
     columns = schema.DeviceColumns([], [], [])
     async for specs in iterate_device_pages(host):
         for spec in specs:
-            status = host.get_status(spec.index) or STOPPED_STATUS
+            status = node.get_status(spec)
             state = "stopped" if status is STOPPED_STATUS else status.state
             key = state, status.reason, status.epoch, status.cluster_id, status.serving
             columns.device_ids.append(spec.device_id)

@@ -18,7 +18,14 @@ from meshfl.data.reading_files import write_fleet_file
 from meshfl.data.sources import write_metadata
 from meshfl.data.tables import write_csv
 from meshfl.data.time_zones import infer_zone
-from meshfl.data.topology import read_devices, read_labels, read_links, write_topology
+from meshfl.data.topology import (
+    find_summary_label,
+    read_devices,
+    read_labels,
+    read_links,
+    refuse_summary_row,
+    write_topology,
+)
 from meshfl.errors import InputError
 
 
@@ -48,6 +55,11 @@ def import_fleet(
         meters = cleaner.build_meters()
         if not any(len(meter.loads) for meter in meters.values()):
             raise InputError(f"no readings in {', '.join(map(str, files[:3]))}")
+        if label := find_summary_label(meters):
+            readings.add_note(
+                f"{label!r} was imported as a meter. If it summarizes the others, delete its "
+                "rows, or pass --ignore-column for its column."
+            )
         report_progress("Writing the fleet")
         time_zone = options.time_zone or _choose_zone(readings)
         _write_mesh(directory, list(meters), options, readings)
@@ -88,6 +100,8 @@ def _write_mesh(
                 f"{options.devices_path} lacks {len(missing)} of the meters, "
                 f"such as {min(missing)!r}; add a row for each"
             )
+        if not options.links_path:
+            refuse_summary_row(set(device_ids).difference(meter_ids), "readings or links")
         if extra_count := len(device_ids) - len(meter_ids):
             readings.add_note(f"{extra_count} of the listed devices have no readings.")
     if options.links_path:
