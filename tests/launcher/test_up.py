@@ -89,6 +89,23 @@ def test_rounds_that_no_device_can_train_end_with_the_reason(uniform_fleet, stat
     assert "2 days of readings" in start_up("--rounds", 1).wait_for_exit(2)
 
 
+def test_mesh_without_a_quorum_is_reported_before_any_node_starts(uniform_fleet, state):
+    (uniform_fleet / "links.csv").write_text("source,target\nd0000000,d0000001\n")
+    for arguments in (["up", "--state", state], ["simulate"]):
+        with pytest.raises(InputError, match=r"2 of 60 devices.*such as 'd0000002'"):
+            run_command(*arguments, uniform_fleet, "--rounds", 1)
+    assert not state.exists()
+    result = run_command("init", uniform_fleet, "--state", state, "--nodes", 1)
+    assert result.exit_code == 0
+    assert "warning: the largest connected part" in result.output
+
+
+def test_errors_that_nodes_log_are_shown(uniform_fleet, start_up):
+    (uniform_fleet / "readings").mkdir()
+    (uniform_fleet / "readings/d0000000.csv").write_text("timestamp,load_kw\nnoon,1\n")
+    start_up().wait_for_output(": ignoring a reading file: ")
+
+
 def test_options_that_conflict_with_the_state_are_refused(tmp_path, uniform_fleet, state):
     run_command("init", uniform_fleet, "--state", state, "--nodes", 3)
     with pytest.raises(InputError, match=r"horizon=4 \(requested: 8\), nodes=3 \(requested: 4\)"):

@@ -2,12 +2,14 @@
 
 import secrets
 import shlex
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from meshfl.cli import options
+from meshfl.errors import InputError
 
 
 def run_init(
@@ -49,6 +51,7 @@ def run_init(
     from rich.progress import Progress
 
     from meshfl.data.fleet import open_fleet
+    from meshfl.launcher.topology_check import check_topology
     from meshfl.learning.registry import load_model
     from meshfl.runtime.config import NODE_LIST_FILE, OPERATOR_DIRECTORY
     from meshfl.runtime.provisioning import parse_hosts, provision_fleet
@@ -71,6 +74,11 @@ def run_init(
             remote_api=remote_api,
             report_progress=lambda done, total: progress.update(task, completed=done, total=total),
         )
+    try:
+        check_topology(fleet)
+    except InputError as error:
+        # Devices can be enrolled later, and nodes forecast without a quorum.
+        print(f"warning: {error}", file=sys.stderr)
     print(f"Placed {len(fleet.device_ids):,} devices on {len(entries):,} nodes.")
     print(f"Node list:    {state / NODE_LIST_FILE}")
     print(f"CA key:       {state / OPERATOR_DIRECTORY} (back it up; never copy it to a node)")

@@ -3,6 +3,7 @@
 import importlib
 import os
 import sys
+from typing import Annotated
 
 import typer
 
@@ -32,13 +33,27 @@ COMMAND_NAMES = (
 EXIT_ERROR = 2
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"meshfl {version('meshfl')}")
+        raise typer.Exit
+
+
+def parse_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=print_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    """Clustered federated load forecasting without a server."""
+
+
 def build_application(command_names: tuple[str, ...] = COMMAND_NAMES) -> typer.Typer:
     application = typer.Typer(
         no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
     )
-    application.callback(help="Clustered federated load forecasting without a server.")(
-        lambda: None
-    )
+    application.callback()(parse_global_options)
     for name in command_names:
         module = importlib.import_module(f"meshfl.cli.{name}_command")
         if hasattr(module, "app"):

@@ -57,6 +57,7 @@ def run_simulate(
     """Run the protocol on a seeded virtual clock, until --rounds or Ctrl-C."""
     from meshfl.data.fleet import open_fleet
     from meshfl.faults.random_schedule import select_schedule
+    from meshfl.launcher.topology_check import check_topology
     from meshfl.report.progress import ProgressDisplay
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
@@ -64,6 +65,7 @@ def run_simulate(
     from meshfl.simulator.profiles import get_link_profile
 
     fleet = open_fleet(fleet_path)
+    check_topology(fleet)
     is_evaluated = bool(report or predictions or html)
     defaults = options.get_run_defaults(rounds, needs_held_out_range=is_evaluated or replay > 0)
     settings = options.SettingsOptions(

@@ -44,6 +44,7 @@ def run_up(
     from meshfl.faults.random_schedule import select_schedule
     from meshfl.launcher.state import plan_state
     from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
+    from meshfl.launcher.topology_check import check_topology
     from meshfl.report.summary import format_summary, write_outputs
 
     console = Console(stderr=True)
@@ -56,6 +57,8 @@ def run_up(
         plan = plan_state(
             fleet, state, nodes, given.get_explicit_values(), defaults | {"seed": seed}
         )
+        if plan.is_new:
+            check_topology(fleet, requires_quorum=rounds is not None)
         settings = plan.settings
         options.check_outputs(settings, report, predictions, html)
         options.check_held_out_range(

@@ -23,7 +23,6 @@ from meshfl.runtime.config import (
 )
 from meshfl.runtime.provisioning import provision_fleet
 
-MIN_DEVICE_COUNT = 3
 # A saved version needs three failure domains to survive the loss of two nodes.
 MIN_DEFAULT_NODE_COUNT = 3
 DEFAULT_DEVICES_PER_NODE = 500
@@ -67,11 +66,6 @@ def plan_state(
 ) -> StatePlan:
     """Both mappings hold fields of FleetSettings. `default_values` applies to new state only."""
     is_new = not is_provisioned(state_directory)
-    if is_new and len(fleet.device_ids) < MIN_DEVICE_COUNT:
-        raise InputError(
-            f"a version is saved on {MIN_DEVICE_COUNT} devices, but {fleet.path} has only "
-            f"{len(fleet.device_ids)}; use a larger fleet"
-        )
     if is_new:
         node_count = node_count or choose_node_count(len(fleet.device_ids))
         settings = FleetSettings(
