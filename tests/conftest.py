@@ -5,6 +5,7 @@ import pytest
 
 from meshfl.data.synthetic import generate_fleet
 from tests.support.commands import BackgroundCommand
+from tests.support.process_fleet import ProcessFleet
 
 
 @pytest.fixture
@@ -14,6 +15,15 @@ def start_command(tmp_path):
     with ExitStack() as stack:
         yield lambda *arguments: stack.enter_context(
             closing(BackgroundCommand(next(log_paths), *arguments))
+        )
+
+
+@pytest.fixture
+def create_fleet(tmp_path_factory):
+    """Return a function that provisions a ProcessFleet. Its processes end with the test."""
+    with ExitStack() as stack:
+        yield lambda *arguments: stack.enter_context(
+            closing(ProcessFleet(tmp_path_factory.mktemp("fleet"), *arguments))
         )
 
 

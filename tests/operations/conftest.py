@@ -2,10 +2,7 @@ from contextlib import closing
 
 import pytest
 
-from tests.runtime.conftest import create_fleet
-from tests.runtime.harness import ProcessFleet
-
-__all__ = ["create_fleet"]
+from tests.support.process_fleet import ProcessFleet
 
 
 @pytest.fixture(scope="module")

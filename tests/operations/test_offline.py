@@ -17,8 +17,8 @@ from meshfl.protocol.history import Persist, Serve, Traffic
 from meshfl.protocol.settings import FleetSettings
 from meshfl.runtime.store import SqliteStore
 from tests.operations.helpers import kill_nodes, read_tree, run_json
-from tests.runtime.harness import ProcessFleet
 from tests.support.commands import run_command
+from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 
 NODES = range(3)

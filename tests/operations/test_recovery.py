@@ -14,8 +14,8 @@ from meshfl.runtime.export import open_snapshot
 from meshfl.runtime.recovery import compute_first_epoch
 from meshfl.runtime.store import SqliteStore
 from tests.operations.helpers import kill_nodes, read_tree, run_json
-from tests.runtime.harness import post_next_reading
 from tests.support.commands import run_command
+from tests.support.running_fleet import post_next_reading
 from tests.support.waiting import wait_until
 
 UNIX_SECONDS = 1_800_000_000

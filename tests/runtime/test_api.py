@@ -13,7 +13,8 @@ from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import Reading
 from meshfl.runtime.addresses import parse_address
 from meshfl.runtime.config import read_config, write_config
-from tests.runtime.harness import ProcessFleet, get_metric, post_next_reading
+from tests.support.process_fleet import ProcessFleet
+from tests.support.running_fleet import get_metric, post_next_reading
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 TAG = "731.0625"

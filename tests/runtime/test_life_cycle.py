@@ -16,8 +16,8 @@ from meshfl.runtime.fault_commands import BlockPeers
 from meshfl.runtime.life_cycle import renew_certificates, revoke_device
 from meshfl.runtime.options import ExitCode
 from meshfl.runtime.registry import open_operator_state
-from tests.runtime.harness import get_metric
 from tests.support.commands import run_command
+from tests.support.running_fleet import get_metric
 from tests.support.waiting import wait_until
 
 START = datetime(2024, 1, 1, tzinfo=UTC)

@@ -9,12 +9,12 @@ from meshfl.client.node import NodeError
 TIMEOUT_SECONDS = 240
 
 
-def wait_until(condition):
+def wait_until(condition, timeout_seconds=TIMEOUT_SECONDS):
     """Return the first true result of `condition`. A failed request counts as false."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     while time.monotonic() < deadline:
         with suppress(NodeError):
             if result := condition():
                 return result
         time.sleep(0.05)
-    raise AssertionError(f"the condition still gives {condition()!r} after {TIMEOUT_SECONDS} s")
+    raise AssertionError(f"the condition still gives {condition()!r} after {timeout_seconds} s")

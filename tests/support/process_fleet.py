@@ -2,40 +2,27 @@
 
 import subprocess
 import sys
-from datetime import timedelta
 from pathlib import Path
-
-from prometheus_client.parser import text_string_to_metric_families
 
 from meshfl.checker.verify import verify_histories
 from meshfl.client.node import NodeClient
-from meshfl.client.schema import Reading
 from meshfl.data.synthetic import generate_fleet
 from meshfl.runtime.config import read_node_list
 from meshfl.runtime.fault_commands import encode_command
 from tests.support.commands import run_command
+from tests.support.running_fleet import wait_for_new_version
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
-
-def get_metric(client, name, **labels):
-    families = text_string_to_metric_families(client.send_request("GET", "/metrics").decode())
-    samples = (sample for family in families for sample in family.samples)
-    return next((s.value for s in samples if s.name == name and s.labels == labels), None)
-
-
-def post_next_reading(client, device_id, load_kw=12.5):
-    """Post the reading that follows the device's newest, and return its timestamp."""
-    timestamp = client.get_forecast(device_id).origin + timedelta(minutes=15)
-    client.post_readings(device_id, [Reading(timestamp, load_kw)])
-    return timestamp
+# Counts from when the nodes respond. Recovery that waits for a 60 s lease to expire exceeds it.
+RECOVERY_TIMEOUT_SECONDS = 30
 
 
 class ProcessFleet:
-    def __init__(self, directory, device_count, node_count):
+    def __init__(self, directory, device_count, node_count, scenario="uniform"):
+        """The default scenario has one cluster, which keeps 3 members while a node is down."""
         self.directory, self.state = directory, directory / "state"
         self.processes = {}
-        # One cluster, so that 3 members remain to save a version while a node is down.
-        generate_fleet(directory / "fleet", device_count, days=7, scenario="uniform")
+        generate_fleet(directory / "fleet", device_count, days=7, scenario=scenario)
         arguments = ["--state", self.state, "--nodes", node_count, "--round-interval", 0.5]
         assert run_command("init", directory / "fleet", *arguments).exit_code == 0
 
@@ -84,14 +71,7 @@ class ProcessFleet:
     def wait_for_new_version(self, *nodes):
         """Wait until all devices of `nodes` serve a version that did not exist at the call."""
         clients = [self.get_client(node) for node in nodes]
-        epoch = max(wait_until(client.get_fleet).epoch for client in clients)
-        wait_until(
-            lambda: all(
-                device.serving and device.serving.version > epoch + 1
-                for client in clients
-                for device in client.list_devices()
-            )
-        )
+        wait_for_new_version(clients, RECOVERY_TIMEOUT_SECONDS)
 
     def check_histories(self):
         for node, process in self.processes.items():
