@@ -8,7 +8,7 @@ from meshfl.faults.schedule import Crash, FaultSchedule, Partition
 from meshfl.launcher.supervisor import RunOptions
 
 DEFAULT_DIRECTORY_NAME = "meshfl-demo"
-NODE_COUNT = 5
+PROCESS_COUNT = 5
 # The interval leaves time to read the progress.
 SETTING_VALUES = {"round_interval_seconds": 1.0, "train_fraction": 0.8}
 # A fault ends after this long even if it left no majority.
