@@ -12,7 +12,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_history
-from meshfl.protocol.history import Entry, Propose, Save, Stop
+from meshfl.protocol.history import Entry, Propose, Save, Stop, Traffic
 
 # Deaths closer together than this are one event.
 EVENT_SECONDS = 5.0
@@ -20,7 +20,7 @@ EVENT_SECONDS = 5.0
 
 def read_milestones(path: Path) -> tuple[list[Entry], Entry]:
     """Return a history's proposals and saves, and its last entry."""
-    entries = list(read_history(path))
+    entries = [entry for entry in read_history(path) if not isinstance(entry.event, Traffic)]
     return [entry for entry in entries if isinstance(entry.event, Propose | Save)], entries[-1]
 
 
