@@ -1,0 +1,69 @@
+# The busiest device
+
+**Problem.** The target is at most 5 times the mean bytes per round, also after a cut heals. Steady
+rounds were at 5.6 to 7.7 times. A typical busiest device had two children with 8 clusters each:
+
+| Purpose | kB |
+|---|---|
+| Sums | 11.2 |
+| Models fetched by the trial | 11.9 |
+| Models pushed by the propose wave, over the same links | 11.9 |
+| Trial requests and replies | 3.6 |
+| Collect and propose requests | 2.7 |
+
+All figures are simulated: 4,000 devices, wisun-150, 5% churn, on `regional`, `bridges` and
+`rural-line`. `python -m benchmarks.busiest_device --scenario NAME --seed N` runs the schedule. It
+measures single epochs. An average over the first rounds gives a lower ratio, since their mean is higher.
+
+## Kept: do not push a model to a child that fetched it
+
+A relay remembers who fetched each model since the last commit, and skips them when it pushes. A
+device that holds a new head's model from the trial pushes it when it accepts the proposal. A device
+that misses a model still requests it at the commit. Means and ranges over 3 meshes and seeds 1 to 3:
+
+| Epoch | Version | Seconds | Mean kB | Busiest kB | Ratio |
+|---|---|---|---|---|---|
+| Steady | Before | 37.3 | 6.6 | 41.8 (38.1 to 51.9) | 5.6 to 7.7 |
+| | After | 37.4 | 6.5 | 33.5 (30.4 to 37.5) | 4.6 to 5.7 |
+| First after a heal | Before | 52.5 | 10.1 | 58.4 (48.8 to 86.1) | 5.0 to 6.3 |
+| | After | 47.4 | 9.0 | 51.7 (45.1 to 62.8) | 4.7 to 6.7 |
+| Second after a heal | Before | 36.1 | 6.5 | 45.4 (39.9 to 51.7) | 5.9 to 7.8 |
+| | After | 36.1 | 6.4 | 34.8 (31.3 to 39.8) | 4.9 to 6.1 |
+
+Most of the difference in the first epoch after a heal comes from two slow runs (means of 12 and
+14 kB). Such runs also occurred in a variant that has this change, so it is not a gain of the change.
+
+## Each change by itself
+
+Seed 0, mean of the 3 meshes, as a difference from the version in the second column.
+
+| Change | Against | Steady | First after heal | Second | Steady epoch time |
+|---|---|---|---|---|---|
+| A. No second transfer (kept) | original | -8.7 kB | -1.3 kB | -10.5 kB | 0 |
+| B. Copies for other failure domains omit the saved head | original | -0.3 kB | +3.8 kB | +1.9 kB | 0 |
+| B | A | -0.7 kB | -1.4 kB | -1.5 kB | 0 |
+| C. Above load 22, shed large subtrees if small ones cannot move | A, B | +0.6 kB | -2.5 kB | -4.1 kB | +5.9 s |
+| D. As C, but never the largest subtree | A, B | +0.4 kB | -0.8 kB | -4.6 kB | +5.5 s |
+| D above load 25, seeds 1 to 3 (`experiments/shed_large_subtrees.py`) | A | +0.5 kB | +2.7 kB | -0.7 kB | +0.9 s |
+| E. A beacon triggers no head request for an accepted epoch | A, B | 0 | +0.2 kB | +2.0 kB | 0 |
+| F. A beacon triggers no head request during a tree build | A, B | 0 | +1.1 kB | 0 | 0 |
+| G. Shed children during an open wave | A, B, F | +2.6 kB | +0.6 kB | -1.5 kB | +1.9 s |
+
+B needs a wire field for a gain within the variation between runs. The times of C and D include one
+epoch of 61 s; on `bridges`, D at load 25 also added about 4 s to 4 of 6 steady epochs.
+
+**Wrong guesses.** Head requests on beacons looked like the cause of up to 13 head transfers from one
+relay after a heal, but E and F left those counts almost unchanged. Late replies do repeat sums, but
+did so on the busiest device in only 2 of 18 steady epochs.
+
+## What remains
+
+The target is missed: 7 of 18 steady epochs and 1 of 9 first epochs after a heal meet it.
+
+- Five times the steady mean is 32.5 kB. A relay sends 11.2 kB of sums and 7.3 kB to each child with 8
+  clusters, so three such children exceed it. Near the root and the bridges, some cannot move.
+- After a heal, a relay sends two generations of models. With only two such children that is 38 kB
+  (computed), plus 0.86 kB for each neighbor that fetches the head.
+- At 400,000 devices, [vote sets](vote-sets.md) add up to 10 kB near the root.
+
+A [tree per cluster](shared-tree.md) is the only option tried that gains much more.
