@@ -76,6 +76,8 @@ which favors the baseline. With 3 days, a penalty of 1 instead of 300 would have
 
 ## Still open
 
+`training-kernel.md` continues from here.
+
 - Swiss households with under 4 days gain 8% over local ridge; the goal was 15%.
 - After 6 rounds, an exact 5-hour cycle stays at 1.07 (15 minutes), 1.12 (hourly) and 1.37 (11 days);
   hourly dusk-to-dawn lighting at 1.29; closed Mondays with 11 days at 1.13. Negative blend weights,

@@ -29,7 +29,7 @@ TIME_ZONE = "UTC"
 MAX_DAYS = 3660
 TAG_LENGTH = 16
 # Readings per expansion; the intermediate arrays then fit the L2 cache.
-_CHUNK_READINGS = 16 * 28 * DAY_STEPS
+_CHUNK_READINGS = 20 * 28 * DAY_STEPS
 _DEVICE_ID_PATTERN = re.compile(r"d([0-9]{7})")
 
 

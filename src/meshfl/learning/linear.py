@@ -92,6 +92,8 @@ class LinearModel(ForecastModel):
         targets, is_target = series.get_targets()
         origin_weights = segment.layout.training_origins[segment.parts] * secret_weights
         origin_weights *= series.observed
+        # The statistics of a part vary more than those of a whole window.
+        max_norm = MAX_OUTPUT_NORM * len(segment.layout.starts) ** 0.5
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
             block = blocks[len(blocks) // 2]
             features = stages.builder.build_features(block)
@@ -99,7 +101,7 @@ class LinearModel(ForecastModel):
             errors -= weights.astype(np.float32) @ features
             errors *= is_target[:, block]
             layer = regression.compute_newton_statistics(features, errors, origin_weights)
-            statistics.append(clip_rows(pack_statistics(*layer), MAX_OUTPUT_NORM))
+            statistics.append(clip_rows(pack_statistics(*layer), max_norm))
         if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
             statistics.append(baseline.compute_profile_statistics(window))
         return np.concatenate(statistics, axis=1)

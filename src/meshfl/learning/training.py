@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.data.series import SeriesBatch
+from meshfl.learning.segment import MIN_MEMBERS_PER_PART
 from meshfl.learning.window import WINDOW_STEPS, Floats, LoadWindow, build_window, slice_batch
 
 # Two days with a quarter of the readings missing.
@@ -17,13 +18,18 @@ MAX_VALIDATION_LOSS = 4.0
 _WINDOW_READING_COUNT = 16 * WINDOW_STEPS
 
 
-def split_training_windows(batch: SeriesBatch, horizon: int) -> Iterator[tuple[slice, LoadWindow]]:
+def split_training_windows(
+    batch: SeriesBatch, horizon: int, member_count: int = 1
+) -> Iterator[tuple[slice, LoadWindow]]:
     """Yield the newest WINDOW_STEPS of `batch`, a few rows at a time."""
     device_count, step_count = batch.values.shape
     if step_count == 0:
         return
     retain_heap(device_count)
     row_count = _WINDOW_READING_COUNT // min(step_count, WINDOW_STEPS)
+    if member_count >= 2 * MIN_MEMBERS_PER_PART:
+        # Minibatches have smaller features, so more devices can share each NumPy call.
+        row_count *= 2
     for start in range(0, device_count, row_count):
         rows = slice(start, start + row_count)
         recent = slice_batch(batch, rows, step_count - WINDOW_STEPS, step_count)

@@ -70,7 +70,7 @@ class ForecastWorkload:
             )
             return self.aggregation.encode_updates(vectors)
 
-        return self._map_windows(devices, compute_window)
+        return self._map_windows(devices, compute_window, member_count)
 
     def refine_updates(
         self,
@@ -147,11 +147,12 @@ class ForecastWorkload:
         self,
         devices: Sequence[int],
         compute: Callable[[list[int], LoadWindow], Iterable[_Result]],
+        member_count: int = 1,
     ) -> list[_Result | None]:
         """Apply `compute` to training windows. Devices with too little history get None."""
         results: dict[int, _Result] = {}
         for members, batch in self._buffer.get_batches(devices):
-            for rows, window in split_training_windows(batch, self._settings.horizon):
+            for rows, window in split_training_windows(batch, self._settings.horizon, member_count):
                 is_eligible = has_enough_history(window)
                 if is_eligible.any():
                     outputs = zip(members[rows], compute(members[rows], window), strict=True)
