@@ -31,6 +31,13 @@ def run_audit(fleet, path):
     return result.returncode, json.loads(result.stdout)
 
 
+def test_without_arguments_a_fleet_is_run_and_audited():
+    result = run_meshfl("audit", "--json")
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["leaks"]) == (0, [])
+    assert report["message_count"] > 1000
+
+
 def test_simulated_run_is_clean(fleet, tmp_path):
     assert run_audit(fleet, tmp_path)[0] == 2
     run_meshfl("simulate", fleet.path, "--rounds", "4", "--capture", tmp_path).check_returncode()

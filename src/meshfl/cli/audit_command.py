@@ -1,8 +1,11 @@
 """`meshfl audit`."""
 
+import sys
 from collections.abc import Container
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Annotated
+from tempfile import TemporaryDirectory
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -12,19 +15,26 @@ from rich.progress import track
 from meshfl.checker.files import find_files
 from meshfl.checker.verdict import EXIT_CODES
 from meshfl.data.tags import read_tags
+from meshfl.errors import InputError
+
+if TYPE_CHECKING:
+    from meshfl.checker.audit import AuditReport
 
 
 def run_audit(
-    fleet_directory: Annotated[
-        Path, typer.Argument(metavar="FLEET", help="A fleet generated with --tag-samples.")
-    ],
     paths: Annotated[
-        list[Path],
+        list[Path] | None,
         typer.Argument(
-            metavar="PATH...", help="Capture and state directories, logs and any other files."
+            metavar="FLEET PATH",
+            help="A fleet generated with --tag-samples (omit it with --state), then capture and "
+            "state directories, logs and any other files.",
         ),
-    ],
+    ] = None,
     state_directory: Annotated[
+        Path | None,
+        typer.Option("--state", metavar="DIR", help="Search it too, for the tags of its fleet."),
+    ] = None,
+    metrics_state: Annotated[
         Path | None,
         typer.Option("--metrics", metavar="STATE", help="Also search a running fleet's /metrics."),
     ] = None,
@@ -32,24 +42,52 @@ def run_audit(
 ) -> None:
     """Check P5: search captured messages, records, logs and metrics for tagged samples.
 
-    Run `meshfl generate FLEET --tag-samples`, then `up`, `node` or `simulate` with `--capture DIR`.
+    Without arguments, runs a small tagged fleet on real nodes and audits that run. To audit your
+    own, use `generate --tag-samples`, then `up`, `node` or `simulate` with `--capture DIR`.
     Exits 0 if no tag is found, 1 with the leaks, 2 if there is no captured message.
     """
+    with ExitStack() as stack:
+        if not (paths or state_directory or metrics_state):
+            from meshfl.launcher.tagged_run import run_tagged_fleet
+
+            print("No run was given, so a temporary fleet with tags runs first.", file=sys.stderr)
+            directory = stack.enter_context(TemporaryDirectory(prefix="meshfl-"))
+            state_directory = run_tagged_fleet(Path(directory))
+        fleet_directory, *inputs = resolve_inputs(paths or [], state_directory)
+        report = search_inputs(fleet_directory, inputs, metrics_state)
+    print(msgspec.json.encode(report).decode() if as_json else report.format_text())
+    raise typer.Exit(EXIT_CODES[report.status])
+
+
+def resolve_inputs(paths: list[Path], state_directory: Path | None) -> list[Path]:
+    """Return the fleet directory, followed by the paths to search."""
+    from meshfl.runtime.config import read_config, read_node_list
+
+    if state_directory is not None:
+        config_path = Path(read_node_list(state_directory)[0].config)
+        fleet_directory = config_path.parent / read_config(config_path).fleet_directory
+        return [fleet_directory, state_directory, *paths]
+    if len(paths) < 2:
+        raise InputError("pass the fleet and the paths to search, or --state DIR")
+    return paths
+
+
+def search_inputs(
+    fleet_directory: Path, paths: list[Path], metrics_state: Path | None
+) -> "AuditReport":
     from meshfl.checker.audit import Auditor
     from meshfl.runtime.discovery import connect_fleet
 
     auditor = Auditor(read_tags(fleet_directory))
-    if state_directory is not None:
-        for node in connect_fleet(state_directory).nodes:
+    if metrics_state is not None:
+        for node in connect_fleet(metrics_state).nodes:
             auditor.search_bytes(f"{node.url}/metrics", node.send_request("GET", "/metrics"))
     sources = fleet_directory.resolve(), (fleet_directory / "readings").resolve()
     files = [path for path in find_files(paths, "*") if path.resolve().parent not in sources]
     console = Console(stderr=True)
     for path in track(files, "Searching", console=console, disable=not console.is_terminal):
         auditor.search_file(path, find_own_device_ids(path))
-    report = auditor.report
-    print(msgspec.json.encode(report).decode() if as_json else report.format_text())
-    raise typer.Exit(EXIT_CODES[report.status])
+    return auditor.report
 
 
 def find_own_device_ids(path: Path) -> Container[str]:
