@@ -100,6 +100,10 @@ def _write_mesh(
                 f"{options.devices_path} lacks {len(missing)} of the meters, "
                 f"such as {min(missing)!r}; add a row for each"
             )
+        if positions is None:
+            readings.add_note(
+                f"No position in {options.devices_path} is used: not every device has x and y."
+            )
         if not options.links_path:
             refuse_summary_row(set(device_ids).difference(meter_ids), "readings or links")
         if extra_count := len(device_ids) - len(meter_ids):
