@@ -52,6 +52,30 @@ Salvage reads rows by identifier, so one damaged leaf page costs only its rows, 
 destroyed first page. A destroyed root page of the table still hides all rows; the original stays
 on disk.
 
+A node did not start on a full disk (measured on a full tmpfs). After a clean stop, SQLite must
+create the log's shared-memory index before its first read, and failed with "disk I/O error"; after a
+kill the old index file was still there, and it worked. The `unix-excl` VFS keeps the index on the heap
+and opened the store in both cases. Its cost is that no other process can open a live store. A first
+start also had to create `readings.sqlite`; its schema and owner now wait for the first successful
+write. A reserve file that is deleted on demand was not tried, since another process can take the space.
+
+## Strictness of the process tests
+
+The tests use the `uniform` scenario, because 9 `regional` devices formed three clusters of 3, which
+correctly stop when a member is absent. An independent review found that this keeps their assertions,
+but left two cases without a test on real processes, now added: that stop itself, and a node loss that
+pauses exactly the clusters without a majority, followed by the same, a corrupt or an empty disk. It
+also found that sharing `wait_until` had raised the limit for a new version after a fault from 30 s to
+240 s. It is 30 s again.
+
+## Memory over many rounds
+
+300 devices on 3 nodes ran 1,157 back-to-back epochs in 7 minutes with 5% churn (measured, one run, 2
+cores). A node grew by 25 kB an epoch, which looked like a leak. `tracemalloc` pointed at cached
+models, and resident memory stayed at 116 to 124 MB from epoch 900 on. The rate stayed near 80 epochs
+per 30 s. What keeps growing per epoch: a node's store (12 kB), its history (95 kB), the unlimited
+`/v1/versions` (263 ms at 9,248 versions), and the launcher (12 kB).
+
 ## Provisioning
 
 `init` for 400,000 devices on 1,000 hosts took 30 s with 8 threads that each wrote and synced a

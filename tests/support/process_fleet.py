@@ -13,7 +13,7 @@ from tests.support.commands import run_command
 from tests.support.running_fleet import wait_for_new_version
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
-# Counts from when the nodes respond. Recovery that waits for a 60 s lease to expire exceeds it.
+# Counts from when the nodes respond. A fleet that recovers more slowly fails the test.
 RECOVERY_TIMEOUT_SECONDS = 30
 
 
