@@ -60,7 +60,7 @@ def test_the_predictions_file_reproduces_the_reported_error(trained, tmp_path):
 
 def test_worker_processes_give_the_same_errors(trained, monkeypatch):
     expected = evaluate_models(*trained, baselines=False, max_devices=40)
-    monkeypatch.setattr(evaluation_module, "MIN_PARALLEL_READING_COUNT", 0)
+    monkeypatch.setattr(evaluation_module, "MIN_PARALLEL_LEAD_COUNT", 0)
     monkeypatch.setattr(evaluation_module, "MAX_WORKER_COUNT", 2)
     actual = evaluate_models(*trained, baselines=False, max_devices=40)
     assert actual.error == pytest.approx(expected.error)

@@ -25,7 +25,9 @@ from meshfl.report.predictions import PredictionWriter
 
 # The global baselines train on a uniform sample of this size.
 GLOBAL_TRAINING_DEVICE_COUNT = 600
-MIN_PARALLEL_READING_COUNT = 1_200_000
+# Work is counted in forecast leads. A reading costs its horizon, and about this many more.
+OVERHEAD_LEAD_COUNT = 12
+MIN_PARALLEL_LEAD_COUNT = 19_200_000
 MAX_WORKER_COUNT = 12
 
 
@@ -150,7 +152,7 @@ def evaluate_models(
             delayed(evaluator.evaluate_batch)(batch, *served[batch.rows[0]])
             for batch in load_batches(fleet, settings, rows, keys)
         )
-        for result in _create_workers(len(rows) * fleet.step_count)(tasks):
+        for result in _create_workers(len(rows) * fleet.step_count, settings.horizon)(tasks):
             for method, batch_errors in result.errors.items():
                 errors[method] |= batch_errors
             if writer:
@@ -181,7 +183,9 @@ def compute_reference(
         for rows in sample.groups.values()
     )
     with threadpool_limits(1):
-        results = list(_create_workers(len(sample.weights) * fleet.step_count)(tasks))
+        results = list(
+            _create_workers(len(sample.weights) * fleet.step_count, settings.horizon)(tasks)
+        )
     for (name, rows), errors in zip(sample.groups.items(), results, strict=True):
         if means := sample.average_methods(errors, rows):
             candidates[name] = means
@@ -191,10 +195,10 @@ def compute_reference(
     return Reference(error, error_by_group, candidates, best_errors, sample)
 
 
-def _create_workers(reading_count: int) -> Parallel:
+def _create_workers(reading_count: int, horizon: int) -> Parallel:
     """Return a process pool, or for little work a loop in this process."""
     worker_count = min(cpu_count(), MAX_WORKER_COUNT)
-    is_parallel = reading_count >= MIN_PARALLEL_READING_COUNT
+    is_parallel = reading_count * (horizon + OVERHEAD_LEAD_COUNT) >= MIN_PARALLEL_LEAD_COUNT
     return Parallel(worker_count if is_parallel else 1, return_as="generator", max_nbytes=None)
 
 
