@@ -98,9 +98,12 @@ def test_small_node_loads_neither_pyarrow_nor_scipy(tmp_path, pytestconfig):
     write_fleet(tmp_path, {"a": format_series([1, 2, 3, 4])})
     script = """
 import sys, pathlib
-from tests.data.files import get_window, open_buffer
+from meshfl.data.buffer import ReadingBuffer
+from meshfl.data.reader_process import open_node_source
+from tests.data.files import get_window
 path = pathlib.Path(sys.argv[1])
-buffer = open_buffer(path, "a", train_fraction=0.5, cache_directory=path / "cache")
+source = open_node_source(path, 1, path / "cache")
+buffer = ReadingBuffer(source, {0: "a"}, train_fraction=0.5, step_seconds=900, time_zone="UTC")
 print(get_window(buffer)[1], {"pyarrow", "scipy"} & set(sys.modules))
 """
     command = [sys.executable, "-c", script, tmp_path]

@@ -17,7 +17,6 @@ from meshfl.data.posted import (
     PostedReadings,
     ReadingConflictError,
 )
-from meshfl.data.reader_process import SubprocessFileSource
 from meshfl.data.series import (
     DAY_SECONDS,
     EMPTY_SERIES,
@@ -40,8 +39,6 @@ from meshfl.errors import InputError
 __all__ = ["MAX_WINDOW_STEPS", "ReadingBuffer", "ReadingConflictError", "load_buffer"]
 
 MAX_CLOCK_SKEW_SECONDS = 3600
-# Larger nodes parse files in their own process: they start sooner, and amortize PyArrow's memory.
-MAX_SUBPROCESS_DEVICES = 256
 # The window of a device without readings: one gap, so that no batch has zero columns.
 _EMPTY_WINDOW = EMPTY_SERIES.copy_range(0, 1)
 
@@ -237,16 +234,12 @@ def load_buffer(
     train_fraction: float,
     step_seconds: int,
     time_zone: str,
-    cache_directory: Path | None = None,
 ) -> ReadingBuffer:
     """Open the readings of `devices`, which maps device indexes to identifiers.
 
     Files are read now, so that their errors surface at startup. A recipe is expanded on demand.
     """
     source = open_source(Path(fleet_path))
-    if isinstance(source, FileSource) and cache_directory is not None:
-        source_type = SubprocessFileSource if len(devices) <= MAX_SUBPROCESS_DEVICES else FileSource
-        source = source_type(source.fleet_path, cache_directory)
     buffer = ReadingBuffer(
         source,
         devices,
