@@ -35,8 +35,8 @@ def run_demo(
         fleet = generate_fleet(directory / "fleet", devices, seed=seed)
         plan_state(fleet, state_directory, demo.PROCESS_COUNT, demo.SETTING_VALUES).create_state()
     console.print(
-        f"Starting {devices:,} devices on {demo.PROCESS_COUNT} node processes. During training, the "
-        "proposer's node will be killed and restarted, then the mesh will be cut and healed."
+        f"Starting {devices:,} devices on {demo.PROCESS_COUNT} node processes. During training, "
+        "the proposer's node will be killed and restarted, then the mesh will be cut and healed."
     )
     local_fleet = run_fleet(fleet, state_directory, demo.RUN_OPTIONS)
     with console.status("Checking the promises and evaluating the models"):
