@@ -18,7 +18,7 @@ MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 
 
 class ModelCache:
-    __slots__ = ("_port", "_waves", "models", "pinned", "pushed_mask", "requests")
+    __slots__ = ("_port", "_recipients", "_waves", "models", "pinned", "pushed_mask", "requests")
 
     def __init__(self, port: Port, waves: Waves, models: frozenset[Model]) -> None:
         self._port = port
@@ -30,6 +30,8 @@ class ModelCache:
         self.requests: dict[bytes, set[int]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
         self.pushed_mask = 0
+        # For each hash, the neighbors that fetched the model since the last commit.
+        self._recipients: dict[bytes, set[int]] = {}
 
     def get_model(self, model_hash: bytes) -> bytes | None:
         model = self.models.get(model_hash)
@@ -40,14 +42,23 @@ class ModelCache:
         self.models.setdefault(model.hash, model)
         if len(self.models) > MAX_MODEL_COUNT:
             del self.models[next(iter(self.models))]
+            self._recipients.clear()
         if self.requests and (requesters := self.requests.pop(model.hash, None)):
-            self._port.multicast(sorted(requesters), ModelTransfer(model.data))
+            self._send_model(model, requesters)
 
     def retain_heads(self, epoch: Epoch) -> None:
         heads = epoch.model_masks
         self.models = {key: model for key, model in self.models.items() if key in heads}
         if self.pinned:
             self.pinned = self.pinned.intersection(self.models.values())
+        self._recipients.clear()
+
+    def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
+        """Forward the models that `epoch` adds to `head` and that a trial has stored here."""
+        if self._waves.children:
+            for model_hash, cluster_mask in epoch.model_masks.items():
+                if model_hash in self.models and model_hash not in head.model_masks:
+                    self.handle_transfer(ModelTransfer(self.models[model_hash].data, cluster_mask))
 
     def pin_models(self, model_hashes: Iterable[bytes]) -> None:
         keys = {*model_hashes, *(model.hash for model in self.pinned)}
@@ -58,13 +69,18 @@ class ModelCache:
         children = self._waves.children
         if children and (mask := transfer.cluster_mask & ~self.pushed_mask):
             self.pushed_mask |= mask
-            targets = [child for child in reversed(children) if children[child].cluster_mask & mask]
+            recipients = self._recipients.get(open_model(transfer.model).hash, ())
+            targets = [
+                child
+                for child in reversed(children)
+                if children[child].cluster_mask & mask and child not in recipients
+            ]
             self._port.multicast(targets, transfer)
 
     def request_model(self, model_hash: bytes, requester: int = NO_DEVICE) -> None:
         """Send the model to `requester`, first asking the parent for it if necessary."""
         if model := self.models.get(model_hash):
-            self._port.send(requester, ModelTransfer(model.data))
+            self._send_model(model, {requester})
         elif model_hash in self.requests:
             self.requests[model_hash].add(requester)
         elif self._waves.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
@@ -81,3 +97,7 @@ class ModelCache:
         for model_hash, requesters in requests.items():
             for requester in sorted(requesters):
                 self.request_model(model_hash, requester)
+
+    def _send_model(self, model: Model, requesters: set[int]) -> None:
+        self._recipients.setdefault(model.hash, set()).update(requesters)
+        self._port.multicast(sorted(requesters), ModelTransfer(model.data))

@@ -36,7 +36,6 @@ from meshfl.protocol.messages import (
     Census,
     Collect,
     Findings,
-    ModelTransfer,
     Propose,
     Receipt,
     Request,
@@ -312,10 +311,6 @@ class Proposer:
         bundle = epoch.build_bundle(head.record.roster_hash, head.record.partition_hash)
         request = Propose(self._build_header("propose"), self._ballot, bundle)
         self._run_wave(request, partial(self._handle_propose, epoch, attempt))
-        for model_hash, cluster_mask in epoch.model_masks.items():
-            model = device.models.get_model(model_hash)
-            if model is not None and model_hash not in head.model_masks:
-                device.models.handle_transfer(ModelTransfer(model, cluster_mask))
 
     def _handle_propose(self, epoch: Epoch, attempt: _Attempt | None, answer: Answer) -> None:
         head = self._head

@@ -43,5 +43,6 @@ def _describe_missing_quorum(device: Device) -> str | None:
     if shortfall := device.responder.get_shortfall():
         return f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
     if device.tree.depth == DETACHED:
-        return f"electing a proposer: 1 voter present, {roster_size // 2 + 1} required"
+        share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
+        return f"electing a proposer: 1 voter present, {int(share * roster_size) + 1} required"
     return None

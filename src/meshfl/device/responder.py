@@ -216,6 +216,7 @@ class Responder:
             epoch = open_bundle(request.bundle, head)
             if epoch is None or not acceptor.accept_epoch(request.ballot, epoch):
                 return False
+            self._device.models.push_new_heads(epoch, head)
             is_changed = True
         elif type(request) is Collect:
             is_changed = is_changed or request.ballot != acceptor.promised
