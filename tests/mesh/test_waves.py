@@ -3,10 +3,11 @@
 import pytest
 
 from meshfl.faults.actions import SetDeviceRunning
+from meshfl.host.port import DevicePort
 from meshfl.protocol.history import Train, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
-from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
 from meshfl.simulator.simulation import Simulation
 
 DEVICE_COUNT = 600
@@ -71,3 +72,19 @@ def test_an_idle_fleet_is_almost_silent():
         before = sum(list_sent_bytes(simulation).values())
         simulation.run_for(800)
         assert sum(list_sent_bytes(simulation).values()) - before < 1500 * DEVICE_COUNT
+
+
+def test_transient_loops_do_not_inflate_subtree_statistics(monkeypatch):
+    counts = []
+    multicast = DevicePort.multicast
+
+    def record_count(port, targets, message):
+        counts.append(getattr(message, "device_count", 0))
+        multicast(port, targets, message)
+
+    monkeypatch.setattr(DevicePort, "multicast", record_count)
+    fleet = LightFleet(DEVICE_COUNT, 12, 1, mean_degree=10, round_interval_seconds=0)
+    options = SimulationOptions(churn_per_hour=0.2, profile=LinkProfile(hop_seconds=0.01))
+    with Simulation(plan_light_fleet(fleet, options)) as simulation:
+        simulation.run_for(20)
+    assert DEVICE_COUNT / 4 < max(counts) < 3 * DEVICE_COUNT

@@ -121,11 +121,14 @@ class Tree:
                 self._rejoin(source, max(beacon.sequence, waves.sequence))
             return
         if beacon.parent == self._port.index:
-            waves.add_child(source, beacon)
+            if self._precedes(source):
+                waves.add_child(source, beacon)
+            else:
+                self._port.send(source, self._build_beacon())
         elif source in waves.pending or source in waves.children:
             waves.remove_child(source)
         if source == waves.parent:
-            if (depth, source) > (self.depth, self._port.index):
+            if self._precedes(source):
                 self._repair()
             elif beacon.sequence > waves.sequence:
                 self._port.send(source, self._build_beacon())
@@ -204,8 +207,16 @@ class Tree:
         self._raise_count += 1
         self.depth = self.neighbor_depths[parent] + 1
         self._waves.parent = parent
+        # The new parent may be a descendant. Until the children have moved or raised their own
+        # depth, replies from them could circulate in that loop.
+        overtaken = tuple(
+            child
+            for child in self._waves.children
+            if child in self.neighbor_depths and not self._precedes(child)
+        )
+        self._waves.suspend_children(overtaken)
         self._port.multicast(self.neighbor_depths, self._build_beacon())
-        self._handle_parent_change()
+        self._handle_parent_change(overtaken)
 
     def _switch_to_backup(self, excluded: tuple[int, ...]) -> bool:
         index = self._port.index
@@ -224,19 +235,24 @@ class Tree:
         self._handle_parent_change()
         return True
 
-    def _handle_parent_change(self) -> None:
-        self._schedule_join_retry(self._waves.get_repair_seconds())
+    def _precedes(self, neighbor: int) -> bool:
+        return (self.depth, self._port.index) < (self.neighbor_depths[neighbor], neighbor)
+
+    def _handle_parent_change(self, former_children: tuple[int, ...] = ()) -> None:
+        self._schedule_join_retry(self._waves.get_repair_seconds(), former_children)
         self._waves.participant.handle_parent_change()
 
-    def _schedule_join_retry(self, delay_seconds: float) -> None:
+    def _schedule_join_retry(
+        self, delay_seconds: float, former_children: tuple[int, ...] = ()
+    ) -> None:
         """Repeat the beacon after a move, with backoff, until a wave arrives."""
         waves = self._waves
         position = self.tree_id, waves.parent, waves.sequence
 
         def repeat_join() -> None:
             if position == (self.tree_id, waves.parent, waves.sequence):
-                self._port.multicast((waves.parent, *waves.children), self._build_beacon())
-                self._schedule_join_retry(2 * delay_seconds)
+                self._port.multicast((waves.parent, *former_children), self._build_beacon())
+                self._schedule_join_retry(2 * delay_seconds, former_children)
 
         self._port.call_later(delay_seconds, repeat_join)
 

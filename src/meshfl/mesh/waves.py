@@ -23,6 +23,7 @@ from meshfl.protocol.messages import (
     Shed,
     Wake,
 )
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 # A child costs its parent a record and one model per cluster of its subtree. In units of a model,
 # a relay sheds the children beyond MIN_CHILDREN that exceed this load. Less makes the tree deeper.
@@ -233,10 +234,18 @@ class Waves:
         pending.remove(child)
         is_relay = subtree is not None and subtree.device_count > 1
         if is_relay and not self._is_flushed and child not in self._shed_children:
-            pending.add(_REPAIR_HOLD)
-            self._port.call_later(self.get_repair_seconds(), partial(self._end_hold, self.wave_id))
+            self._start_hold()
         elif not pending:
             self.reply_if_complete()
+
+    def suspend_children(self, children: Iterable[int]) -> None:
+        """Forget children that may join again at once, and leave them the time to."""
+        for child in children:
+            del self.children[child]
+            if child in self.pending:
+                self.pending.remove(child)
+                self._start_hold()
+        self._reported = self.measure_subtree()
 
     def remove_neighbor(self, neighbor: int) -> None:
         self._serials.pop(neighbor, None)
@@ -267,7 +276,7 @@ class Waves:
                 height = child.height + 1
             if child.subtree_domains != domains and len(domains) < MAX_DOMAIN_COUNT:
                 domains = tuple(dict.fromkeys(domains + child.subtree_domains))[:MAX_DOMAIN_COUNT]
-        return device_count, height, cluster_mask, domains
+        return min(device_count, MAX_DEVICE_COUNT), height, cluster_mask, domains
 
     def take_serial(self) -> int:
         self._serial += 1
@@ -298,18 +307,24 @@ class Waves:
             )
 
     def _report_changes(self) -> None:
-        """Between waves, tell the parent about repairs that affect routing."""
-        if self.is_open or self.parent == NO_DEVICE:
+        """Tell the parent about repairs that affect routing, or whether it should wait."""
+        if self.parent == NO_DEVICE or self.sequence == 0:
             return
         count, _, cluster_mask, domains = subtree = self.measure_subtree()
         old_count, _, old_mask, old_domains = self._reported
         is_resized = not old_count / 2 - LATE_RATIO < count < 2 * old_count + LATE_RATIO
-        is_changed = is_resized or cluster_mask != old_mask or set(domains) != set(old_domains)
+        is_rerouted = cluster_mask != old_mask or set(domains) != set(old_domains)
+        is_changed = is_resized or (is_rerouted and not self.is_open)
         # The limit ends the reports that would circulate in a transient loop.
         if is_changed and self._report_count < MAX_REPORTS_PER_WAVE:
             self._reported = subtree
             self._report_count += 1
-            self._port.send(self.parent, Reply(0, self.take_serial(), True, *subtree))
+            wave_id = self.wave_id if self.is_open else 0
+            self._port.send(self.parent, Reply(wave_id, self.take_serial(), not wave_id, *subtree))
+
+    def _start_hold(self) -> None:
+        self.pending.add(_REPAIR_HOLD)
+        self._port.call_later(self.get_repair_seconds(), partial(self._end_hold, self.wave_id))
 
     def _end_hold(self, wave_id: int) -> None:
         if wave_id == self.wave_id:
