@@ -2,7 +2,7 @@
 
     python benchmarks/failover.py results
 
-A node died if its history does not end with a clean stop; its last entry gives the time, which can
+A node died if its history ends with devices still running; its last entry gives the time, which can
 only overstate the delay. Only versions that were proposed after that time count.
 """
 
@@ -12,23 +12,30 @@ from itertools import pairwise
 from pathlib import Path
 
 from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_history
-from meshfl.protocol.history import Entry, Propose, Save, Stop, Traffic
+from meshfl.protocol.history import Entry, Propose, Save, Start, Stop, Traffic
 
 # Deaths closer together than this are one event.
 EVENT_SECONDS = 5.0
 
 
-def read_milestones(path: Path) -> tuple[list[Entry], Entry]:
-    """Return a history's proposals and saves, and its last entry."""
-    entries = [entry for entry in read_history(path) if not isinstance(entry.event, Traffic)]
-    return [entry for entry in entries if isinstance(entry.event, Propose | Save)], entries[-1]
+def read_milestones(path: Path) -> tuple[list[Entry], Entry | None]:
+    """Return a history's proposals and saves, and its last entry if the node died."""
+    milestones, last_entry, running = [], None, set()
+    for entry in read_history(path):
+        if isinstance(entry.event, Propose | Save):
+            milestones.append(entry)
+        elif isinstance(entry.event, Start):
+            running.update(entry.devices)
+        elif isinstance(entry.event, Stop):
+            running.difference_update(entry.devices)
+        if not isinstance(entry.event, Traffic):
+            last_entry = entry
+    return milestones, last_entry if running else None
 
 
 def group_deaths(last_entries: list[Entry]) -> list[list[Entry]]:
     groups: list[list[Entry]] = []
     for entry in sorted(last_entries, key=lambda entry: entry.time):
-        if isinstance(entry.event, Stop) and len(entry.devices) > 1:
-            continue
         if not groups or entry.time - groups[-1][-1].time > EVENT_SECONDS:
             groups.append([])
         groups[-1].append(entry)
@@ -44,7 +51,7 @@ def main() -> None:
     entries = sorted((entry for part, _ in results for entry in part), key=lambda e: e.time)
     saves = [entry for entry in entries if isinstance(entry.event, Save)]
     proposal_times = {e.event.epoch: e.time for e in entries[::-1] if isinstance(e.event, Propose)}
-    for deaths in group_deaths([last_entry for _, last_entry in results]):
+    for deaths in group_deaths([last_entry for _, last_entry in results if last_entry]):
         start_time, end_time = deaths[0].time, deaths[-1].time
         proposers = [entry.node for entry in entries if entry.time <= start_time][-1:]
         role = ", the proposer's included" if {d.node for d in deaths} & set(proposers) else ""
