@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Restart the nodes of a fleet one at a time, each only while all others are ready.
 
-Example: rolling_restart.py --state state -- ssh {host} sudo systemctl restart meshfl
+Example: rolling_restart.py --state state -- ssh {host} sudo systemctl restart meshfl-node
 """
 
 import argparse

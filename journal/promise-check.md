@@ -6,7 +6,7 @@ author wrote none of the protocol or runtime.
 
 ## Design
 
-The promises of the brief and the manual are the 19 checks in `benchmarks/promise_check/results.py`.
+The documented promises are the 19 checks in `benchmarks/promise_check/results.py`.
 A run passes only if each was exercised.
 
 | Way to tell that a reading survived | Verdict |

@@ -52,4 +52,4 @@ At 1,000,000 devices the first version took 4.3 to 5.4 s and the last 2.4 to 2.8
 - With `--replay`, the first reports scored readings that devices had meanwhile trained on. The
   held-out range now starts after the last revealed step.
 - The demo was to audit privacy too. A run of its size captured 312 MB, and the audit took 132 s
-  (measured), so the demo checks P1 to P4 and names `meshfl audit` for P5.
+  (measured), so the demo checks P1 to P4 and leaves P5 to `meshfl audit`.

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-# What the brief and the manual promise to a client. A run must exercise every one to pass.
+# What the manual promises to a client. A run must exercise every one to pass.
 PROMISES = {
     "witnesses": "P1 a saved version has witnesses: 3 members, in 3 failure domains",
     "model_kept": "P1 each witness with a surviving disk returns the saved model",

@@ -1,4 +1,4 @@
-"""meshfl simulate"""
+"""`meshfl simulate`."""
 
 import signal
 import threading

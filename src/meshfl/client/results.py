@@ -166,6 +166,6 @@ def read_results(path: Path) -> NodeResults:
     except (lzma.LZMAError, msgspec.DecodeError) as error:
         raise InputError(
             f"{path} is not a complete result archive ({error}); "
-            "write it again with `meshfl export --archive`"
+            "write it again with `meshfl collect`"
         ) from error
     return NodeResults(archive.settings, join_columns(archive.history), archive.models)
