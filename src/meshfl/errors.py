@@ -15,3 +15,7 @@ class ProtocolError(MeshflError):
 
 class StorageError(MeshflError):
     """A store cannot be read or written: it is full, corrupt or of an unknown format."""
+
+
+class CorruptStoreError(StorageError):
+    """The content of a store is damaged."""

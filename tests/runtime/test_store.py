@@ -6,13 +6,13 @@ import threading
 import pytest
 from msgspec import msgpack
 
-from meshfl.errors import InputError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.protocol.history import Stop
 from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
 from meshfl.runtime.data_directory import Identity, format_directory, open_directory
 from meshfl.runtime.history_file import HistoryFile
-from meshfl.runtime.store import MAX_STATEMENT_ROWS, CorruptStoreError, SqliteStore
+from meshfl.runtime.store import MAX_STATEMENT_ROWS, SqliteStore
 from meshfl.runtime.store_writer import StoreWriter
 from meshfl.runtime.views import iterate_version_pages
 

@@ -143,7 +143,7 @@ def _change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorStat
 
 
 def _publish_changes(operator: "OperatorState", urls: list[str] | None) -> bool:
-    from meshfl.runtime.life_cycle import publish_changes
+    from meshfl.runtime.publishing import publish_changes
 
     reached_urls = publish_changes(operator, urls or ())
     if reached_urls:

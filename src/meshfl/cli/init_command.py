@@ -54,7 +54,8 @@ def run_init(
     from meshfl.launcher.topology_check import check_topology
     from meshfl.learning.registry import load_model
     from meshfl.runtime.config import NODE_LIST_FILE, OPERATOR_DIRECTORY
-    from meshfl.runtime.provisioning import parse_hosts, provision_fleet
+    from meshfl.runtime.provisioning import provision_fleet
+    from meshfl.runtime.sites import parse_hosts
 
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:

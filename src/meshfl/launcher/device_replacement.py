@@ -6,6 +6,7 @@ from pathlib import Path
 from meshfl.data.placement import Placement
 from meshfl.data.recipe import format_device_id
 from meshfl.runtime import life_cycle
+from meshfl.runtime.publishing import publish_changes
 from meshfl.runtime.registry import open_operator_state
 
 
@@ -40,4 +41,4 @@ class DeviceReplacer:
                     state, format_device_id(number), neighbor_ids, node_name=node_name
                 )
                 life_cycle.revoke_device(state, retired_id)
-            life_cycle.publish_changes(state)
+            publish_changes(state)

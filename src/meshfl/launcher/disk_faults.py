@@ -3,12 +3,13 @@
 import shutil
 from pathlib import Path
 
+from meshfl.errors import CorruptStoreError
 from meshfl.faults.actions import StartNode
 from meshfl.runtime.data_directory import STATE_FILE
 from meshfl.runtime.export import copy_database
-from meshfl.runtime.store import CorruptStoreError, SqliteStore
+from meshfl.runtime.salvage import PAGE_BYTES
+from meshfl.runtime.store import SqliteStore
 
-PAGE_BYTES = 4096
 CORRUPTED_PAGE_STRIDE = 3
 CORRUPTED_BYTES_PER_PAGE = 16
 

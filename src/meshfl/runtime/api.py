@@ -20,14 +20,13 @@ from msgspec import Meta, Struct
 
 from meshfl.client import schema
 from meshfl.data.buffer import ReadingConflictError
-from meshfl.errors import InputError, ProtocolError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, ProtocolError, StorageError
 from meshfl.host.archive import read_model
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.runtime import views
 from meshfl.runtime.addresses import LISTEN_BACKLOG, parse_address
 from meshfl.runtime.assembly import Node
 from meshfl.runtime.forecasting import Forecasting
-from meshfl.runtime.store import CorruptStoreError
 
 MAX_BODY_BYTES = 8 << 20
 BODY_TIMEOUT_SECONDS = 30.0

@@ -12,13 +12,14 @@ from typing import NamedTuple
 
 from msgspec import Struct, json
 
-from meshfl.errors import InputError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.archive import ARCHIVE_PREFIXES, format_store, read_states
 from meshfl.host.store import Store
 from meshfl.protocol.records import Epoch
 from meshfl.runtime.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_path
 from meshfl.runtime.files import lock_directory as lock_directory
-from meshfl.runtime.store import CorruptStoreError, SqliteStore, salvage_rows
+from meshfl.runtime.salvage import salvage_rows
+from meshfl.runtime.store import SqliteStore
 
 DATA_FORMAT_VERSION = 1
 # Readings have their own file, so that damage to the protocol state cannot cost any of them.

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import Any
 
 from meshfl.client.schema import SavedVersion
-from meshfl.errors import InputError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.archive import list_versions, read_model
 from meshfl.host.store import Store
 from meshfl.protocol.records import Version, compute_hash
 from meshfl.runtime.data_directory import STATE_FILE
-from meshfl.runtime.store import CorruptStoreError, SqliteStore, salvage_rows
+from meshfl.runtime.salvage import salvage_rows
+from meshfl.runtime.store import SqliteStore
 
 MAX_COPY_ATTEMPTS = 20
 

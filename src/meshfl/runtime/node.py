@@ -10,7 +10,7 @@ from contextlib import closing
 
 import uvloop
 
-from meshfl.errors import InputError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.runtime.addresses import open_listener, parse_address
 from meshfl.runtime.api import serve_api
 from meshfl.runtime.assembly import Node
@@ -18,7 +18,6 @@ from meshfl.runtime.config import DATA_DIRECTORY, NodeConfig, read_config
 from meshfl.runtime.data_directory import Identity, Stores, open_directory
 from meshfl.runtime.fault_control import FaultControl
 from meshfl.runtime.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
-from meshfl.runtime.store import CorruptStoreError
 
 __all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
 

@@ -7,9 +7,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from meshfl.errors import StorageError
+from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import Store, WriteBatch
-from meshfl.runtime.store import CorruptStoreError
 
 logger = logging.getLogger(__name__)
 
