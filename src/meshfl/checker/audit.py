@@ -9,10 +9,10 @@ import numpy as np
 
 from meshfl.checker.capture import CAPTURE_SUFFIX, read_capture
 from meshfl.checker.encodings import NumberView, decode_message_scalars, decode_views
-from meshfl.checker.run_search import TAG_LENGTH, RunIndex
+from meshfl.checker.run_search import RunIndex
 from meshfl.checker.value_search import ValueIndex, ValueMatches
 from meshfl.checker.verdict import Status
-from meshfl.data.tags import Tag
+from meshfl.data.tags import TAG_LENGTH, Tag
 from meshfl.errors import InputError
 
 CHUNK_BYTES = 1 << 20

@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-TAG_LENGTH = 16
+from meshfl.data.tags import TAG_LENGTH
+
 # A tag is found if rounding left at least this many levels between its minimum and its maximum.
 MIN_LEVEL_COUNT = 32
 # An unrelated window reaches this correlation with a probability of about 3e-20.

@@ -61,11 +61,10 @@ def run_audit(
 
 def resolve_inputs(paths: list[Path], state_directory: Path | None) -> list[Path]:
     """Return the fleet directory, followed by the paths to search."""
-    from meshfl.runtime.config import read_config, read_node_list
+    from meshfl.runtime.config import read_fleet_path, read_node_list
 
     if state_directory is not None:
-        config_path = Path(read_node_list(state_directory)[0].config)
-        fleet_directory = config_path.parent / read_config(config_path).fleet_directory
+        fleet_directory = read_fleet_path(read_node_list(state_directory)[0].config)
         return [fleet_directory, state_directory, *paths]
     if len(paths) < 2:
         raise InputError("pass the fleet and the paths to search, or --state DIR")

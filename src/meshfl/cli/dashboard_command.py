@@ -8,7 +8,7 @@ import typer
 
 from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
-from meshfl.runtime.config import read_config, read_node_list
+from meshfl.runtime.config import read_fleet_path, read_node_list
 
 
 def run_dashboard(
@@ -48,5 +48,5 @@ def find_fleet_directory(state_directory: Path) -> Path | None:
     config_path = Path(read_node_list(state_directory)[0].config)
     if not config_path.exists():
         return None
-    fleet_directory = config_path.parent / read_config(config_path).fleet_directory
+    fleet_directory = read_fleet_path(config_path)
     return fleet_directory if fleet_directory.is_dir() else None

@@ -74,6 +74,10 @@ class Placement:
         return self.neighbor_indexes[offsets[indexes.start] : offsets[indexes.stop]]
 
 
+def format_node_name(node: int) -> str:
+    return f"node-{node}"
+
+
 def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement:
     """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
 

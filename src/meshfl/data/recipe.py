@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from meshfl.data.load_model import DeviceStreams, Floats, LoadModel
 from meshfl.data.scenarios import CHANGE_FRACTION, get_scenario
 from meshfl.data.series import DEFAULT_STEP_SECONDS, EMPTY_SERIES, Series
+from meshfl.data.tags import TAG_LENGTH
 from meshfl.data.weather import DAY_STEPS
 from meshfl.errors import InputError
 
@@ -27,7 +28,6 @@ RECIPE_TABLE_NAME = "recipe.npy"
 FIRST_STEP = 1_743_984_000 // DEFAULT_STEP_SECONDS
 TIME_ZONE = "UTC"
 MAX_DAYS = 3660
-TAG_LENGTH = 16
 # Readings per expansion; the intermediate arrays then fit the L2 cache.
 _CHUNK_READINGS = 20 * 28 * DAY_STEPS
 _DEVICE_ID_PATTERN = re.compile(r"d([0-9]{7})")

@@ -8,6 +8,7 @@ from meshfl.errors import InputError
 
 TAGS_FILE_NAME = "tags.json"
 TAGS_FORMAT_VERSION = 1
+TAG_LENGTH = 16
 
 
 class Tag(msgspec.Struct, frozen=True):

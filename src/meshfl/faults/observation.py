@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshfl.data.placement import Placement
+from meshfl.data.placement import Placement, format_node_name
 from meshfl.faults import actions
 from meshfl.report.observer import RunObserver
 
@@ -13,12 +13,12 @@ def report_action(
     """Record that `action` was performed at `time`, on the clock of the history entries."""
     match action:
         case actions.StopNode():
-            observer.stop_node(f"node-{action.node}")
+            observer.stop_node(format_node_name(action.node))
         case actions.SetPaused():
-            observer.set_node_paused(f"node-{action.node}", action.is_paused)
+            observer.set_node_paused(format_node_name(action.node), action.is_paused)
         case actions.SetConditions():
             # Devices serve only what they have written.
-            observer.set_node_paused(f"node-{action.node}", action.conditions.is_disk_full)
+            observer.set_node_paused(format_node_name(action.node), action.conditions.is_disk_full)
         case actions.SetCuts():
             is_cut = np.zeros((len(placement.node_ranges),) * 2, np.bool_)
             for pair in action.blocked_pairs:
@@ -34,15 +34,15 @@ def report_action(
 def describe_action(action: actions.Action) -> str | None:
     match action:
         case actions.StopNode():
-            return f"node-{action.node}: {action.mode.replace('_', ' ')}"
+            return f"{format_node_name(action.node)}: {action.mode.replace('_', ' ')}"
         case actions.StartNode():
-            return f"node-{action.node}: restart, {action.disk} disk"
+            return f"{format_node_name(action.node)}: restart, {action.disk} disk"
         case actions.SetPaused():
-            return f"node-{action.node}: {'paused' if action.is_paused else 'resumed'}"
+            return f"{format_node_name(action.node)}: {'paused' if action.is_paused else 'resumed'}"
         case actions.SetConditions() if action.conditions == actions.NodeConditions():
-            return f"node-{action.node}: normal conditions"
+            return f"{format_node_name(action.node)}: normal conditions"
         case actions.SetConditions():
-            return f"node-{action.node}: {action.conditions}"
+            return f"{format_node_name(action.node)}: {action.conditions}"
         case actions.SetDeviceRunning():
             return f"device index {action.device}: {'restart' if action.is_running else 'crash'}"
         case actions.SetCuts():

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from meshfl.data.placement import Placement
+from meshfl.data.placement import Placement, format_node_name
 from meshfl.data.recipe import format_device_id
 from meshfl.runtime import life_cycle
 from meshfl.runtime.publishing import publish_changes
@@ -35,7 +35,7 @@ class DeviceReplacer:
                 devices[site] = index = len(device_ids)
                 # In a generated fleet, this number has new readings of the same group.
                 number = index * len(placement.rows) + int(placement.rows[site])
-                node_name = f"node-{placement.get_nodes([site])[0]}"
+                node_name = format_node_name(placement.get_nodes([site])[0])
                 # Enrolling first keeps a node with one device from being revoked with it.
                 life_cycle.enroll_device(
                     state, format_device_id(number), neighbor_ids, node_name=node_name

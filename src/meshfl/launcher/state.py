@@ -18,6 +18,7 @@ from meshfl.runtime.config import (
     NodeEntry,
     is_provisioned,
     read_config,
+    read_fleet_path,
     read_node_list,
     read_provisioning,
 )
@@ -103,8 +104,7 @@ def _check_values(
 
 def _check_devices(fleet: Fleet, state_directory: Path, entries: list[NodeEntry]) -> None:
     """Accept the fleet directory that the state was created for, or that directory moved."""
-    config_path = Path(entries[0].config)
-    original_path = config_path.parent / read_config(config_path).fleet_directory
+    original_path = read_fleet_path(entries[0].config)
     if original_path.exists() and not original_path.samefile(fleet.path):
         raise InputError(
             f"{state_directory} was created for the fleet {original_path}, not {fleet.path}; "

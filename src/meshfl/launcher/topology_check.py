@@ -5,16 +5,15 @@ import numpy as np
 from meshfl.data.fleet import Fleet
 from meshfl.data.geometry import label_components
 from meshfl.errors import InputError
-
-MIN_DEVICE_COUNT = 3
+from meshfl.protocol.records import WITNESS_COUNT
 
 
 def check_topology(fleet: Fleet, *, requires_quorum: bool = True) -> None:
     """Raise InputError if there are too few devices, or too few connected for a first quorum."""
     device_count = len(fleet.device_ids)
-    if device_count < MIN_DEVICE_COUNT:
+    if device_count < WITNESS_COUNT:
         raise InputError(
-            f"a version is saved on {MIN_DEVICE_COUNT} devices, but {fleet.path} has only "
+            f"a version is saved on {WITNESS_COUNT} devices, but {fleet.path} has only "
             f"{device_count}; use a larger fleet"
         )
     if not requires_quorum:

@@ -100,6 +100,11 @@ def read_config(path: Path | str) -> NodeConfig:
     return config
 
 
+def read_fleet_path(config_path: Path | str) -> Path:
+    """Return the fleet directory that a node.toml names."""
+    return Path(config_path).parent / read_config(config_path).fleet_directory
+
+
 def write_config(path: Path | str, config: NodeConfig) -> None:
     write_file(Path(path), msgspec.toml.encode(config))
 

@@ -10,7 +10,7 @@ from typing import Any
 
 from meshfl.client.schema import SavedVersion
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import list_versions, read_model
+from meshfl.host.archive import StoredVersion, list_versions, read_model
 from meshfl.host.store import Store
 from meshfl.protocol.records import Version, compute_hash
 from meshfl.runtime.data_directory import STATE_FILE
@@ -33,6 +33,10 @@ def describe_version(version: Version) -> dict[str, Any]:
     }
 
 
+def build_saved_version(stored: StoredVersion) -> SavedVersion:
+    return SavedVersion(**describe_version(stored.version), witnesses=list(stored.witnesses))
+
+
 class VersionReader:
     """The offline counterpart of FleetClient.list_versions and FleetClient.get_model."""
 
@@ -41,10 +45,7 @@ class VersionReader:
 
     def list_versions(self) -> list[SavedVersion]:
         """Include versions without witnesses: a witness can fail before it learns of the others."""
-        versions = (
-            SavedVersion(**describe_version(stored.version), witnesses=list(stored.witnesses))
-            for stored in list_versions(self._store)
-        )
+        versions = map(build_saved_version, list_versions(self._store))
         return sorted(versions, key=lambda saved: (saved.cluster_id, saved.version))
 
     def get_model(self, model_hash: str) -> bytes:

@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
+from meshfl.data.placement import format_node_name
 from meshfl.errors import InputError
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.runtime import config as files
@@ -16,7 +17,6 @@ from meshfl.runtime.addresses import parse_address
 from meshfl.runtime.changes import (
     CertificateRevocation,
     Change,
-    ChangeLog,
     DeviceReset,
     DeviceRevocation,
     Enrollment,
@@ -201,7 +201,7 @@ def _move_node(record: NodeRecord, site: Site) -> None:
 
 def _add_node(state: OperatorState, site: Site) -> NodeRecord:
     nodes = state.registry.nodes
-    name = f"node-{len(nodes)}"
+    name = format_node_name(len(nodes))
     record = NodeRecord(
         config=replace(nodes[0].config, name=name, peers={}),
         entry=NodeEntry(name, "", "", "", device_count=0),
@@ -223,10 +223,7 @@ def _write_node(state: OperatorState, record: NodeRecord, directory_name: str) -
         specs=msgpack.decode(record.initial_specs, type=list[DeviceSpec]),
         changes=state.registry.changes,
     )
-    log = ChangeLog(verify_signature=lambda payload, signature: None)
-    for signed_change in provisioning.changes:
-        log.add_change(signed_change)
-    peers = log.get_peers(record.config.name, record.config.peers)
+    peers = state.registry.build_change_log().get_peers(record.config.name, record.config.peers)
     record.config = replace(record.config, peers=peers)
     state.write_node_directory(directory, record, provisioning)
     sync_trees([directory])

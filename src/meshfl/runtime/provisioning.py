@@ -9,7 +9,7 @@ from typing import Protocol
 
 from msgspec import Raw, msgpack
 
-from meshfl.data.placement import Placement, Topology, plan_placement
+from meshfl.data.placement import Placement, Topology, format_node_name, plan_placement
 from meshfl.errors import InputError
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.settings import FleetSettings
@@ -104,7 +104,7 @@ def _create_operator_state(
     registry = Registry(device_ids=list(placement.device_ids), nodes=[])
     for node, (site, devices) in enumerate(zip(sites, placement.node_ranges, strict=True)):
         config = NodeConfig(
-            name=f"node-{node}",
+            name=format_node_name(node),
             failure_domain=site.failure_domain,
             fleet_directory=str(fleet_directory.resolve()),
             mesh_listen=str(site.mesh_address.get_listen_address()),
@@ -112,7 +112,7 @@ def _create_operator_state(
             api_token_sha256=hashlib.sha256(token).hexdigest(),
             settings=settings,
             peers={
-                f"node-{peer}": str(sites[peer].mesh_address)
+                format_node_name(peer): str(sites[peer].mesh_address)
                 for peer in placement.get_peer_nodes(node)
             },
         )

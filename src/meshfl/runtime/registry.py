@@ -18,6 +18,7 @@ from meshfl.runtime.authority import (
     encode_public_key,
     generate_key,
 )
+from meshfl.runtime.changes import ChangeLog
 from meshfl.runtime.config import NodeConfig, NodeEntry, Provisioning, decode_file
 from meshfl.runtime.files import (
     PRIVATE_FILE_MODE,
@@ -58,6 +59,13 @@ class Registry(Struct, kw_only=True):
     def allocate_serial(self) -> int:
         self.last_serial += 1
         return self.last_serial
+
+    def build_change_log(self) -> ChangeLog:
+        # The operator signed these changes, so they need no verification.
+        change_log = ChangeLog(verify_signature=lambda payload, signature: None)
+        for signed_change in self.changes:
+            change_log.add_change(signed_change)
+        return change_log
 
 
 @dataclass

@@ -14,7 +14,6 @@ from meshfl.host import archive
 from meshfl.host.store import Store
 from meshfl.protocol.records import NO_EPOCH, Epoch
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.runtime.changes import ChangeLog
 from meshfl.runtime.config import DATA_DIRECTORY
 from meshfl.runtime.data_directory import (
     GENERATIONS_KEY,
@@ -137,10 +136,7 @@ def list_devices(
     operator: OperatorState, survivors: Sequence[Survivor]
 ) -> dict[str, list[DeviceSpec]]:
     """Return each survivor's devices, after all enrollments and revocations."""
-    # The registry holds only changes that the operator signed.
-    change_log = ChangeLog(verify_signature=lambda payload, signature: None)
-    for signed_change in operator.registry.changes:
-        change_log.add_change(signed_change)
+    change_log = operator.registry.build_change_log()
     names = {survivor.node for survivor in survivors}
     return {
         record.config.name: change_log.apply_to_specs(

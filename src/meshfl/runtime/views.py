@@ -15,7 +15,7 @@ from meshfl.host.host import Host
 from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.runtime.assembly import STOPPED_STATUS, Node
-from meshfl.runtime.export import describe_version
+from meshfl.runtime.export import build_saved_version, describe_version
 from meshfl.runtime.store import SqliteStore, StorePage
 
 # Each page takes about a millisecond.
@@ -84,10 +84,7 @@ async def iterate_version_pages(
         page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
         selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
         limit -= len(selected)
-        yield [
-            schema.SavedVersion(**describe_version(stored.version), witnesses=[*stored.witnesses])
-            for stored in selected
-        ]
+        yield [build_saved_version(stored) for stored in selected]
         await asyncio.sleep(0)
 
 

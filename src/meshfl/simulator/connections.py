@@ -4,9 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
-from meshfl.data.placement import Placement
+from meshfl.data.placement import Placement, format_node_name
 from meshfl.simulator.events import Frame
-from meshfl.simulator.plan import format_node_name
 from meshfl.simulator.profiles import LinkProfile
 
 

@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 
+from meshfl.data.placement import format_node_name
 from meshfl.host.archive import list_versions, read_model
 from meshfl.protocol.history import Entry, Propose, Provision, Save
 from meshfl.protocol.records import compute_hash
 from meshfl.simulator.disk import DiskImage
-from meshfl.simulator.plan import format_node_name
 from meshfl.simulator.simulation import Simulation
 from meshfl.simulator.store import MemoryStore
 

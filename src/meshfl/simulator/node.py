@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.checker.capture import CaptureWriter
+from meshfl.data.placement import format_node_name
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
 from meshfl.host.archive import format_store
 from meshfl.host.host import Host
@@ -24,7 +25,7 @@ from meshfl.protocol.workload import Workload
 from meshfl.simulator.connections import Connections
 from meshfl.simulator.disk import Disk, DiskImage
 from meshfl.simulator.events import Enroll, Envelope, Event, Frame, SetBlockedPeers, WriteDone
-from meshfl.simulator.plan import SimulationPlan, format_node_name
+from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.process import NodeProcess
 
 # On radio each device reports these at its own time. One entry per window, stamped up to one hop

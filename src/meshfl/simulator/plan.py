@@ -27,7 +27,3 @@ class SimulationPlan:
     settings: FleetSettings
     load_node_data: NodeDataFactory
     options: SimulationOptions
-
-
-def format_node_name(node: int) -> str:
-    return f"node-{node}"
