@@ -180,9 +180,9 @@ def compute_profile_statistics(window: LoadWindow) -> Floats:
     noised = means + noise / divisors
     # Erratic devices count less, which also bounds the variance terms.
     mean_squares = _compute_mean_square(means)
-    trust = 1 / np.maximum(day_variances + mean_squares.max(axis=1), 3)
-    weights = day_counts * trust[:, None]
-    type_weights = is_shared.sum(axis=1) * trust
+    precisions = 1 / np.maximum(day_variances + mean_squares.max(axis=1), 3)
+    weights = day_counts * precisions[:, None]
+    type_weights = is_shared.sum(axis=1) * precisions
     variance_terms = [
         (weights * mean_squares).sum(axis=1),
         type_weights * day_variances,

@@ -15,7 +15,7 @@ Floats = NDArray[np.float32]
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688
 # A reading of a larger magnitude is a sensor fault, and counts as a gap.
-MAX_LOAD_KW = 1e8
+MAX_PLAUSIBLE_LOAD_KW = 1e8
 # Loads are clipped to this multiple of the device's scale.
 MAX_SCALED_LOAD = 40.0
 # The scale of a device whose loads are all zero.
@@ -109,7 +109,7 @@ def find_gaps(is_gap: NDArray[np.bool_]) -> tuple[NDArray[np.intp], NDArray[np.i
 
 def find_readings(values: Floats) -> NDArray[np.bool_]:
     """Return the mask of `values` that are neither gaps nor sensor faults."""
-    return np.abs(values) <= MAX_LOAD_KW
+    return np.abs(values) <= MAX_PLAUSIBLE_LOAD_KW
 
 
 def build_window(

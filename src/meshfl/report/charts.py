@@ -17,14 +17,16 @@ from meshfl.report.observer import RunObserver
 UNASSIGNED_COLOR = "#c4c9d1"
 MAX_MARKED_EVENTS = 20
 
-_INK, _MUTED, _ACCENT = "#1c2430", "#667085", "#1f6feb"
+_TEXT_COLOR = "#1c2430"
+_LABEL_COLOR = "#667085"
+_ACCENT_COLOR = "#1f6feb"
 # Label, color and line style of each method.
 _ERROR_SERIES = {
-    "cluster": ("cluster model", _ACCENT, "o-"),
+    "cluster": ("cluster model", _ACCENT_COLOR, "o-"),
     "served": ("with local correction", "#0f9d6b", ".-"),
 }
 _BASELINES = {
-    "persistence": ("persistence", _MUTED, "-."),
+    "persistence": ("persistence", _LABEL_COLOR, "-."),
     "global": ("one global model", "#d1495b", "--"),
     "local": ("local only", "#e08e0b", ":"),
 }
@@ -62,7 +64,7 @@ def draw_errors(
     overview, detail = figure.subplots(1, 2)
     for axes, title in ((overview, "All methods"), (detail, "Detail: trained models")):
         _style_axes(axes, "round", "normalized MAE")
-        axes.set_title(title, loc="left", color=_MUTED, fontsize=10)
+        axes.set_title(title, loc="left", color=_LABEL_COLOR, fontsize=10)
         for name, (label, color, style) in _BASELINES.items():
             if axes is overview or name != "persistence":
                 axes.axhline(baselines[name], color=color, linestyle=style, label=label)
@@ -91,7 +93,7 @@ def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
         for version in versions[1:][-1:]:
             _label_version(axes, version.version, (seconds[-1], row), 7)
     for number, (event_seconds, _) in enumerate(observer.annotations[:MAX_MARKED_EVENTS], 1):
-        axes.axvline(event_seconds, color=_INK, linestyle=":", linewidth=1)
+        axes.axvline(event_seconds, color=_TEXT_COLOR, linestyle=":", linewidth=1)
         axes.annotate(
             str(number),
             (event_seconds, 1),
@@ -101,7 +103,7 @@ def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
             ha="center",
             color="white",
             fontsize=8,
-            bbox={"boxstyle": "circle", "color": _INK},
+            bbox={"boxstyle": "circle", "color": _TEXT_COLOR},
         )
     axes.set_yticks(range(len(colors)), list(colors), parse_math=False)
     axes.set(xlim=(0, 1.05 * observer.elapsed_seconds), ylim=(len(colors) - 0.4, -0.6))
@@ -112,8 +114,10 @@ def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
 def draw_traffic(bytes_per_round: NDArray[np.floating]) -> str:
     figure, axes = _create_axes(10.5, 3.0, "kB sent per round", "devices")
     kilobytes = bytes_per_round / 1000
-    axes.hist(kilobytes, bins=60, color=_ACCENT, log=True, rwidth=0.88)
-    axes.axvline(float(kilobytes.mean()), color=_INK, linestyle="--", linewidth=1.2, label="mean")
+    axes.hist(kilobytes, bins=60, color=_ACCENT_COLOR, log=True, rwidth=0.88)
+    axes.axvline(
+        float(kilobytes.mean()), color=_TEXT_COLOR, linestyle="--", linewidth=1.2, label="mean"
+    )
     axes.yaxis.set_major_formatter("{x:,g}")
     axes.set_xlim(left=0)
     axes.legend(frameon=False)
@@ -128,7 +132,7 @@ def _label_version(axes: Axes, version: int, point: tuple[float, float], offset:
         textcoords="offset points",
         ha="left" if offset > 0 else "right",
         va="center",
-        color=_MUTED,
+        color=_LABEL_COLOR,
         fontsize=8,
     )
 
@@ -141,11 +145,11 @@ def _create_axes(width: float, height: float, x_label: str, y_label: str) -> tup
 
 
 def _style_axes(axes: Axes, x_label: str, y_label: str) -> None:
-    axes.set_xlabel(x_label, color=_MUTED)
-    axes.set_ylabel(y_label, color=_MUTED)
+    axes.set_xlabel(x_label, color=_LABEL_COLOR)
+    axes.set_ylabel(y_label, color=_LABEL_COLOR)
     axes.spines[["top", "right"]].set_visible(False)
     axes.spines[["left", "bottom"]].set_color(UNASSIGNED_COLOR)
-    axes.tick_params(which="both", color=UNASSIGNED_COLOR, labelcolor=_MUTED)
+    axes.tick_params(which="both", color=UNASSIGNED_COLOR, labelcolor=_LABEL_COLOR)
     axes.grid(color="#eceef2")
     axes.set_axisbelow(True)
 

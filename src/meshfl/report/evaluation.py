@@ -72,8 +72,6 @@ class Reference:
 
     error: float
     error_by_group: dict[str, float]
-    # "model" and "ridge" of each group.
-    candidates_by_group: dict[str, dict[str, float]]
     device_errors: DeviceErrors
     sample: DeviceSample
 
@@ -177,7 +175,7 @@ def compute_reference(
     """Train and evaluate the reference on the sample that evaluate_models uses."""
     sample = sample_devices(fleet, max_devices)
     best_errors: DeviceErrors = {}
-    candidates = {}
+    error_by_group = {}
     tasks = (
         delayed(evaluate_central_models)(settings, list(load_batches(fleet, settings, rows)))
         for rows in sample.groups.values()
@@ -188,11 +186,10 @@ def compute_reference(
         )
     for (name, rows), errors in zip(sample.groups.items(), results, strict=True):
         if means := sample.average_methods(errors, rows):
-            candidates[name] = means
+            error_by_group[name] = min(means.values())
             best_errors |= errors[min(means, key=means.__getitem__)]
-    error_by_group = {name: min(means.values()) for name, means in candidates.items()}
     error = sample.average_errors(best_errors, sample.weights)
-    return Reference(error, error_by_group, candidates, best_errors, sample)
+    return Reference(error, error_by_group, best_errors, sample)
 
 
 def _create_workers(reading_count: int, horizon: int) -> Parallel:

@@ -70,7 +70,6 @@ class RunObserver:
         self.skipped_epoch_count = 0
         self.heads: tuple[history.HeadSummary, ...] = ()
         self.proposer_node: str | None = None
-        self.proposer_device: int | None = None
         # When the last node had loaded its readings and first started its devices.
         self.startup_seconds: float | None = None
         self.bootstrap_seconds: float | None = None
@@ -255,7 +254,7 @@ class RunObserver:
         self.epoch, self.heads, self.epoch_seconds = event.epoch, proposal.heads, seconds
         if entry.node != self.proposer_node:
             self.annotations.append((seconds, f"{entry.node}: hosts the elected proposer"))
-        self.proposer_node, self.proposer_device = entry.node, entry.devices[0]
+        self.proposer_node = entry.node
         self._roster_size = sum(end - start for start, end in proposal.roster)
         if self.bootstrap_seconds is None and self.heads:
             self.bootstrap_seconds = seconds

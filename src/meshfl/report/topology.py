@@ -40,7 +40,7 @@ class ObservedTopology:
         is_up = is_row_running[sources] & is_row_running[targets]
         if self.is_link_cut is not None:
             is_up &= ~self.is_link_cut(self.row_indexes[sources], self.row_indexes[targets])
-        components = label_components(sources, targets, is_up, len(is_named))
+        components = _label_components_in_two_passes(sources, targets, is_up, len(is_named))
         largest = np.bincount(components[is_row_running], minlength=1).argmax()
         is_isolated = np.zeros_like(is_running)
         is_isolated[self.row_indexes[is_named & is_row_running & (components != largest)]] = True
@@ -53,7 +53,9 @@ class ObservedTopology:
         return is_isolated
 
 
-def label_components(sources: Indexes, targets: Indexes, is_up: Mask, row_count: int) -> Indexes:
+def _label_components_in_two_passes(
+    sources: Indexes, targets: Indexes, is_up: Mask, row_count: int
+) -> Indexes:
     """Connect a sample of the links first, then only the links between the resulting components."""
     from scipy.sparse import coo_array, csgraph
 

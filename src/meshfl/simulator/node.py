@@ -26,7 +26,7 @@ from meshfl.simulator.connections import Connections
 from meshfl.simulator.disk import Disk, DiskImage
 from meshfl.simulator.events import Enroll, Envelope, Event, Frame, SetBlockedPeers, WriteDone
 from meshfl.simulator.plan import SimulationPlan
-from meshfl.simulator.process import NodeProcess
+from meshfl.simulator.process import SimulatedProcess
 
 # On radio each device reports these at its own time. One entry per window, stamped up to one hop
 # latency late, keeps the controller's serial work small.
@@ -57,7 +57,7 @@ class SimulatedNode:
         # The time of the next event or slice.
         self.next_time = math.inf
         self.disk = Disk()
-        self.process: NodeProcess | None = None
+        self.process: SimulatedProcess | None = None
         self._plan, self._entries, self._outbox, self._capture = plan, entries, outbox, capture
         self._recorder = Recorder(self._append_entry)
         self._time = 0.0
@@ -144,7 +144,7 @@ class SimulatedNode:
         self._boot_count += 1
         for peer in self._connections.peers.values():
             peer.connection_id = None
-        self.process = NodeProcess(
+        self.process = SimulatedProcess(
             partial(self._create_host, self._random.getrandbits(64)),
             self._data,
             self.disk.store,

@@ -27,7 +27,7 @@ MAX_CLOCK_OFFSET_SECONDS = 10_000.0
 TIMER_SLACK_SECONDS = 1e-6
 
 
-class NodeProcess:
+class SimulatedProcess:
     """Arguments named `time` are virtual time. `now` is the host's own clock."""
 
     def __init__(
