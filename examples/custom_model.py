@@ -6,9 +6,10 @@ PYTHONPATH=examples meshfl simulate fleet --model custom_model:TrendModel --roun
 
 import numpy as np
 
+from meshfl.learning.arrays import Floats, stack_lags
 from meshfl.learning.codec import Parameters
 from meshfl.learning.model import ForecastModel
-from meshfl.learning.window import Floats, LoadWindow, stack_lags
+from meshfl.learning.window import LoadWindow
 
 LAG_COUNT = 12
 LOCAL_STEP_COUNT = 10

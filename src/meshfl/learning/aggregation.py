@@ -6,9 +6,9 @@ from functools import lru_cache
 import numpy as np
 
 from meshfl.learning import codec
+from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters, decode_update, encode_sum
 from meshfl.learning.model import FederatedModel, flatten_parameters, interpolate_parameters
-from meshfl.learning.window import Floats
 
 # Shares of the donor in the two blends: the nearest donor, and the mean of all donors.
 NEAREST_DONOR_FRACTION = 0.5

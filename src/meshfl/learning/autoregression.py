@@ -7,7 +7,8 @@ from functools import lru_cache
 
 import numpy as np
 
-from meshfl.learning.window import Floats, split_devices, stack_lags, stack_leads
+from meshfl.learning.arrays import Floats, stack_lags, stack_leads
+from meshfl.learning.window import split_devices
 
 ORDER = 24
 _TAPER_KNOT_STEPS = 256

@@ -15,10 +15,11 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.arrays import Floats, sum_steps
 from meshfl.learning.autoregression import ORDER
 from meshfl.learning.regression import solve_nonnegative
 from meshfl.learning.segment import Layout, Segment
-from meshfl.learning.window import Floats, LoadWindow, draw_private_noise, sum_steps
+from meshfl.learning.window import LoadWindow, draw_private_noise
 
 DAY_TYPE_COUNT = 2
 BLEND_SIZE = 5

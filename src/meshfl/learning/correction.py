@@ -7,10 +7,11 @@ scales it down, to zero if it does not help.
 import numpy as np
 
 from meshfl.learning import regression
+from meshfl.learning.arrays import Floats, compute_moving_mean, stack_lags, stack_shifts
 from meshfl.learning.baseline import SIMILAR_DAY_TERMS, compute_baseline_terms
 from meshfl.learning.features import group_blocks
 from meshfl.learning.segment import select_whole_window
-from meshfl.learning.window import Floats, LoadWindow, compute_moving_mean, stack_lags, stack_shifts
+from meshfl.learning.window import LoadWindow
 
 NEWTON_STEP_COUNT = 2
 # The ridge penalty, as a number of origins at which the cluster model had no error.

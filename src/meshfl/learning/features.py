@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from meshfl.learning.arrays import Floats, stack_lags
 from meshfl.learning.segment import Segment
-from meshfl.learning.window import Floats, stack_lags
 
 # Leads are forecast in blocks of this size. The leads of a block share one feature vector.
 BLOCK_SIZE = 4

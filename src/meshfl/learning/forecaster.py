@@ -6,6 +6,7 @@ import numpy as np
 
 from meshfl.data.series import SeriesBatch
 from meshfl.learning import correction
+from meshfl.learning.arrays import Floats, stack_lags
 from meshfl.learning.codec import Parameters
 from meshfl.learning.linear import LinearModel
 from meshfl.learning.model import ForecastModel
@@ -13,11 +14,9 @@ from meshfl.learning.training import has_enough_history
 from meshfl.learning.window import (
     MAX_SCALED_LOAD,
     WINDOW_STEPS,
-    Floats,
     LoadWindow,
     build_window,
     slice_batch,
-    stack_lags,
 )
 from meshfl.protocol.settings import FleetSettings
 

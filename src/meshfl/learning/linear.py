@@ -14,6 +14,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshfl.learning import autoregression, baseline, regression
+from meshfl.learning.arrays import Floats, sum_steps
 from meshfl.learning.baseline import BLEND_SIZE, DAY_TYPE_COUNT, BaselineTerms
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.codec import Parameters
@@ -21,7 +22,7 @@ from meshfl.learning.features import FeatureBuilder, create_default_weights, gro
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.regression import clip_rows, pack_statistics, solve_step, unpack_statistics
 from meshfl.learning.segment import Segment, draw_segment, select_whole_window
-from meshfl.learning.window import Floats, LoadSeries, LoadWindow, sum_steps
+from meshfl.learning.window import LoadSeries, LoadWindow
 from meshfl.protocol.settings import FleetSettings
 
 # Profile statistics change once a day, so only rounds 1, 17, 33 and so on carry them.

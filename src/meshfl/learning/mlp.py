@@ -5,19 +5,13 @@ from collections.abc import Iterator
 import numpy as np
 
 from meshfl.learning import network
+from meshfl.learning.arrays import Floats, compute_moving_mean, stack_lags, stack_shifts
 from meshfl.learning.baseline import compute_baseline_terms
 from meshfl.learning.codec import Parameters
 from meshfl.learning.model import ForecastModel, flatten_parameters
 from meshfl.learning.optimizers import get_configured_optimizer
 from meshfl.learning.segment import select_whole_window
-from meshfl.learning.window import (
-    Floats,
-    LoadWindow,
-    compute_moving_mean,
-    draw_private_noise,
-    stack_lags,
-    stack_shifts,
-)
+from meshfl.learning.window import LoadWindow, draw_private_noise
 from meshfl.protocol.settings import FleetSettings
 
 UNIT_COUNT = 16

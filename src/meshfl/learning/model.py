@@ -4,8 +4,9 @@ from abc import ABC, abstractmethod
 
 import numpy as np
 
+from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
-from meshfl.learning.window import Floats, LoadWindow
+from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 
 

@@ -10,10 +10,10 @@ from functools import lru_cache
 
 import numpy as np
 
+from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 from meshfl.learning.model import flatten_parameters, unflatten_parameters
 from meshfl.learning.optimizers import Optimizer
-from meshfl.learning.window import Floats
 
 
 def compute_outputs(parameters: Parameters, inputs: Floats) -> Floats:

@@ -7,7 +7,7 @@ from typing import Protocol
 import numpy as np
 
 from meshfl.errors import InputError
-from meshfl.learning.window import Floats
+from meshfl.learning.arrays import Floats
 
 OPTIMIZER_VARIABLE = "MESHFL_OPTIMIZER"
 

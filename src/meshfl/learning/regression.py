@@ -5,7 +5,8 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.window import Floats, split_devices, sum_steps
+from meshfl.learning.arrays import Floats, sum_steps
+from meshfl.learning.window import split_devices
 
 # The loss is quadratic for errors under this fraction of the device's mean absolute error.
 SMOOTHING_FRACTION = 0.2

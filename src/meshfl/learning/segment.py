@@ -10,17 +10,16 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.autoregression import ORDER
 from meshfl.learning.calendar import Calendar
 from meshfl.learning.window import (
     SECRET_WEIGHT_RANGE,
-    Floats,
     LoadSeries,
     LoadWindow,
     draw_private_noise,
     find_gaps,
     find_validation_origins,
-    stack_shifts,
 )
 
 # A cluster gets at least as many origins as this many whole windows have.

@@ -2,15 +2,18 @@
 
 import hashlib
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.data.series import SeriesBatch
+from meshfl.learning.arrays import (
+    Floats,
+    stack_leads,
+    sum_steps,
+)
 from meshfl.learning.calendar import Calendar, build_calendar
-
-Floats = NDArray[np.float32]
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688
@@ -182,16 +185,6 @@ def _compute_scales(loads: Floats, reading_counts: Floats) -> Floats:
     return np.asarray(np.maximum(scales, MIN_SCALE_KW), np.float32)
 
 
-def sum_steps(series: Floats) -> Floats:
-    """Sum over the last axis. A dot product is faster than `ndarray.sum`."""
-    return np.asarray(np.vecdot(series, _get_ones(series.shape[-1])))
-
-
-@lru_cache(maxsize=64)
-def _get_ones(count: int) -> Floats:
-    return np.ones(count, np.float32)
-
-
 def slice_batch(batch: SeriesBatch, rows: slice, start: int, stop: int) -> SeriesBatch:
     """Return the columns from `start` (at least 0) to `stop` of some rows, without a copy."""
     start = max(start, 0)
@@ -203,33 +196,6 @@ def split_devices(device_count: int, step_count: int) -> list[slice]:
     """Return groups of devices whose feature matrices fit the processor's cache together."""
     size = max(WINDOW_STEPS // max(step_count, 1), 1)
     return [slice(start, start + size) for start in range(0, device_count, size)]
-
-
-def stack_shifts(series: Floats, shift_count: int) -> Floats:
-    """Return a view with view[..., k, t] = series[..., t + k] for k < shift_count."""
-    series = np.ascontiguousarray(series)
-    shape = (*series.shape[:-1], shift_count, series.shape[-1] - shift_count + 1)
-    return np.ndarray(shape, series.dtype, series.data, 0, (*series.strides, series.itemsize))
-
-
-def stack_leads(series: Floats, lead_count: int) -> Floats:
-    """Return [device, k, t] = series[device, t + 1 + k], or 0 beyond the end."""
-    padding = np.zeros((len(series), lead_count), np.float32)
-    return stack_shifts(np.concatenate([series[:, 1:], padding], axis=1), lead_count)
-
-
-def stack_lags(series: Floats, lag_count: int) -> Floats:
-    """Return [device, k, t] = series[device, t - k], or the first value before the start."""
-    padding = series[:, :1].repeat(lag_count - 1, axis=1)
-    return stack_shifts(np.concatenate([padding, series], axis=1), lag_count)[:, ::-1]
-
-
-def compute_moving_mean(series: Floats, step_count: int) -> Floats:
-    """Return the mean of the last `step_count` values at each step, or of all if fewer."""
-    sums = series.cumsum(axis=1)
-    sums[:, step_count:] = sums[:, step_count:] - sums[:, :-step_count]
-    sums /= np.minimum(np.arange(1, series.shape[1] + 1, dtype=np.float32), step_count)
-    return sums
 
 
 def draw_private_noise(secrets: NDArray[np.generic], count: int) -> Floats:

@@ -10,6 +10,7 @@ import numpy as np
 from meshfl.data.buffer import ReadingBuffer
 from meshfl.data.series import SeriesBatch
 from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import decode_update
 from meshfl.learning.forecaster import Forecaster, forecast_fallback_loads
 from meshfl.learning.model import ForecastModel
@@ -21,7 +22,7 @@ from meshfl.learning.training import (
     retain_heap,
     split_training_windows,
 )
-from meshfl.learning.window import WINDOW_STEPS, Floats, LoadWindow, find_readings, slice_batch
+from meshfl.learning.window import WINDOW_STEPS, LoadWindow, find_readings, slice_batch
 from meshfl.protocol.settings import FleetSettings
 
 # A correction is fitted at the first forecast with a model, and again after this many steps.

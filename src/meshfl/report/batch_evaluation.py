@@ -6,11 +6,11 @@ import pyarrow as pa
 
 from meshfl.errors import InputError
 from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.arrays import Floats
 from meshfl.learning.correction import apply_correction
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.registry import load_model
 from meshfl.learning.training import retain_heap
-from meshfl.learning.window import Floats
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.central import CentralModels
 from meshfl.report.held_out import DeviceErrors, HeldOutBatch

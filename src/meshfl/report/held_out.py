@@ -10,15 +10,14 @@ import numpy as np
 from meshfl.data.fleet import Fleet
 from meshfl.data.series import SeriesBatch
 from meshfl.errors import InputError
+from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.forecaster import convert_to_kilowatts
 from meshfl.learning.window import (
     WINDOW_STEPS,
-    Floats,
     LoadWindow,
     build_window,
     find_readings,
     slice_batch,
-    stack_shifts,
 )
 from meshfl.protocol.settings import FleetSettings
 

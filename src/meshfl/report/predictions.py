@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from meshfl.learning.window import Floats
+from meshfl.learning.arrays import Floats
 from meshfl.report.held_out import HeldOutBatch
 
 _ROW_GROUP_SIZE = 500_000

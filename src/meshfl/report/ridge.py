@@ -11,8 +11,9 @@ from functools import lru_cache
 
 import numpy as np
 
+from meshfl.learning.arrays import Floats, stack_lags, stack_shifts
 from meshfl.learning.calendar import Calendar
-from meshfl.learning.window import Floats, LoadWindow, stack_lags, stack_shifts
+from meshfl.learning.window import LoadWindow
 
 LAG_COUNT = 24
 HARMONIC_COUNT = 6
