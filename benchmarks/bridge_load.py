@@ -10,16 +10,14 @@ import sys
 import tempfile
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1]))
-
-import numpy as np
 from threadpoolctl import threadpool_limits
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from experiments.tree_model import RADIO_PROFILES, Mesh, RadioNetwork, TreeBuilder
 from experiments.unmerged_forwarding import find_bridges, format_bridge_load, simulate_rounds
 from meshfl.checker.verify import verify_entries
 from meshfl.data.synthetic import generate_fleet
-from meshfl.protocol.history import Traffic
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.progress import ProgressDisplay
 from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
@@ -50,10 +48,7 @@ def report_product(fleet, options, round_count):
     simulation = FleetSimulation(fleet, settings, options)
     with simulation, ProgressDisplay(simulation.observer, round_count) as display:
         simulation.run_rounds(round_count, lambda: display.refresh(simulation.time))
-    byte_counts = np.zeros(len(fleet.device_ids))
-    for entry in simulation.entries:
-        if isinstance(entry.event, Traffic):
-            byte_counts[entry.devices] += entry.event.byte_counts
+    byte_counts = simulation.observer.get_byte_counts()
     rounds, bridges = simulation.observer.rounds, find_bridges(simulation.plan.placement.rows)
     durations = (f"{done.elapsed_seconds - done.start_seconds:.0f} s" for done in rounds)
     queue_seconds = simulation.get_report_fields()["longest_radio_queue_seconds"]

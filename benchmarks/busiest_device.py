@@ -1,6 +1,6 @@
 """Bytes by message type of the busiest devices, in two steady epochs and two after a 60/40 cut.
 
-    python -m benchmarks.busiest_device --devices 4000 --scenario bridges --seed 1
+    python benchmarks/busiest_device.py --devices 4000 --scenario bridges --seed 1
 
 The run is simulated on wisun-150 with 5% churn per hour. An epoch runs from decision to decision.
 """
@@ -9,13 +9,15 @@ import argparse
 import sys
 import tempfile
 from collections import Counter, defaultdict
-from itertools import product
+from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.radio import EPOCH_TIMEOUT_SECONDS, MINORITY_SHARE, format_bytes
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.radio import EPOCH_TIMEOUT_SECONDS, build_minority_cut, format_bytes
 from meshfl.data.synthetic import SCENARIOS, generate_fleet
 from meshfl.faults.actions import SetCuts
 from meshfl.host.port import DevicePort
@@ -58,11 +60,7 @@ def run_schedule(simulation):
     run_epochs(simulation, 2 - simulation.observer.epoch)
     for round_number in (2, 3):
         report_epoch(simulation, f"Round {round_number}")
-    nodes = range(len(simulation.plan.placement.node_ranges))
-    boundary = round(MINORITY_SHARE * len(nodes))
-    minority, majority = nodes[:boundary], nodes[boundary:]
-    pairs = frozenset((*product(minority, majority), *product(majority, minority)))
-    simulation.apply_action(SetCuts(pairs))
+    simulation.apply_action(build_minority_cut(simulation))
     run_epochs(simulation, 2)
     simulation.apply_action(SetCuts(frozenset()))
     for round_number in (1, 2):

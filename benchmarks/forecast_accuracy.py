@@ -2,11 +2,11 @@
 
 Each FLEET is a fleet directory or the name of a generator scenario. Clusters are the true groups,
 or with --found-clusters the partition that the product computes from the signatures.
-Run it as `python -m benchmarks.forecast_accuracy`.
 """
 
 import argparse
 import shutil
+import sys
 import tempfile
 from collections import defaultdict
 from itertools import pairwise
@@ -17,6 +17,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from threadpoolctl import threadpool_limits
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.cluster_pipeline import build_tree, cluster_devices
 from meshfl.data.buffer import load_buffer

@@ -1,12 +1,15 @@
 """Time `meshfl status` and the dashboard page on a large fleet, whose nodes a mock server replaces.
 
-Run from the repository root: python -m benchmarks.observers FLEET --nodes 1000
+python benchmarks/observers.py FLEET --nodes 1000
 """
 
 import argparse
 import subprocess
 import sys
 import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from meshfl.data.fleet import open_fleet
 from tests.operations.dashboard_page import open_dashboard

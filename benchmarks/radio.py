@@ -8,6 +8,7 @@ import argparse
 import sys
 import tempfile
 import time
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -76,18 +77,24 @@ def format_bytes(byte_counts):
     return f"mean {mean:,.0f}, busiest {busiest:,.0f} ({busiest / mean:.1f} times the mean)"
 
 
+def build_minority_cut(simulation):
+    """Return the action that separates MINORITY_SHARE of the nodes from the others."""
+    nodes = range(len(simulation.plan.placement.node_ranges))
+    boundary = round(MINORITY_SHARE * len(nodes))
+    minority, majority = nodes[:boundary], nodes[boundary:]
+    return SetCuts(frozenset((*product(minority, majority), *product(majority, minority))))
+
+
 def measure_heal(simulation, refresh_display):
     """Cut the mesh, heal it at a decision, and describe the time up to each of the next two."""
-    observer, node_count = simulation.observer, len(simulation.plan.placement.node_ranges)
+    observer = simulation.observer
 
     def run_until(condition):
         timeout_seconds = CUT_EPOCH_COUNT * EPOCH_TIMEOUT_SECONDS
         if not simulation.run_until(lambda: refresh_display() or condition(), timeout_seconds):
             sys.exit(f"the fleet stalled in epoch {observer.epoch}")
 
-    boundary = round(MINORITY_SHARE * node_count)
-    pairs = [(first, second) for first in range(boundary) for second in range(boundary, node_count)]
-    simulation.apply_action(SetCuts(frozenset(pairs + [pair[::-1] for pair in pairs])))
+    simulation.apply_action(build_minority_cut(simulation))
     heal_epoch = observer.epoch + CUT_EPOCH_COUNT
     run_until(lambda: observer.epoch >= heal_epoch)
     take_byte_counts(simulation)

@@ -14,8 +14,10 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from node_probes import ForecastProbe, ResourceSampler
 
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.node_probes import ForecastProbe, ResourceSampler
 from meshfl.checker.verify import verify_histories
 from meshfl.cli.options import SettingsOptions, get_run_defaults
 from meshfl.data.synthetic import generate_fleet

@@ -1,10 +1,14 @@
 """Sequential against pipelined sums: one reply with all clusters' sums, or one reply per cluster.
 
-python -m experiments.pipelined_waves --devices 400000
-python -m experiments.pipelined_waves --devices 4000 --protocol
+python experiments/pipelined_waves.py --devices 400000
+python experiments/pipelined_waves.py --devices 4000 --protocol
 """
 
+import sys
 import tempfile
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import describe_rounds, format_bytes
 from experiments import tree_model

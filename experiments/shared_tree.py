@@ -1,11 +1,15 @@
 """One shared tree against a tree per cluster: the sums go up, then the models go down.
 
-python -m experiments.shared_tree --devices 400000
+python experiments/shared_tree.py --devices 400000
 """
 
 import math
+import sys
+from pathlib import Path
 
 import numpy as np
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import format_bytes
 from experiments import tree_model

@@ -1,12 +1,16 @@
 """A relay whose small subtrees cannot move also sheds large ones, except for the largest.
 
-    python -m experiments.shed_large_subtrees --scenario bridges --seed 1
+    python experiments/shed_large_subtrees.py --scenario bridges --seed 1
 
 It slows rounds and hardly lowers the busiest device's bytes (journal/busiest-device.md).
 """
 
+import sys
 from itertools import accumulate
+from pathlib import Path
 from unittest.mock import patch
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks import busiest_device
 from meshfl.mesh.waves import MAX_LOAD, MIN_CHILDREN, RECORD_LOAD, Waves

@@ -6,20 +6,25 @@ IFCA and DFCA are given the true number of groups, and start from models of sing
 """
 
 import argparse
+import sys
+from pathlib import Path
 
 import numpy as np
 from scipy.sparse.csgraph import shortest_path
 from sklearn.metrics import adjusted_rand_score
 from threadpoolctl import threadpool_limits
 
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
 from benchmarks.cluster_pipeline import build_adjacency
 from benchmarks.forecast_accuracy import find_clusters, load_workload, train_round
 from meshfl.data.fleet import open_fleet
 from meshfl.learning.codec import decode_update
 from meshfl.report.evaluation import evaluate_models
+from meshfl.simulator.profiles import LINK_PROFILES
 
-HOP_SECONDS = 0.065
-BYTES_PER_SECOND = 150_000 / 8
+HOP_SECONDS = LINK_PROFILES["wisun-150"].hop_seconds
+BYTES_PER_SECOND = LINK_PROFILES["wisun-150"].radio.bits_per_second / 8
 
 
 class Experiment:

@@ -1,13 +1,17 @@
 """The simple design: relays forward every update to the aggregator without merging.
 
-    python -m experiments.unmerged_forwarding --devices 400000
+    python experiments/unmerged_forwarding.py --devices 400000
 
 The command computes one round's load. benchmarks/bridge_load.py simulates the queues.
 """
 
+import sys
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import format_bytes
 from experiments import tree_model

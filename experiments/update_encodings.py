@@ -4,10 +4,14 @@ With error feedback, a device adds its rounding error of one round to its messag
 """
 
 import argparse
+import sys
 import timeit
 from functools import partial
+from pathlib import Path
 
 import numpy as np
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import list_served, load_workload
 from meshfl.data.fleet import open_fleet

@@ -1,12 +1,16 @@
 """Vote sets against exactly-once counts: a schedule that breaks counts, then the cost of a wave.
 
-python -m experiments.vote_sets --devices 400000
+python experiments/vote_sets.py --devices 400000
 """
 
+import sys
 from collections import defaultdict
+from pathlib import Path
 
 import numpy as np
 from pyroaring import BitMap
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import format_bytes
 from experiments import tree_model

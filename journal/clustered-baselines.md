@@ -2,7 +2,7 @@
 
 **Problem.** Is a signature bootstrap better than letting devices choose a model by its loss?
 
-`python -m experiments.training_variants FLEET --model M` runs each algorithm for 8 rounds on the
+`python experiments/training_variants.py FLEET --model M` runs each algorithm for 8 rounds on the
 product's kernels, on `meshfl generate FLEET --devices 1000 --seed 7`. IFCA and DFCA are told that
 there are 8 groups, and start from models of 8 random devices, without restarts. DFCA sends its
 model to 4 neighbors, which average it pairwise with their copy. Error and ARI are measured, one seed.

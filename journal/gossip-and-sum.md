@@ -18,8 +18,8 @@ Simulated with `meshfl simulate FLEET --link-profile wisun-150 --rounds 8 --set 
 | | 1 | 0.07785 to 0.07805 | 8.4 | 21.3 to 21.4 |
 | | 3 | 0.07786 to 0.07804 | 9.9 | 21.6 to 21.7 |
 
-Gossip alone cannot run in the product, since it forks the model. `python -m
-experiments.training_variants FLEET --model M` runs it in lockstep. Error is measured, one seed;
+Gossip alone cannot run in the product, since it forks the model. `python
+experiments/training_variants.py FLEET --model M` runs it in lockstep. Error is measured, one seed;
 bytes and radio time are computed for models and updates only, without consensus or relaying for
 other clusters.
 

@@ -6,7 +6,7 @@ forwarded whole, it pays that at each of over 200 hops.
 - **Sequential:** a relay waits for all children, then sends one reply with all sums.
 - **Pipelined:** it sends each cluster's sum as soon as that sum is complete.
 
-`python -m experiments.pipelined_waves`: sums only, 400,000 devices, simulated on a static tree.
+`python experiments/pipelined_waves.py`: sums only, 400,000 devices, simulated on a static tree.
 
 | Design | wisun-150 | wisun-50 | Mean bytes | Busiest |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 **Problem.** A parent sees a leaf's update unmerged, in consecutive rounds that are one reading
 apart. The difference of two sums of products is the newest reading's own term.
 
-`python -m experiments.reconstruct_readings FLEET [--unprotected]` trains ridge and boosted-tree
+`python experiments/reconstruct_readings.py FLEET [--unprotected]` trains ridge and boosted-tree
 decoders on half of the 537 Swiss households and scores the other half. Figures are measured R² of
 scaled readings, beyond the fleet's mean at that time. The differenced rounds are the 24 after
 midnight, with one fixed model. Signatures are decoded by ridge only.

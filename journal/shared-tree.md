@@ -3,7 +3,7 @@
 **Problem.** A cluster's members are scattered, so non-members relay its sums and models. On one
 tree, the same relays carry every cluster.
 
-`python -m experiments.shared_tree` sends one round's sums up (1,360 bytes each) and its models down
+`python experiments/shared_tree.py` sends one round's sums up (1,360 bytes each) and its models down
 (745 bytes). All figures are simulated on static trees with the wisun-150 radio model: 8 clusters, one
 seed, no churn, computation, gossip or consensus. The load limit uses the constants of the product's
 child shedding, but picks parents centrally. Cluster trees share one load counter per relay.
@@ -50,4 +50,4 @@ simulated. The simple design forwards each update unmerged on a static tree, and
 
 The product's figure averages rounds 1 to 3, whose mean is above that of a steady round. At 400,000
 devices, unmerged bridges send up to 307 times the mean, which is at least 4,134 s of airtime per round
-(computed, `python -m experiments.unmerged_forwarding`).
+(computed, `python experiments/unmerged_forwarding.py`).

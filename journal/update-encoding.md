@@ -3,7 +3,7 @@
 **Problem.** A sum passes up to 400 hops, and each hop adds a small update to a large sum and
 encodes it again. Fewer bits save radio time, and lose the small contributions.
 
-`python -m experiments.update_encodings FLEET` sums each group of
+`python experiments/update_encodings.py FLEET` sums each group of
 `meshfl generate FLEET --devices 1000 --seed 7` along a chain of all its members. Error is measured,
 one seed. Radio time is computed for one sum over 200 hops of 65 ms at 150 kbit/s.
 

@@ -3,7 +3,7 @@
 **Problem.** The root must know that a majority of 400,000 voters answered. A count has constant size,
 but is correct only if no vote is added twice. A set merges by union, but grows toward the root.
 
-`python -m experiments.vote_sets` runs both comparisons.
+`python experiments/vote_sets.py` runs both comparisons.
 
 ## A false quorum from counts
 

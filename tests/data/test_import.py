@@ -3,12 +3,11 @@ from datetime import datetime
 import pyarrow.parquet as parquet
 import pytest
 from numpy.testing import assert_array_equal
-from typer.testing import CliRunner
 
-from meshfl.cli.main import build_application
 from meshfl.data.fleet import open_fleet
 from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import InputError
+from tests.support.commands import run_command
 
 HEADER = "device_id,timestamp,load_kw\n"
 UTC = "--time-zone UTC"
@@ -16,10 +15,7 @@ ZURICH = "--time-zone Europe/Zurich"
 
 
 def run_import(*arguments):
-    command = ["import", *map(str, arguments)]
-    return (
-        CliRunner().invoke(build_application(("import",)), command, catch_exceptions=False).output
-    )
+    return run_command("import", *arguments).output
 
 
 def build_rows(device_id, start, interval_minutes, loads):
