@@ -15,8 +15,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from peer_workload import PeerWorkload
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
+from benchmarks.peer_workload import PeerWorkload
 from meshfl.checker.verify import verify_histories
 from meshfl.cli.options import SettingsOptions
 from meshfl.data.synthetic import generate_fleet
