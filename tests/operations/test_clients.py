@@ -18,9 +18,8 @@ import pytest
 from meshfl.api import InputError, MeshflError, NodeClient, NodeError
 from meshfl.runtime.api import NodeApi
 from meshfl.runtime.config import read_config
-from tests.operations.helpers import kill_nodes, run_json
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes
-from tests.support.commands import run_command
+from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -71,7 +70,7 @@ def test_clients_tolerate_a_dead_and_a_paused_node(create_fleet):
     fleet = create_fleet(30, 3)
     fleet.start_all()
     live_device, dead_device = fleet.get_device_id(0), fleet.get_device_id(1)
-    kill_nodes(fleet, 1)
+    fleet.kill_nodes(1)
     fleet.processes[2].send_signal(signal.SIGSTOP)
     reason = re.compile(r"10 .*present.* 16 required")
     wait_until(
@@ -85,7 +84,7 @@ def test_clients_tolerate_a_dead_and_a_paused_node(create_fleet):
     assert run_json("forecast", live_device, *options)["source"] == "cluster"
     with pytest.raises(MeshflError, match="2 of 3 nodes are unreachable"):
         run_command("forecast", dead_device, *options)
-    kill_nodes(fleet, 0, 2)
+    fleet.kill_nodes(0, 2)
     with pytest.raises(MeshflError, match="0 of 3 nodes responded"):
         run_command("status", *options)
 

@@ -10,7 +10,6 @@ from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.support.select import Select
 
 from tests.operations.dashboard_page import count_pixels, get_text, open_dashboard
-from tests.operations.helpers import kill_nodes
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes
 from tests.support.browser import start_browser
 from tests.support.waiting import wait_until
@@ -34,12 +33,12 @@ def test_page_follows_a_real_fleet_into_a_pause(browser, create_fleet):
         script = "return performance.getEntriesByType('resource').map((entry) => entry.name)"
         assert all(url.startswith(browser.current_url) for url in browser.execute_script(script))
 
-        kill_nodes(fleet, 1, 2)
+        fleet.kill_nodes(1, 2)
         wait_until(lambda: "16 required" in get_text(browser, "waiting"))
         wait_until(lambda: count_pixels(browser, PROBLEM_COLOR))
         assert count_pixels(browser, UNREACHABLE_COLOR)
         assert "unreachable (20)" in get_text(browser, "legend")
-        kill_nodes(fleet, 0)
+        fleet.kill_nodes(0)
         wait_until(lambda: "No node responds" in get_text(browser, "alert"))
         process.terminate()
         wait_until(lambda: "outdated" in get_text(browser, "alert"))

@@ -16,8 +16,8 @@ from meshfl.client.results import encode_results, read_results
 from meshfl.protocol.history import Persist, Serve, Traffic
 from meshfl.protocol.settings import FleetSettings
 from meshfl.runtime.store import SqliteStore
-from tests.operations.helpers import kill_nodes, read_tree, run_json
-from tests.support.commands import run_command
+from tests.support.commands import run_command, run_json
+from tests.support.directories import read_tree
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 
@@ -36,7 +36,7 @@ def fleet(tmp_path_factory):
             for device in fleet.get_client(node).list_devices()
         }
         fleet.saved_versions = client.list_versions()
-        kill_nodes(fleet, *NODES)
+        fleet.kill_nodes(*NODES)
     return fleet
 
 

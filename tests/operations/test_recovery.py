@@ -13,8 +13,8 @@ from meshfl.runtime.data_directory import Identity, open_directory
 from meshfl.runtime.export import open_snapshot
 from meshfl.runtime.recovery import compute_first_epoch
 from meshfl.runtime.store import SqliteStore
-from tests.operations.helpers import kill_nodes, read_tree, run_json
-from tests.support.commands import run_command
+from tests.support.commands import run_command, run_json
+from tests.support.directories import read_tree
 from tests.support.running_fleet import post_next_reading
 from tests.support.waiting import wait_until
 
@@ -35,7 +35,7 @@ def read_values(data_directory):
 def stopped_fleet(create_fleet):
     fleet = create_fleet(30, 3)
     fleet.start_all()
-    kill_nodes(fleet, 0, 1, 2)
+    fleet.kill_nodes(0, 1, 2)
     return fleet
 
 
@@ -46,11 +46,11 @@ def test_one_survivor_restarts_the_fleet_and_the_others_rejoin(create_fleet, tmp
     device_ids = [fleet.get_device_id(node) for node in range(3)]
     origins = list(map(post_next_reading, clients, device_ids))
     old_versions = wait_until(clients[0].list_versions)
-    kill_nodes(fleet, 0)
+    fleet.kill_nodes(0)
     # The lost nodes issue epochs that the survivor never sees.
     fleet.wait_for_new_version(1, 2)
     old_epoch = clients[1].get_fleet().epoch
-    kill_nodes(fleet, 1, 2)
+    fleet.kill_nodes(1, 2)
     old_node_directory = shutil.copytree(fleet.get_directory(2), tmp_path / "old-node")
     for node in (1, 2):
         shutil.rmtree(get_data_directory(fleet, node))
@@ -95,7 +95,7 @@ def test_one_survivor_restarts_the_fleet_and_the_others_rejoin(create_fleet, tmp
 def test_roster_omits_a_survivor_without_a_path_to_the_others(create_fleet):
     fleet = create_fleet(400, 6)
     fleet.start_all()
-    kill_nodes(fleet, *range(6))
+    fleet.kill_nodes(*range(6))
     first, second = next(
         (first, second)
         for first, second in itertools.combinations(range(6), 2)
@@ -198,7 +198,7 @@ def test_recovery_from_a_copy_of_the_state_store_alone_keeps_readings(create_fle
     fleet.start_all()
     device_id = fleet.get_device_id(0)
     origin = post_next_reading(fleet.get_client(0), device_id)
-    kill_nodes(fleet, 0)
+    fleet.kill_nodes(0)
     for path in get_data_directory(fleet, 0).glob("state.sqlite*"):
         shutil.move(path, tmp_path)
     run_json("recover", "--state", fleet.state, "--data-dir", tmp_path)
@@ -217,7 +217,7 @@ def test_roster_follows_enrollments_and_revocations(create_fleet):
     run_command("device", "enroll", "before", "--node", "node-0", *enrollment)
     for device_id in revoked_ids:
         run_command("device", "revoke", device_id, "--state", fleet.state)
-    kill_nodes(fleet, 0)
+    fleet.kill_nodes(0)
     assert run_json("recover", "--state", fleet.state)["roster_size"] == 8
     run_command("device", "enroll", "after", *enrollment)
     fleet.start_all()

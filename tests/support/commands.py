@@ -1,5 +1,6 @@
 """Runs meshfl commands, in the test's process or as a process group."""
 
+import json
 import os
 import signal
 import subprocess
@@ -16,6 +17,12 @@ def run_command(*arguments):
     """Run a command in this process."""
     application = build_application(arguments[:1])
     return CliRunner().invoke(application, list(map(str, arguments)), catch_exceptions=False)
+
+
+def run_json(*arguments):
+    result = run_command(*arguments, "--json")
+    assert result.exit_code == 0, result.output
+    return json.loads(result.stdout)
 
 
 class BackgroundCommand:

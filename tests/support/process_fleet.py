@@ -61,6 +61,12 @@ class ProcessFleet:
         self.processes[node].stdin.close()
         return self.processes[node].wait(TIMEOUT_SECONDS)
 
+    def kill_nodes(self, *nodes):
+        for node in nodes:
+            self.processes[node].kill()
+        for node in nodes:
+            self.wait_for_exit(node)
+
     def stop_node(self, node):
         self.processes[node].terminate()
         assert self.wait_for_exit(node) == 0
