@@ -49,6 +49,10 @@ class Replay:
         )
 
 
+def run_to_epoch(simulation, epoch):
+    simulation.run_rounds(None, should_stop=lambda: simulation.observer.epoch >= epoch)
+
+
 def replay_scenario(directory, scenario, device_count, *, seed=0, days_per_round=1):
     fleet = generate_fleet(directory, device_count, days=DAY_COUNT, seed=seed, scenario=scenario)
     settings = FleetSettings(
@@ -58,8 +62,9 @@ def replay_scenario(directory, scenario, device_count, *, seed=0, days_per_round
     clusters = {}
     options = SimulationOptions(seed)
     with FleetSimulation(fleet, settings, options, replay_steps=replay_steps) as simulation:
-        for round_number, day in enumerate(range(FIRST_DAY, DAY_COUNT + 1, days_per_round), 1):
-            simulation.run_rounds(round_number)
+        # The replay follows epochs. Rounds would not do, since a new cluster restarts at round 0.
+        for epoch, day in enumerate(range(FIRST_DAY, DAY_COUNT + 1, days_per_round), 2):
+            run_to_epoch(simulation, epoch)
             clusters[day] = [
                 None if status.state == "insufficient_history" else status.cluster_id
                 for _, status in sorted(simulation.get_statuses().items())

@@ -92,16 +92,18 @@ VARIANTS = {
         for threshold in (0.03, 0.1, 0.2, 0.3, 0.4)
     },
     "no distance condition": ("clustering.separation.MIN_DISTANCE", 1e-9),
-    "no uncertainty discount": ("clustering.separation.UNCERTAINTY_GAINS", {}),
+    "no uncertainty discount": ("clustering.separation.UNCERTAINTY_GAINS", 0),
+    "no sketch": ("clustering.separation.MIN_UNCERTAINTY_WEIGHT", 1),
+    "no defect tolerance": ("clustering.separation.DEFECT_TOLERANCES", 0),
     "no near-neighbor prior": ("clustering.separation.PRIOR_MEMBERS", 0),
     "no whitening": ("clustering.separation.np.linalg.solve", lambda _, offset: offset),
     "no supernode spread": ("clustering.separation.BLOCK_RANK", np.inf),
-    "gap ratio 1.8": ("clustering.separation.MIN_GAP_RATIO", 1.8),
-    "gap ratio 2.5": ("clustering.separation.MIN_GAP_RATIO", 2.5),
+    "gap ratio 2.1": ("clustering.separation.MIN_GAP_RATIO", 2.1),
+    "gap ratio 2.9": ("clustering.separation.MIN_GAP_RATIO", 2.9),
     "Ward cost": ("clustering.coarsening.SIZE_EXPONENT", 1),
     "32 supernodes": ("clustering.coarsening.CONTRACTED_SUPERNODES", 32),
-    "no defect removal": ("learning.signature._remove_defects", lambda *_: None),
-    "no weekly shrinkage": ("learning.signature._WEEKLY_SHRINKAGE", 0),
+    "no defect removal": ("learning.standardization._remove_defects", lambda *_: 0),
+    "no weekly shrinkage": ("learning.signature._shrink_effects", lambda effects, *_: effects),
 }
 
 
@@ -123,7 +125,7 @@ def run_fleet(seed):
     signatures, scores = compute_signatures(batch, seed), {}
     for name, (target, value) in VARIANTS.items():
         with patch(f"meshfl.{target}", value):
-            variant = compute_signatures(batch, seed) if "signature" in target else signatures
+            variant = compute_signatures(batch, seed) if "learning" in target else signatures
             scores[name] = score_clusters(labels, cluster_devices(tree, variant))
     forms = FORMS if len(set(labels)) > 1 else {}
     return scores, {name: measure_form(form, labels, batch) for name, form in forms.items()}

@@ -16,7 +16,6 @@ from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import QuantileTransformer
 from threadpoolctl import threadpool_limits
 
-from meshfl.clustering import encoding
 from meshfl.data.fleet import open_fleet
 from meshfl.learning import baseline
 from meshfl.learning.registry import load_model
@@ -54,7 +53,7 @@ def decode_targets(observations, targets, with_trees: bool = True) -> float:
 def decode_signatures(batch, window) -> float:
     signatures = compute_signatures(batch, 0)
     rows = [row for row, signature in enumerate(signatures) if signature]
-    observations = encoding.decode_signatures([signatures[row] for row in rows])
+    observations = np.array([np.frombuffer(signatures[row], np.int8)[1:] for row in rows], float)
     return decode_targets(observations[:, None], window.loads[rows, None], with_trees=False)
 
 

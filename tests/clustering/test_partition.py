@@ -6,7 +6,7 @@ import pytest
 
 from benchmarks.cluster_pipeline import assign_devices
 from meshfl.clustering.assignment import assign_cluster, measure_edges
-from meshfl.clustering.encoding import encode_signatures
+from meshfl.clustering.encoding import BLOCK_SIZES, UNCERTAINTY_INDEX, encode_signatures
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from tests.clustering.point_clouds import draw_groups, draw_points, summarize_fleet
 
@@ -58,6 +58,23 @@ def test_elongated_group_is_not_split(count):
     points = draw_points(count, 0, deviation=0.02)
     points[:, 1] += np.random.default_rng(0).uniform(-2, 2, count)
     assert get_counts(plan_fleet(encode_signatures(points))) == {"c1": count}
+
+
+@pytest.mark.parametrize(("sketch_offset", "cluster_count"), [(0, 2), (1.4, 1)])
+def test_only_unrelated_weather_explains_a_difference(sketch_offset, cluster_count):
+    points, sides = draw_points(400, 0, deviation=0.02), np.arange(400) % 2
+    points[:, 1] += 1.3 * sides
+    points[:, UNCERTAINTY_INDEX] = 0.8
+    signatures = encode_signatures(points, sketch_offset * sides[:, None])
+    assert len(get_counts(plan_fleet(signatures))) == cluster_count
+
+
+@pytest.mark.parametrize(("noisy_count", "cluster_count"), [(15, 1), (300, 2)])
+def test_a_few_noisy_sensors_do_not_form_a_cluster(noisy_count, cluster_count):
+    points = draw_points(1000, 0, deviation=0.02)
+    dynamics_index = sum(BLOCK_SIZES[name] for name in ("daily", "weekend", "weekday"))
+    points[:noisy_count, dynamics_index] += 1.2
+    assert len(get_counts(plan_fleet(encode_signatures(points)))) == cluster_count
 
 
 def test_heterogeneous_continuum_is_cut_once():

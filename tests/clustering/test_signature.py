@@ -52,6 +52,7 @@ def test_scale_does_not_change_the_signature(scale):
         (slice(None, None, 101), 1e6),
         (slice(None, None, 101), np.inf),
         (slice(None, None, 101), 0),
+        (STEPS % 301 < 2, 30),
         (slice(500, 800), 0),
         (slice(500, 800), 2.5),
     ],
@@ -79,6 +80,21 @@ def test_two_days_of_readings_are_required(step_seconds):
 def test_only_the_last_28_days_count():
     loads = [np.concatenate([draw_load(phase=phase), draw_load()]) for phase in (1, 2)]
     assert measure_distance(*loads) == 0
+
+
+@pytest.mark.parametrize("day_count", [7, 14, 25])
+def test_readings_before_a_lasting_change_are_ignored(day_count):
+    load = np.where(STEPS[::-1] < day_count * 96, draw_load(), draw_load(phase=2))
+    assert measure_distance(draw_load(), load) < 0.5
+
+
+def test_brief_change_keeps_the_earlier_readings():
+    load = np.where(STEPS[::-1] < 3 * 96, draw_load(), draw_load(phase=2))
+    assert measure_distance(draw_load(), load) > 2
+
+
+def test_rounding_barely_changes_the_signature():
+    assert measure_distance(draw_load(), np.round(draw_load() * 4) / 4) < 0.4
 
 
 def test_calendar_is_local():

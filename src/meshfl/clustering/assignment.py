@@ -11,8 +11,11 @@ import numpy as np
 from meshfl.clustering.encoding import RESOLUTION, decode_signatures
 from meshfl.clustering.partition import decode_partition
 
-# A device leaves its cluster only if that reduces its squared distance by more than this.
-MOVE_MARGIN = 0.7 * RESOLUTION**2
+# A device leaves its cluster only if its squared distance from that cluster exceeds MOVE_RATIO
+# times that from the nearest landmark, plus MOVE_MARGIN. The ratio keeps a device that fits no
+# landmark well in its cluster.
+MOVE_RATIO = 2.5
+MOVE_MARGIN = 0.25 * RESOLUTION**2
 
 
 def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> tuple[str, bool]:
@@ -23,14 +26,14 @@ def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> t
     """
     rule = decode_partition(partition)
     point = decode_signatures([signature])[0]
-    scores = rule.score_landmarks(point)
-    nearest = scores.argmin()
+    distances = rule.score_landmarks(point) + point.dot(point)
+    nearest = distances.argmin()
     cluster_id = rule.cluster_ids[rule.labels[nearest]]
     if current != cluster_id and current in rule.cluster_ids:
-        current_score = scores[rule.labels == rule.cluster_ids.index(current)].min()
-        if current_score - scores[nearest] <= MOVE_MARGIN:
+        current_distance = distances[rule.labels == rule.cluster_ids.index(current)].min()
+        if current_distance <= MOVE_RATIO * distances[nearest] + MOVE_MARGIN:
             cluster_id = current
-    return cluster_id, bool(scores[nearest] + point.dot(point) > rule.squared_radii[nearest])
+    return cluster_id, bool(distances[nearest] > rule.squared_radii[nearest])
 
 
 def measure_edges(

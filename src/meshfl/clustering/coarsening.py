@@ -1,7 +1,7 @@
 """In-network coarsening: each relay contracts the similarity graph of its subtree.
 
 Summaries are concatenated until they exceed MAX_SUPERNODES, then contracted to
-CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 24 devices.
+CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 22 devices.
 """
 
 from collections.abc import Sequence
@@ -11,8 +11,8 @@ import numpy as np
 
 from meshfl.clustering.encoding import (
     BLOCK_MEMBERSHIP,
-    DIMENSION,
     RADIUS_SCALE,
+    SIGNATURE_BYTES,
     SUMMARY_FORMAT_VERSION,
     SUMMARY_HEADER,
     SUPERNODE,
@@ -21,12 +21,12 @@ from meshfl.clustering.encoding import (
     check_signature,
 )
 
-MAX_SUPERNODES = 96
-CONTRACTED_SUPERNODES = 72
+MAX_SUPERNODES = 71
+CONTRACTED_SUPERNODES = 50
 # Ward's cost has exponent 1. A lower one spends fewer supernodes on a very large group.
 SIZE_EXPONENT = 0.5
 
-_SINGLETON_SUFFIX = np.array([(0, 1, 0)], SUPERNODE).tobytes()[DIMENSION:]
+_SINGLETON_SUFFIX = np.array([(0, 0, 1, 0)], SUPERNODE).tobytes()[SIGNATURE_BYTES - 1 :]
 _MAX_COUNT = 1 << 31
 # A pass contracts the cheaper half of the remaining edges, or this many. Costs are then updated.
 _MIN_PASS_EDGES = 8
@@ -43,12 +43,16 @@ class Supernodes:
     centroids: Floats
     # [supernode, block]: mean squared distance of the members from the centroid.
     spreads: Floats
+    # Mean of the members' sketches.
+    sketches: Floats
 
     def __len__(self) -> int:
         return len(self.counts)
 
     def select_rows(self, rows: Indexes) -> "Supernodes":
-        return Supernodes(self.counts[rows], self.centroids[rows], self.spreads[rows])
+        return Supernodes(
+            self.counts[rows], self.centroids[rows], self.spreads[rows], self.sketches[rows]
+        )
 
 
 def summarize_signature(signature: bytes) -> bytes:
@@ -100,46 +104,64 @@ def _decode_records(body: bytes, dtype: type[np.floating]) -> Supernodes:
     if not records["count"].all():
         raise ValueError("summary contains a supernode with count 0")
     radii = records["radii"].astype(dtype) / RADIUS_SCALE
-    return Supernodes(records["count"].astype(dtype), records["centroid"].astype(dtype), radii**2)
+    counts, centroids = records["count"].astype(dtype), records["centroid"].astype(dtype)
+    return Supernodes(counts, centroids, radii**2, records["sketch"].astype(dtype))
 
 
 def _contract_records(body: bytes) -> bytes:
     nodes = _decode_records(body, np.float32)
-    while (excess := len(nodes) - CONTRACTED_SUPERNODES) > 0:
-        edge_count = min(excess, max(excess // 2, _MIN_PASS_EDGES))
-        nodes = _combine_supernodes(nodes, _select_targets(nodes, edge_count))
+    nodes = _combine_supernodes(nodes, _plan_contraction(nodes.counts, nodes.centroids))
     records = np.empty(len(nodes), SUPERNODE)
     records["centroid"] = np.rint(nodes.centroids)
+    records["sketch"] = np.rint(nodes.sketches)
     records["count"] = np.minimum(nodes.counts, _MAX_COUNT)
-    records["radii"] = np.minimum(np.rint(np.sqrt(nodes.spreads) * RADIUS_SCALE), 0xFFFF)
+    records["radii"] = np.minimum(np.rint(np.sqrt(nodes.spreads) * RADIUS_SCALE), 0xFF)
     return records.tobytes()
 
 
-def _select_targets(nodes: Supernodes, edge_count: int) -> Indexes:
+def _plan_contraction(counts: Floats, centroids: Floats) -> Indexes:
+    """Return the row, below CONTRACTED_SUPERNODES, into which each supernode is contracted."""
+    targets = np.arange(len(counts))
+    while (excess := len(counts) - CONTRACTED_SUPERNODES) > 0:
+        edge_count = min(excess, max(excess // 2, _MIN_PASS_EDGES))
+        pass_targets = _select_targets(counts, centroids, edge_count)
+        counts, shares = _compute_shares(counts, pass_targets)
+        centroids, targets = shares @ centroids, pass_targets[targets]
+    return targets
+
+
+def _select_targets(counts: Floats, centroids: Floats, edge_count: int) -> Indexes:
     """Choose `edge_count` edges to contract. Return the resulting row of each supernode.
 
     Each supernode has one candidate edge, its cheapest to a larger supernode. These edges form a
     tree, in which a small supernode never connects two large ones.
     """
-    order = np.argsort(-nodes.counts, kind="stable")
-    centroids, inverse_sizes = nodes.centroids[order], nodes.counts[order] ** -SIZE_EXPONENT
+    size, order = len(counts), (-counts).argsort(kind="stable")
+    centroids, inverse_sizes = centroids[order], counts[order] ** -SIZE_EXPONENT
     costs = compute_squared_distances(centroids, centroids)
     costs /= inverse_sizes[:, None] + inverse_sizes
-    costs += _UPPER_TRIANGLE[: len(nodes), : len(nodes)]
-    nearest, parents = costs.argmin(axis=1), np.arange(len(nodes))
+    costs += _UPPER_TRIANGLE[:size, :size]
+    nearest, parents = costs.argmin(axis=1), np.arange(size)
     sources = costs[parents, nearest].argsort(kind="stable")[:edge_count]
     parents[sources] = nearest[sources]
-    new_rows = (parents == np.arange(len(nodes))).cumsum() - 1
+    new_rows = (parents == np.arange(size)).cumsum() - 1
     for _ in range(edge_count.bit_length()):
         parents = parents[parents]
     targets: Indexes = new_rows[parents][order.argsort()]
     return targets
 
 
+def _compute_shares(counts: Floats, targets: Indexes) -> tuple[Floats, Floats]:
+    """Return each target's count, and by [target, source] the share that a source contributes."""
+    totals = np.bincount(targets, counts).astype(np.float32)
+    shares = np.zeros((len(totals), len(counts)), np.float32)
+    shares[targets, np.arange(len(counts))] = counts / totals[targets]
+    return totals, shares
+
+
 def _combine_supernodes(nodes: Supernodes, targets: Indexes) -> Supernodes:
-    counts = np.bincount(targets, nodes.counts).astype(np.float32)
-    shares = np.zeros((len(counts), len(nodes)), np.float32)
-    shares[targets, np.arange(len(nodes))] = nodes.counts / counts[targets]
+    counts, shares = _compute_shares(nodes.counts, targets)
     centroids = shares @ nodes.centroids
     offsets = nodes.centroids - centroids[targets]
-    return Supernodes(counts, centroids, shares @ (nodes.spreads + offsets**2 @ BLOCK_MEMBERSHIP))
+    spreads = shares @ (nodes.spreads + offsets**2 @ BLOCK_MEMBERSHIP)
+    return Supernodes(counts, centroids, spreads, shares @ nodes.sketches)

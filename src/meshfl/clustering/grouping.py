@@ -77,10 +77,10 @@ class _Partitioner:
             # A continuum has no natural boundaries, so the previous ones stay.
             is_continuum, parts = True, []
             for label in np.unique(previous.labels):
-                groups = self._split_at_valleys(rows[previous.labels == label], HYSTERESIS)
-                parts += self._split_continuum(groups, MAX_RADIUS * HYSTERESIS)
+                groups = self._split_at_valleys(rows[previous.labels == label], HYSTERESIS**2)
+                parts += self._split_continuum(groups, HYSTERESIS)
         elif is_continuum:
-            parts = self._split_continuum(parts, MAX_RADIUS)
+            parts = self._split_continuum(parts, 1.0)
         elif previous:
             parts = self._split_at_valleys(rows, HYSTERESIS)
         parts = [part for part in parts if self._is_viable(part)] or [max(parts, key=_get_count)]
@@ -115,22 +115,24 @@ class _Partitioner:
 
         return split_rows(rows)
 
-    def _split_continuum(self, groups: list[Part], max_radius: float) -> list[Part]:
+    def _split_continuum(self, groups: list[Part], hysteresis: float) -> list[Part]:
         # The sparse tail of a continuum has valleys by chance, which differ from day to day.
         largest = max(groups, key=_get_count)
         joined = [group for group in groups if group is largest or group.count < MIN_SIDE_COUNT]
         groups = [self._join_parts(*joined), *(group for group in groups if group not in joined)]
-        return [part for group in groups for part in self._bisect_part(group, max_radius)]
+        return [part for group in groups for part in self._bisect_part(group, hysteresis)]
 
-    def _bisect_part(self, part: Part, max_radius: float) -> list[Part]:
-        if len(part.rows) == 1 or measure_radius(part) <= max_radius:
+    def _bisect_part(self, part: Part, hysteresis: float) -> list[Part]:
+        if len(part.rows) == 1 or measure_radius(part) <= MAX_RADIUS * hysteresis:
             return [part]
         cut = find_sweep_cut(build_mass_graph(self._nodes, part.spreads.sum()), part.rows)
         sides = self._build_part(cut.first), self._build_part(cut.second)
-        if min(map(_get_count, sides)) < max(MIN_SIDE_COUNT, MIN_SIDE_SHARE * self._device_count):
+        min_count = max(MIN_SIDE_COUNT, MIN_SIDE_SHARE * self._device_count)
+        # The sides' sizes vary far more from day to day than the radius does.
+        if min(map(_get_count, sides)) < min_count * hysteresis**5:
             return [part]
         self._record_cut(cut, "heterogeneous")
-        return [result for side in sides for result in self._bisect_part(side, max_radius)]
+        return [result for side in sides for result in self._bisect_part(side, hysteresis)]
 
     def _is_viable(self, part: Part) -> bool:
         is_constant = part.mean[UNCERTAINTY_INDEX] > MAX_UNCERTAINTY * RESOLUTION / 2

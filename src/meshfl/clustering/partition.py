@@ -14,11 +14,13 @@ from meshfl.clustering.grouping import MIN_MEMBER_COUNT, Grouping, find_groups
 
 __all__ = ["CutCertificate", "Partition", "decode_partition", "plan_partition", "rename_clusters"]
 
-PARTITION_FORMAT_VERSION = 1
+PARTITION_FORMAT_VERSION = 2
 # The previous partition stays while each cluster shares this fraction of its members with its
 # counterpart in a new one, and at most MAX_OUTLIER_SHARE of the fleet is far from all landmarks.
 MIN_AGREEMENT = 0.9
 MAX_OUTLIER_SHARE = 0.02
+# New landmarks move about a tenth of a continuum's devices, so fewer outliers do not justify them.
+MAX_CONTINUUM_OUTLIER_SHARE = 0.1
 
 
 class _PartitionRecord(Struct, frozen=True, array_like=True):
@@ -85,14 +87,25 @@ def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
     scores = old.score_landmarks(nodes.centroids)
     nearest = scores.argmin(axis=1)
     grouping = find_groups(nodes, Grouping(old.labels[nearest], record.is_continuum))
-    overlaps = np.zeros((len(old.cluster_ids), grouping.labels.max() + 1))
-    np.add.at(overlaps, (old.labels[nearest], grouping.labels), nodes.counts)
+    overlaps = _count_overlaps(nodes, old, nearest, grouping)
     distances = scores.min(axis=1) + np.vecdot(nodes.centroids, nodes.centroids)
     outlier_share = np.average(distances > old.squared_radii[nearest], weights=nodes.counts)
-    if outlier_share <= MAX_OUTLIER_SHARE and _is_nearly_diagonal(overlaps):
+    max_share = MAX_CONTINUUM_OUTLIER_SHARE if record.is_continuum else MAX_OUTLIER_SHARE
+    if outlier_share <= max_share and (
+        _is_nearly_diagonal(overlaps)
+        # Hysteresis changes the order of joins, which must not by itself replace a partition.
+        or _is_nearly_diagonal(_count_overlaps(nodes, old, nearest, find_groups(nodes, None)))
+    ):
         return None
     numbers = _inherit_numbers(overlaps, record.cluster_numbers)
     return _encode_partition(nodes, grouping, record.prefix, record.next_number, numbers)
+
+
+def _count_overlaps(nodes: Supernodes, old: Partition, nearest: Indexes, new: Grouping) -> Floats:
+    """Return member counts by [old cluster, new cluster], given each node's `nearest` landmark."""
+    overlaps = np.zeros((len(old.cluster_ids), new.labels.max() + 1))
+    np.add.at(overlaps, (old.labels[nearest], new.labels), nodes.counts)
+    return overlaps
 
 
 def _is_nearly_diagonal(overlaps: Floats) -> bool:

@@ -1,8 +1,8 @@
 """The stopping rule: whether two sets of supernodes are distinct groups or one continuum.
 
 Two conditions make groups distinct. The gap ratio, which is free of scale, requires a density
-valley between them. The distance, in units of RESOLUTION, requires a difference that matters to
-a model and exceeds what local weather explains. journal/stopping-rule.md has the measurements.
+valley between them. The distance requires a difference that matters to a model and exceeds what
+weather, short histories and faulty sensors explain. journal/stopping-rule.md has the measurements.
 """
 
 from dataclasses import dataclass
@@ -12,7 +12,6 @@ import numpy as np
 from meshfl.clustering.coarsening import Supernodes, compute_squared_distances
 from meshfl.clustering.encoding import (
     BLOCK_MEMBERSHIP,
-    BLOCK_SIZES,
     IMBALANCE_INDEX,
     RESOLUTION,
     UNCERTAINTY_INDEX,
@@ -22,21 +21,36 @@ from meshfl.clustering.encoding import (
 
 # Distance between the means over the sum of the standard deviations, along Fisher's discriminant.
 # It is 1.32 for the halves of a Gaussian and 1.73 for any cut of a uniform continuum.
-MIN_GAP_RATIO = 2.1
-# Distance between the means, after the discount for short histories, in units of RESOLUTION.
+MIN_GAP_RATIO = 2.5
+# Distance between the means, with each block in units of its tolerance.
 MIN_DISTANCE = 1.0
 # Weight, in members, of the variation between near neighbors in a part's covariance. A few members
 # always have a gap in some of the many directions.
 PRIOR_MEMBERS = 2.0
 # A supernode does not record the directions of its spread. Assume that each block's spread lies
 # in this many directions, one of which is the discriminant.
-BLOCK_RANK = 2.0
+BLOCK_RANK = 3.0
 # Weight, in supernodes, of the isotropic term that regularizes the covariance between them.
 SHRINKAGE_SUPERNODES = 3.0
 MIN_DEVIATION = 0.08 * RESOLUTION
-# Distance that one unit of a history coordinate explains in each block.
-UNCERTAINTY_GAINS = {"daily": 1.5, "weekend": 2.5, "weekday": 2.5}
-IMBALANCE_GAIN = 6.0
+
+# A block's tolerance, in units of RESOLUTION, is the root sum of squares of four terms. The arrays
+# are by block: daily, weekend, weekday, dynamics, level, moments.
+BASE_TOLERANCES = np.array([0.7, 0.65, 0.55, 0.7, 0.85, 1.1])
+# Per unit of standard error, between parts with unrelated weather.
+UNCERTAINTY_GAINS = np.array([1.5, 5.5, 3, 1, 1, 1])
+# Per unit of difference in how the parts' readings cover the week.
+IMBALANCE_GAINS = np.array([4, 18, 10, 4, 4, 4])
+# For a part that may be the noisy sensors of the other. The term's square has half of its weight
+# where the ratio of their sizes is DEFECT_SHARE.
+DEFECT_TOLERANCES = np.array([0, 0, 0, 1.6, 1.6, 1.6])
+DEFECT_SHARE = 0.04
+# Weather counts as unrelated from this mean squared difference between the parts' sketches. Under
+# the same weather only MIN_UNCERTAINTY_WEIGHT of the squared standard error applies.
+UNRELATED_SKETCH_DISTANCE = 0.5 * RESOLUTION**2
+MIN_UNCERTAINTY_WEIGHT = 0.15
+# Radius that one unit of standard error explains, by block.
+RADIUS_GAINS = np.array([1.5, 2.5, 2.5, 0, 0, 0])
 
 _BLOCK_SIZES = BLOCK_MEMBERSHIP.sum(axis=0)
 # The history coordinates describe the readings' extent, not the load.
@@ -55,6 +69,7 @@ class Part:
     covariance: Floats
     # Per block: mean squared distance of the members from `mean`.
     spreads: Floats
+    sketch: Floats
 
 
 class PartBuilder:
@@ -80,15 +95,14 @@ class PartBuilder:
             + shares @ self._prior_spreads[rows] * PRIOR_MEMBERS / count
         )
         covariance += np.diag(_BEHAVIOR_MEMBERSHIP @ variances + MIN_DEVIATION**2)
-        return Part(rows, count, mean, covariance, between + within)
+        return Part(rows, count, mean, covariance, between + within, shares @ nodes.sketches)
 
 
 def measure_separation(first: Part, second: Part) -> float:
     """Return the lesser of gap ratio and distance, each over its threshold. Above 1 is distinct."""
-    offset = first.mean - second.mean
-    imbalance, offset = offset[IMBALANCE_INDEX], offset[_BEHAVIOR]
-    uncertainty = np.hypot(first.mean[UNCERTAINTY_INDEX], second.mean[UNCERTAINTY_INDEX])
-    distance = _discount_distance(offset**2 @ _BEHAVIOR_MEMBERSHIP, uncertainty, imbalance)
+    offset = (first.mean - second.mean)[_BEHAVIOR]
+    block_squares = offset**2 @ _BEHAVIOR_MEMBERSHIP
+    distance = _scale_distance(block_squares, _compute_squared_tolerances(first, second))
     if distance < 1e-6:
         return 0.0
     direction = np.linalg.solve(first.covariance + second.covariance, offset)
@@ -100,7 +114,8 @@ def measure_separation(first: Part, second: Part) -> float:
 
 def measure_radius(part: Part) -> float:
     """Return the members' root mean square distance from their mean, in units of RESOLUTION."""
-    return _discount_distance(part.spreads, part.mean[UNCERTAINTY_INDEX], 0.0)
+    explained = RADIUS_GAINS * part.mean[UNCERTAINTY_INDEX]
+    return _scale_distance(part.spreads, RESOLUTION**2 + explained**2)
 
 
 def classify_supernodes(nodes: Supernodes, parts: list[Part]) -> Indexes:
@@ -112,7 +127,23 @@ def classify_supernodes(nodes: Supernodes, parts: list[Part]) -> Indexes:
     return labels
 
 
-def _discount_distance(block_squares: Floats, uncertainty: float, imbalance: float) -> float:
-    gains = np.array([UNCERTAINTY_GAINS.get(name, 0.0) for name in BLOCK_SIZES])
-    scales = RESOLUTION**2 + (gains * uncertainty) ** 2 + (IMBALANCE_GAIN * imbalance) ** 2
-    return float(np.sqrt((block_squares / scales)[:-1].sum()))
+def _compute_squared_tolerances(first: Part, second: Part) -> Floats:
+    """Return, by block, the squared distance that the parts may have if they are one group."""
+    sketch_offset = first.sketch - second.sketch
+    sketch_distance = sketch_offset @ sketch_offset / len(sketch_offset)
+    weight = min(1.0, MIN_UNCERTAINTY_WEIGHT + sketch_distance / UNRELATED_SKETCH_DISTANCE)
+    variance = first.mean[UNCERTAINTY_INDEX] ** 2 + second.mean[UNCERTAINTY_INDEX] ** 2
+    imbalance = first.mean[IMBALANCE_INDEX] - second.mean[IMBALANCE_INDEX]
+    size_ratio = min(first.count, second.count) / max(first.count, second.count)
+    tolerances: Floats = (
+        (BASE_TOLERANCES * RESOLUTION) ** 2
+        + UNCERTAINTY_GAINS**2 * (weight * variance)
+        + (IMBALANCE_GAINS * imbalance) ** 2
+        + (DEFECT_TOLERANCES * RESOLUTION) ** 2 / (1 + (size_ratio / DEFECT_SHARE) ** 2)
+    )
+    return tolerances
+
+
+def _scale_distance(block_squares: Floats, squared_tolerances: Floats) -> float:
+    """Return the norm of `block_squares`, without the history block, in units of the tolerances."""
+    return float(np.sqrt((block_squares[:-1] / squared_tolerances).sum()))
