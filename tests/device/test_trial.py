@@ -1,6 +1,6 @@
 import pytest
 
-from meshfl.device.candidates import Contest
+from meshfl.device.candidates import CandidateSet
 from meshfl.device.trial import has_enough_witnesses, select_witnesses
 from meshfl.protocol.messages import TrialResult, Witness
 from meshfl.protocol.records import Version
@@ -32,5 +32,5 @@ def test_members_in_distinct_domains_are_preferred():
     ],
 )
 def test_validation_picks_the_model_to_commit(losses, expected):
-    contest = Contest(0, Version("c1", 2, 1), b"head", [b"candidate", b"blend"])
-    assert contest.choose_winner(TrialResult(0, (), 1, losses)) == expected
+    candidate_set = CandidateSet(0, Version("c1", 2, 1), b"head", [b"candidate", b"blend"])
+    assert candidate_set.select_model(TrialResult(0, (), 1, losses)) == expected

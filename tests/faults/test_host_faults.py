@@ -78,7 +78,7 @@ def test_clock_is_continuous_across_rate_changes_and_jumps_once():
 def test_replay_catches_up_with_missed_epochs_and_ignores_gaps():
     revealed = []
     replay = Replay(revealed.append, 96)
-    for number, skipped_count in ((-1, 0), (1, 0), (2, 0), (2, 0), (5, 0), (1006, 1000)):
-        record = SimpleNamespace(skipped_count=skipped_count)
+    for number, ancestor_count in ((-1, 0), (1, 1), (2, 2), (2, 2), (5, 5), (1006, 6)):
+        record = SimpleNamespace(ancestor_count=ancestor_count)
         replay.advance(SimpleNamespace(number=number, record=record))
     assert revealed == [96, 288, 96]

@@ -20,15 +20,14 @@ def start_simulation(seed, round_interval_seconds=0):
 
 
 def run_to_round(simulation, round_number):
-    """Return the model of `round_number` once every running device serves it."""
+    """Return the statuses once every running device serves `round_number`."""
 
     def is_served():
         statuses = simulation.get_statuses().values()
         return {status.serving and status.serving.round for status in statuses} == {round_number}
 
     assert simulation.run_until(is_served, 2000)
-    (model,) = {status.served_model for status in simulation.get_statuses().values()}
-    return model
+    return simulation.get_statuses()
 
 
 def list_sent_bytes(simulation):
@@ -39,12 +38,15 @@ def list_sent_bytes(simulation):
 @pytest.mark.parametrize("seed", range(2))
 def test_gossip_and_the_tree_count_every_update_exactly_once(seed):
     with start_simulation(seed) as simulation:
-        base, model = run_to_round(simulation, 2), run_to_round(simulation, 3)
+        before, after = run_to_round(simulation, 2), run_to_round(simulation, 3)
         workload = simulation.plan.load_node_data({0: "d0"})
-    total = workload.aggregation.merge_updates(
-        workload.compute_updates(range(DEVICE_COUNT), base, 3)
-    )
-    assert model == workload.aggregation.build_candidate(base, total)
+    assert len(after) == DEVICE_COUNT
+    for cluster_id in {status.cluster_id for status in after.values()}:
+        members = [index for index, status in after.items() if status.cluster_id == cluster_id]
+        (base,) = {before[index].served_model for index in members}
+        total = workload.aggregation.merge_updates(workload.compute_updates(members, base, 3))
+        expected = workload.aggregation.build_candidate(base, total)
+        assert {after[index].served_model for index in members} == {expected}
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -59,8 +61,8 @@ def test_losing_the_busiest_relay_during_a_wave_does_not_cost_its_subtree_the_ro
         node = int(simulation.plan.placement.get_nodes([relay])[0])
         simulation.apply_action(SetDeviceRunning(node, relay, False))
         run_to_round(simulation, 4)
-        (entry,) = simulation.get_hosts()[node].newest_epoch.record.clusters
-    assert entry.answered_count >= 0.95 * DEVICE_COUNT
+        clusters = simulation.get_hosts()[node].newest_epoch.record.clusters
+    assert sum(entry.answered_count for entry in clusters) >= 0.95 * DEVICE_COUNT
     waves = [entry for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     assert not any(wave.event.timed_out for wave in waves)
     assert waves[-1].devices == [proposer]

@@ -4,6 +4,8 @@ Both shrink slowly, so that a sequence of cuts cannot turn a minority into a quo
 volatile: a new proposer starts them again, which only delays a change.
 """
 
+from itertools import chain, islice
+
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.consensus.quorum import Tally
@@ -28,41 +30,47 @@ class RosterPlanner:
         self._restart_timers(0.0)
 
     def _restart_timers(self, now: float) -> None:
-        self._window_start = now
+        # The allowance for evictions has been used up to this time.
         self._eviction_time = now
-        # Devices that answered in the current window, and voters that missed the previous one.
-        self._seen = BitMap()
-        self._absent = BitMap()
+        # Disjoint sets of absent voters, each with the time since when; the oldest comes first.
+        self._absences: list[tuple[float, BitMap]] = []
         self._shrink_times: dict[str, float] = {}
 
     def plan_roster(self, head: Epoch, tally: Tally, now: float) -> AbstractBitMap:
         """Return the roster of the epoch after `head`, given the tally of its collect wave."""
-        length = head.number - head.record.skipped_count
+        length = head.record.ancestor_count
         if self._planned_length is None or length > self._planned_length:
             # Another proposer has committed epochs, and may have used the allowances.
             self._restart_timers(now)
         self._planned_length = length + 1
         roster = BitMap(head.roster)
-        self._seen |= tally.present
-        self._absent -= tally.present
-        if now - self._window_start >= self._eviction_timeout_seconds:
-            self._absent = roster - self._seen
-            self._window_start, self._seen = now, BitMap()
+        overdue = self._track_absences(roster - tally.present, now)
+        device_seconds = 3600 / (MAX_SHRINK_PER_HOUR * len(roster))
+        # An unused allowance does not accumulate.
+        self._eviction_time = (
+            max(self._eviction_time, now - max(3600, device_seconds)) if overdue else now
+        )
         allowance = min(
-            compute_shrink_allowance(len(roster), now - self._eviction_time),
+            int((now - self._eviction_time) / device_seconds + 1e-9),
             len(roster) - WITNESS_COUNT,
         )
-        evicted = BitMap((self._absent & roster).to_array()[: max(0, allowance)])
-        if not self._absent.intersect(roster):
-            # An unused allowance does not accumulate.
-            self._eviction_time = now
+        evicted = BitMap(islice(chain.from_iterable(overdue), max(0, allowance)))
         admitted = tally.confirmed - roster
         is_large = len(head.encoded_roster) > SMALL_ROSTER_BYTES
         if is_large and len(evicted) + len(admitted) < BATCH_FRACTION * len(roster):
             return roster
-        if evicted:
-            self._eviction_time = now
+        self._eviction_time += device_seconds * len(evicted)
         return (roster - evicted) | admitted
+
+    def _track_absences(self, absent: BitMap, now: float) -> list[BitMap]:
+        """Return the voters that have been absent for the timeout, the longest absent first."""
+        absences = [(since, kept) for since, old in self._absences if (kept := old & absent)]
+        timeout_seconds = self._eviction_timeout_seconds
+        # Merging a recent set into the new one, under the later time, bounds the list.
+        if len(absences) > 1 and now - absences[-2][0] < timeout_seconds / 8:
+            absences.pop()
+        self._absences = [*absences, (now, absent.difference(BitMap(), *(v for _, v in absences)))]
+        return [voters for since, voters in absences if now - since >= timeout_seconds]
 
     def plan_member_count(
         self, cluster_id: str, member_count: int, answered_count: int, now: float

@@ -14,7 +14,7 @@ FLEET_GROWTH = 1.05
 MAX_GAP = 1_000_000
 
 # By cluster position, the model to commit and its validation loss.
-Winners = Mapping[int, tuple[bytes, float | None]]
+Selections = Mapping[int, tuple[bytes, float | None]]
 
 
 class DriftMonitor:
@@ -70,7 +70,12 @@ def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry
 
 
 def build_round_entries(
-    head: Epoch, number: int, answer: Answer, winners: Winners, planner: RosterPlanner, now: float
+    head: Epoch,
+    number: int,
+    answer: Answer,
+    selections: Selections,
+    planner: RosterPlanner,
+    now: float,
 ) -> tuple[ClusterEntry, ...]:
     """Return the entries of epoch `number`, given the answer to its collect wave."""
     answered_counts = {part.position: part.member_count for part in answer.sums}
@@ -79,8 +84,8 @@ def build_round_entries(
     entries = []
     for position, entry in enumerate(head.record.clusters):
         version, validation_loss = entry.head, entry.validation_loss
-        if position in winners:
-            model, validation_loss = winners[position]
+        if position in selections:
+            model, validation_loss = selections[position]
             version = Version(
                 version.cluster_id,
                 number,

@@ -39,10 +39,11 @@ class ModelCache:
 
     def add_model(self, data: bytes) -> None:
         model = open_model(data)
-        self.models.setdefault(model.hash, model)
-        if len(self.models) > MAX_MODEL_COUNT:
-            del self.models[next(iter(self.models))]
+        if len(self.models) >= MAX_MODEL_COUNT:
+            oldest = min(self.models.values(), key=self.pinned.__contains__)
+            del self.models[oldest.hash]
             self._recipients.clear()
+        self.models.setdefault(model.hash, model)
         if self.requests and (requesters := self.requests.pop(model.hash, None)):
             self._send_model(model, requesters)
 

@@ -19,7 +19,7 @@ from meshfl.clustering.partition import plan_partition
 from meshfl.consensus.events import describe_decision, describe_proposal
 from meshfl.consensus.quorum import Tally, count_votes
 from meshfl.consensus.roster import RosterPlanner
-from meshfl.device.candidates import Contest, build_contests
+from meshfl.device.candidates import CandidateSet, build_candidate_sets
 from meshfl.device.drafting import (
     DriftMonitor,
     build_partition_entries,
@@ -67,7 +67,7 @@ class _Attempt:
 
     answer: Answer
     tally: Tally
-    winners: dict[int, tuple[bytes, float | None]] = field(default_factory=dict)
+    selections: dict[int, tuple[bytes, float | None]] = field(default_factory=dict)
 
 
 class Proposer:
@@ -219,7 +219,7 @@ class Proposer:
         elif not head.partition:
             self._retry_later()
         else:
-            contests = build_contests(
+            candidate_sets = build_candidate_sets(
                 head,
                 {cluster_sum.position: cluster_sum for cluster_sum in answer.sums},
                 device.models,
@@ -227,63 +227,81 @@ class Proposer:
                 device.settings.exchange_interval_rounds,
             )
             finish_round = partial(self._finish_round, attempt)
-            self._start_trial(attempt, contests, _TRIAL_SCOPES, finish_round)
+            self._start_trial(attempt, candidate_sets, _TRIAL_SCOPES, finish_round)
 
-    def _needs_certificate(self, contest: Contest) -> bool:
-        head = contest.head
+    def _needs_certificate(self, candidate_set: CandidateSet) -> bool:
+        head = candidate_set.head
         is_certified = head.round == 0 or self._certified.get(head.cluster_id) == head
-        return contest.head_model is not None and not is_certified
+        return candidate_set.head_model is not None and not is_certified
 
     def _start_trial(
         self,
         attempt: _Attempt,
-        contests: list[Contest],
+        candidate_sets: list[CandidateSet],
         scopes: tuple[TrialScope, ...],
         on_finished: Callable[[], None],
     ) -> None:
-        """Find witnesses for `contests`, widening the scope for those that get too few."""
-        contests = [c for c in contests if c.candidates or self._needs_certificate(c)]
-        if not contests or not scopes:
+        """Find witnesses for `candidate_sets`, widening the scope for those that get too few."""
+        candidate_sets = [c for c in candidate_sets if c.candidates or self._needs_certificate(c)]
+        if not candidate_sets or not scopes:
             on_finished()
             return
-        scope = scopes[0]
+        scope, head = scopes[0], self._head
+
+        def retry_trial(
+            unwitnessed: list[CandidateSet], retry_scopes: tuple[TrialScope, ...]
+        ) -> None:
+            if self._head is head:
+                self._start_trial(attempt, unwitnessed, retry_scopes, on_finished)
+            else:
+                self._start_next_wave()
 
         def handle_trial(answer: Answer) -> None:
             results = {result.position: result for result in (answer.findings or Findings()).trials}
-            unsettled = [
-                contest
-                for contest in contests
-                if not self._settle_contest(attempt, contest, results.get(contest.position))
+            unwitnessed = [
+                candidate_set
+                for candidate_set in candidate_sets
+                if not self._evaluate_trial(
+                    attempt, candidate_set, results.get(candidate_set.position)
+                )
             ]
             retry_scopes = () if self.runner.is_tree_broken else scopes[1:]
-            self._start_trial(attempt, unsettled, retry_scopes, on_finished)
+            self.runner.schedule_step(
+                self._device.waves.get_repair_seconds() if unwitnessed else 0,
+                partial(retry_trial, unwitnessed, retry_scopes),
+            )
 
-        for contest in contests:
-            for candidate in contest.candidates:
+        for candidate_set in candidate_sets:
+            for candidate in candidate_set.candidates:
                 self._device.models.add_model(candidate)
         member_counts = {part.position: part.member_count for part in attempt.answer.sums}
-        groups = tuple(c.build_group(scope, member_counts[c.position]) for c in contests)
+        groups = tuple(c.build_group(scope, member_counts[c.position]) for c in candidate_sets)
         own_domains = self._device.responder.describe_leaf()[1]
         domains = choose_domains(own_domains, self._device.waves.children.values())
-        kind = "trial" if scope == TrialScope.SAMPLE else "wide-trial"
+        kind = (
+            "trial"
+            if any(candidate_set.candidates for candidate_set in candidate_sets)
+            else "save-trial"
+        )
+        kind = kind if scope == TrialScope.SAMPLE else "wide-trial"
         self._run_wave(Trial(self._build_header(kind), scope, groups, domains), handle_trial)
 
-    def _settle_contest(
-        self, attempt: _Attempt, contest: Contest, result: TrialResult | None
+    def _evaluate_trial(
+        self, attempt: _Attempt, candidate_set: CandidateSet, result: TrialResult | None
     ) -> bool:
         if result is None or not has_enough_witnesses(
             result.witnesses, len(attempt.answer.domains)
         ):
             return False
-        if self._needs_certificate(contest):
-            head = self._certified[contest.head.cluster_id] = contest.head
+        if self._needs_certificate(candidate_set):
+            head = self._certified[candidate_set.head.cluster_id] = candidate_set.head
             witnesses = self._unannounced[head] = tuple(w.device_id for w in result.witnesses)
             self._device.port.record(
                 Save(head.cluster_id, head.version, head.round, head.model_hash.hex(), witnesses)
             )
-        if winner := contest.choose_winner(result):
-            attempt.winners[contest.position] = winner
-        return winner is not None or result.scored_count > 0
+        if selection := candidate_set.select_model(result):
+            attempt.selections[candidate_set.position] = selection
+        return selection is not None or result.scored_count > 0
 
     def _finish_round(self, attempt: _Attempt) -> None:
         self._create_record(attempt, self._head.partition, None)
@@ -297,7 +315,7 @@ class Proposer:
         number = choose_epoch_number(head, attempt.tally, nonce)
         if entries is None:
             entries = build_round_entries(
-                head, number, attempt.answer, attempt.winners, self._planner, now
+                head, number, attempt.answer, attempt.selections, self._planner, now
             )
         epoch = build_epoch(number, roster, partition, entries, head, nonce)
         # Only a new record has receipts: a recovered one may be older than the answers.
@@ -325,8 +343,8 @@ class Proposer:
         if attempt is None:
             start_next_wave()
             return
-        contests = [
-            Contest(position, epoch.record.clusters[position].head, model, [])
-            for position, (model, _) in attempt.winners.items()
+        candidate_sets = [
+            CandidateSet(position, epoch.record.clusters[position].head, model, [])
+            for position, (model, _) in attempt.selections.items()
         ]
-        self._start_trial(attempt, contests, _TRIAL_SCOPES, start_next_wave)
+        self._start_trial(attempt, candidate_sets, _TRIAL_SCOPES, start_next_wave)

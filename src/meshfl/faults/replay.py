@@ -18,7 +18,7 @@ class Replay:
 
     def advance(self, newest_epoch: Epoch) -> None:
         # Epoch 1 commits the partition and no round.
-        round_count = newest_epoch.number - newest_epoch.record.skipped_count - 1
+        round_count = newest_epoch.record.ancestor_count - 1
         due_count = round_count * self._steps_per_round
         if due_count > self._revealed_count:
             self._reveal_steps(due_count - self._revealed_count)

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import Struct, msgpack
 from pyroaring import BitMap
 
-from meshfl.errors import StorageError
+from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import Store
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import (
@@ -142,7 +142,7 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
     def read_blob(key: bytes) -> bytes:
         value = store.read_value(key)
         if value is None:
-            raise StorageError(f"the store is corrupt: key {key!r} is missing")
+            raise CorruptStoreError(f"the store is corrupt: key {key!r} is missing")
         return value
 
     @cache
@@ -152,7 +152,9 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
         roster = read_blob(PART_PREFIX + record.roster_hash)
         epoch = decode_epoch(encoded, roster, read_blob(PART_PREFIX + record.partition_hash))
         if epoch is None or epoch.hash != epoch_hash:
-            raise StorageError(f"the store is corrupt: epoch {epoch_hash.hex()} has another hash")
+            raise CorruptStoreError(
+                f"the store is corrupt: epoch {epoch_hash.hex()} has another hash"
+            )
         return epoch
 
     @cache
@@ -176,5 +178,5 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
                 )
                 states.update(dict.fromkeys(BitMap.deserialize(row.devices), state))
     except (msgspec.DecodeError, ValueError) as error:
-        raise StorageError(f"the store is corrupt: {error}") from error
+        raise CorruptStoreError(f"the store is corrupt: {error}") from error
     return states, sequences

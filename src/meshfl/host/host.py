@@ -189,6 +189,11 @@ class Host:
     def remove_device(self, index: int, now: float) -> None:
         self.stop_device(index, now)
         self._router.remove_device(index)
+        if (reported_bytes := self._reported_bytes.pop(index, None)) is not None:
+            byte_count = self.get_sent_bytes(index) - reported_bytes
+            self._recorder.write_entry([index], history.Traffic((byte_count,)))
+        self._ports.pop(index, None)
+        self._halt_reasons.pop(index, None)
 
     def connect_peer(self, peer: str, remote_devices: Container[int], now: float) -> None:
         """Exchange frames with `peer`, which may speak for `remote_devices` only."""

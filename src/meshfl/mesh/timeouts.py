@@ -7,6 +7,7 @@ _INITIAL_TIMEOUTS = {
     "census": (5, 8),
     "collect": (30, 30),
     "trial": (10, 15),
+    "save-trial": (10, 15),
     "wide-trial": (10, 20),
     "propose": (5, 20),
 }

@@ -254,6 +254,10 @@ class Waves:
     def reply_if_complete(self) -> None:
         if self.pending or not self.is_open:
             return
+        if self.parent == NO_DEVICE and not self._is_flushed and self._shed_excess_children():
+            # The next wave would otherwise be routed to children that are moving.
+            self._start_hold()
+            return
         self.is_open = False
         participant = self.participant
         if self.parent == NO_DEVICE:
@@ -331,8 +335,8 @@ class Waves:
             self.pending.discard(_REPAIR_HOLD)
             self.reply_if_complete()
 
-    def _shed_excess_children(self) -> None:
-        """Ask the smallest subtrees to move. Each is asked once; some have no other parent."""
+    def _shed_excess_children(self) -> bool:
+        """Ask the smallest subtrees to move, each once. Return whether any was asked."""
         children = self.children
         by_size = sorted(children, key=lambda child: -children[child].device_count)
         loads = accumulate(
@@ -340,5 +344,6 @@ class Waves:
         )
         excess = by_size[max(MIN_CHILDREN, sum(load <= MAX_LOAD for load in loads)) :]
         if unasked := [child for child in excess if child not in self._shed_children]:
-            self._shed_children = tuple(excess)
+            self._shed_children = (*(c for c in self._shed_children if c in children), *unasked)
             self._port.multicast(unasked, Shed())
+        return bool(unasked)

@@ -75,8 +75,9 @@ class EpochRecord(Struct, frozen=True, array_like=True):
     partition_hash: bytes
     # In the order of the partition's cluster identifiers.
     clusters: tuple[ClusterEntry, ...]
-    # Epoch numbers that this chain skipped: their count, and the numbers around the newest gap.
-    skipped_count: int
+    # Records before this one, since `meshfl init` or `meshfl recover`.
+    ancestor_count: int
+    # The numbers of the two records around the chain's newest gap in epoch numbers.
     last_gap: tuple[int, int]
 
 
@@ -164,9 +165,9 @@ def build_epoch(
     bitmap = BitMap(roster)
     bitmap.run_optimize()
     encoded_roster = bitmap.serialize()
-    skipped_count, last_gap = 0, (0, 0)
+    ancestor_count, last_gap = 0, (0, 0)
     if parent is not None:
-        skipped_count = parent.record.skipped_count + number - parent.number - 1
+        ancestor_count = parent.record.ancestor_count + 1
         last_gap = (parent.number, number) if number > parent.number + 1 else parent.record.last_gap
     record = EpochRecord(
         number,
@@ -175,7 +176,7 @@ def build_epoch(
         compute_hash(encoded_roster),
         compute_hash(partition),
         clusters,
-        skipped_count,
+        ancestor_count,
         last_gap,
     )
     epoch = decode_epoch(msgpack.encode(record), encoded_roster, partition)

@@ -112,7 +112,8 @@ def open_store(
             store = cleanup.enter_context(SqliteStore(path))
             store.verify_content()
             check_owner(store.read_value(IDENTITY_KEY))
-            _verify_host_state(store)
+            # Rows can be intact and still refer to rows that are gone.
+            read_states(store)
             cleanup.pop_all()
             return store
     except CorruptStoreError as error:
@@ -121,16 +122,6 @@ def open_store(
     check_owner(rows.get(IDENTITY_KEY))
     _replace_corrupt_store(path, rows)
     return SqliteStore(path)
-
-
-def _verify_host_state(store: Store) -> None:
-    """Rows can be intact and still refer to rows that are gone."""
-    try:
-        read_states(store)
-    except StorageError as error:
-        if "corrupt" not in str(error):
-            raise
-        raise CorruptStoreError(str(error)) from None
 
 
 def _check_identity(

@@ -122,7 +122,7 @@ class LightWorkload:
         self._changed_devices: list[int] = []
 
     def reveal_readings(self, newest_epoch: Epoch) -> None:
-        epoch_count = newest_epoch.number - newest_epoch.record.skipped_count
+        epoch_count = newest_epoch.record.ancestor_count
         if self._drift_epoch is not None and epoch_count >= self._drift_epoch:
             self._drift_epoch = None
             self._changed_devices = list(self._signatures)
