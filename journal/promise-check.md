@@ -25,23 +25,28 @@ TLS. Processor speeds can differ by a factor of 2 between machines. Faults came 
 average: power loss on one machine or all, kills, pauses (also of the proposer), two-way, three-way
 and one-way partitions, lossy links with slow disks, and old disks on two of the machines.
 
-| | Run 1 | Run 2 |
-|---|---|---|
-| Commit | 7aabaed | e99c7b9 |
-| Faults | 94 | 106 |
-| Machines destroyed and replaced / old disks restored | 2 / 7 | 2 / 8 |
-| Requests | 575,659 | 633,921 |
-| Saved versions | 5,786 | 3,925 |
-| Devices that changed cluster | 82 | 122 |
-| Acknowledged readings on surviving disks, all present | 112,590 | 124,404 |
-| Time until within 3 rounds: after a long cut / the last blackout | 1.6 / 4.6 s | 1.2 / 4.0 s |
-| Median collect wave | 0.50 s | 0.73 s |
-| Violations, from HTTP and from `meshfl verify` | 0 | 0 |
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Commit | 7aabaed | e99c7b9 | 1727d59 |
+| Faults | 94 | 106 | 106 |
+| Machines destroyed and replaced / old disks restored | 2 / 7 | 2 / 8 | 2 / 8 |
+| Requests | 575,659 | 633,921 | 596,160 |
+| Saved versions | 5,786 | 3,925 | 4,117 |
+| Devices that changed cluster | 82 | 122 | 110 |
+| Acknowledged readings on surviving disks, all present | 112,590 | 124,404 | 118,765 |
+| Time until within 3 rounds: after a long cut / the last blackout | 1.6 / 4.6 s | 1.2 / 4.0 s | 1.2 / 4.1 s |
+| Median collect wave | 0.50 s | 0.73 s | 0.64 s |
+| Violations, from HTTP and from `meshfl verify` | 0 | 0 | 0 |
 
 Run 1 drew fewer than 100 faults, so run 2 extended the same seeds. Run 2 saved fewer versions
 partly because its two destroyed machines were absent together, which left connected parts of 3 and
 4 machines: the fleet rightly paused for 66 s. Whether its slower waves came from the code or the
 machines was not determined.
+
+Run 3 repeated run 2's seeds after the last fixes, with one change made beforehand: a heal and 8 s
+without faults before the last scenario. The surviving machines logged no warning. `meshfl verify`
+could not recount 51 quorums, 93 witness sets and 354 versions' epoch records, whose histories were
+lost or truncated.
 
 **The check can fail.** Run 1's record, checked without the log of disk replacements, gives 1,941
 lost readings, 1,654 missing models and 3,491 missing versions. Each of the 19 checks also fails on a
@@ -54,11 +59,21 @@ scripted defect in `tests/checker/test_promise_check.py`.
   open. This was not reproduced; it needs a kill and then a power loss within narrow windows.
 - With a 15-minute interval and churn, an idle simulated fleet ran about 545 census waves per round.
   With a doubling interval it runs 15.
+- The eviction limit of 10% an hour is an average. In a simulation of `RosterPlanner` alone, with 45%
+  of 1,000 voters absent, the worst hour evicts 9.7%. After a 2-hour pause it evicts 18.4% (15.9%
+  before 1727d59), because one epoch uses an hour's allowance. Safety does not depend on the rate:
+  the previous roster's quorum decides each change. None of 41,418 evictions in random schedules
+  preceded the timeout.
+- Two tests in `tests/mesh/test_waves.py` were rewritten for several clusters. Their fixture draws
+  signatures with replacement, and with seed 1 five copies of one signature form a second cluster.
+  Their limits are unchanged, and the checksum test still fails if updates are dropped or duplicated.
 
 ## Limits and failures
 
 - Lag, progress and the paused state are checked from 15 s after a logged phase starts, not during
   the random faults. Safety and durability are checked throughout.
+- The client posts a lost timestamp again, so its probe can still get 409. Such a loss shows instead
+  as a forecast whose origin went back, which is why both checks are needed.
 - A restored old disk excuses everything acknowledged on that machine before, also what the copy held.
 - The runs are shorter than the eviction timeout, so only the simulator tests roster changes.
 - HTTP shows nothing about the wire; P5 is left to `meshfl audit`.
