@@ -33,3 +33,21 @@ def test_a_member_count_shrinks_slowly_and_grows_at_once():
     assert planner.plan_member_count("c1", 100, 10, now=0) == 100
     assert planner.plan_member_count("c1", 100, 10, now=1800) == 95
     assert planner.plan_member_count("c1", 95, 120, now=1801) == 120
+
+
+def plan_schedule(present_by_time):
+    planner, head = RosterPlanner(1800), build_epoch(0, range(1000))
+    for now, present in present_by_time.items():
+        tally = Tally(len(head.roster), len(present), 0, 0, BitMap(present), BitMap(present))
+        head = build_epoch(head.number + 1, planner.plan_roster(head, tally, now), parent=head)
+    return head.roster
+
+
+def test_a_pause_does_not_raise_the_hourly_limit():
+    assert len(plan_schedule(dict.fromkeys((0, 7200, 8100, 9000, 9900), range(600)))) == 900
+
+
+def test_the_longest_absent_voters_leave_first():
+    roster = plan_schedule({0: range(900), 900: range(600), 1800: range(600), 2700: range(600)})
+    assert len(roster) < 1000
+    assert roster.contains_range(0, 900)

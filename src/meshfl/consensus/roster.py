@@ -32,6 +32,8 @@ class RosterPlanner:
     def _restart_timers(self, now: float) -> None:
         # The allowance for evictions has been used up to this time.
         self._eviction_time = now
+        # The time and count of the last hour's evictions.
+        self._evictions: list[tuple[float, int]] = []
         # Disjoint sets of absent voters, each with the time since when; the oldest comes first.
         self._absences: list[tuple[float, BitMap]] = []
         self._shrink_times: dict[str, float] = {}
@@ -50,7 +52,10 @@ class RosterPlanner:
         self._eviction_time = (
             max(self._eviction_time, now - max(3600, device_seconds)) if overdue else now
         )
+        self._evictions = [(time, count) for time, count in self._evictions if time > now - 3600]
+        recent_count = sum(count for _, count in self._evictions)
         allowance = min(
+            max(1, int(MAX_SHRINK_PER_HOUR * (len(roster) + recent_count))) - recent_count,
             int((now - self._eviction_time) / device_seconds + 1e-9),
             len(roster) - WITNESS_COUNT,
         )
@@ -60,6 +65,8 @@ class RosterPlanner:
         if is_large and len(evicted) + len(admitted) < BATCH_FRACTION * len(roster):
             return roster
         self._eviction_time += device_seconds * len(evicted)
+        if evicted:
+            self._evictions.append((now, len(evicted)))
         return (roster - evicted) | admitted
 
     def _track_absences(self, absent: BitMap, now: float) -> list[BitMap]:
