@@ -59,11 +59,16 @@ scripted defect in `tests/checker/test_promise_check.py`.
   open. This was not reproduced; it needs a kill and then a power loss within narrow windows.
 - With a 15-minute interval and churn, an idle simulated fleet ran about 545 census waves per round.
   With a doubling interval it runs 15.
-- The eviction limit of 10% an hour is an average. In a simulation of `RosterPlanner` alone, with 45%
-  of 1,000 voters absent, the worst hour evicts 9.7%. After a 2-hour pause it evicts 18.4% (15.9%
-  before 1727d59), because one epoch uses an hour's allowance. Safety does not depend on the rate:
+- The eviction limit of 10% an hour was an average. In a simulation of `RosterPlanner` alone, with 45%
+  of 1,000 voters absent, the worst hour evicted 9.7%. After a 2-hour pause it evicted 18.4% (15.9%
+  before 1727d59), because one epoch used an hour's allowance. Safety does not depend on the rate:
   the previous roster's quorum decides each change. None of 41,418 evictions in random schedules
   preceded the timeout.
+- 0f3b868 caps evictions over a sliding hour. The same simulation now gives 10.0% after the pause and
+  9.7% without it, and none of 39,179 evictions preceded the timeout. The window is one proposer's
+  volatile state: with changes of proposer, the worst hour evicted 15.7% in random schedules, and 18.9%
+  in a scripted one (a pause, a new proposer, another pause). Readmitted voters count twice in the
+  cap's base, which gave 11.1%.
 - Two tests in `tests/mesh/test_waves.py` were rewritten for several clusters. Their fixture draws
   signatures with replacement, and with seed 1 five copies of one signature form a second cluster.
   Their limits are unchanged, and the checksum test still fails if updates are dropped or duplicated.
