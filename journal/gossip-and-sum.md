@@ -46,3 +46,6 @@ Disagreement, the distance of updates from their cluster's mean relative to its 
   help a custom model whose local steps diverge.
 - With 22 days of history, the same model trained alone is only 1% to 2% worse. Most of the gain
   over local ridge on this fleet comes from the model, not from collaboration.
+
+**Decision.** The default stays at one step. Gossip inside clusters is a requirement of the product, custom
+models can need it, and the mean traffic stays within its budget. `--set gossip_steps=0` saves its cost.

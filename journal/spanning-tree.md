@@ -31,6 +31,14 @@ Sums must count each update at most once, and a wave must still know when it is 
 | A 60 s lease masked shorter ones | The timer was never moved earlier | It is, when it would fire half a lease late |
 | 545 census waves per idle 15-minute round | The heartbeat followed the wave time, which is milliseconds on a LAN | Doubling intervals; a joining device wakes the root |
 
+## Found on 100 machines
+
+Nodes refused frames with subtree counts above 2^48, and one crashed. A device that raises its depth can
+adopt a descendant. Inside one process, replies then circulate hundreds of times before the beacon that
+breaks the loop returns from another machine, and the counts multiply. The campaign missed it, since it
+checks promises and liveness only. A simulation with 10 ms between nodes reached 23 million for 600
+devices. A device now drops the children that it has overtaken until they rejoin at a valid depth.
+
 ## Tried without gain
 
 - **Delivering trunk and cross-node messages first**, so that a wave reaches all nodes before any has

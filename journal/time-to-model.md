@@ -1,0 +1,51 @@
+# Time to model at 400,000 devices
+
+Measured with `benchmarks/time_to_model.py --devices 400000 --nodes 32`. Runs on the shared host vary by
+20% and more, so only changes beyond that count. `docs/benchmarks.md` has the current figures.
+
+A profile of one node with 12,500 devices, over a bootstrap and two rounds (33 s), gave: updates 13.3 s,
+protocol 6.7 s, idle 5.1 s, signatures with data generation 4.3 s, garbage collection 1.1 s.
+
+| Change | Gain by itself |
+|---|---|
+| Certifying a version right after its commit (`trial-wave.md`; part of `baseline`) | One training phase: 20.8 s to 16.1 s at 40,000 devices |
+| Minibatches in large clusters (`training-kernel.md`) | Kernel time -54%. The collect wave went from about 12 s to 7 s, between commits that also hold the next two rows |
+| Trial routes from live statistics (`trial-wave.md`) | Removes a fallback of 1 to 10 s from 1 trial in 6 |
+| Persisting only own and witnessed models | Not timed alone. Group commits were 1.5% of the profile |
+| Priority for trunk messages (`spanning-tree.md`) | None; removed |
+
+The protocol's own profile is flat: the largest function has under 8%. The propose wave is now 2.0 to
+2.3 s against 1.5 to 2.1 s at `baseline`; compressing and batching votes is the likely cause, and was
+not isolated.
+
+## Radio rounds (simulated, wisun-150, 400,000 devices)
+
+| After | Rounds 1, 2, 3 | Propose wave | Busiest device |
+|---|---|---|---|
+| Deflated vote sets, live trial routes | 232, 194, 204 s | 59 to 68 s | 57 kB |
+| Votes forwarded in 6 batches; no second push of trial models | 216, 174, 180 s | 45 to 48 s | 77 kB |
+| The root waits for children that it has shed; 12 validators in large clusters | 184, 172, 168 s | 46 to 51 s | 75 kB |
+
+Batching votes is a real trade-off. The root has a majority before the corners answer, which saves 18 s,
+but the batches compress worse than their union. The busiest device missed its target of 5 times the mean
+either way (7.0 without batches), and the round meets its own only with them, so they stay.
+
+Round 1 had a fleet-wide trial of 47 to 49 s in both earlier runs. Wrong guess: churn. Cluster masks first
+become known in that round, the root shed large children, and the trial was routed to them as they moved.
+
+## The peer workload
+
+meshfl reaches 1.6 times pfl, and 1.8 without gossip, against a target of 2. A node is in its event loop
+for 37% of a 0.6 s round, so scheduling was the first suspect. With four runs sharing the machine, in
+device-rounds per second:
+
+| Events per slice | Devices per batch | Order | Nodes | Result |
+|---|---|---|---|---|
+| 1,000 | 128 | Oldest first | 8 | 11,336 and 13,172 |
+| 1,000 | 32 | Oldest first | 8 | 13,092 and 12,700 |
+| 150 | 32 | Oldest first | 8 | 12,575 |
+| 150 | 32 | Newest first | 8 | 12,248 and 12,642 |
+| 1,000 | 128 | Oldest first | 16 | 13,144 |
+
+None is a gain. Not tried: a compiled kernel (33% of the time), and training during the propose wave,
+which P3 forbids.
