@@ -25,18 +25,18 @@ TLS. Processor speeds can differ by a factor of 2 between machines. Faults came 
 average: power loss on one machine or all, kills, pauses (also of the proposer), two-way, three-way
 and one-way partitions, lossy links with slow disks, and old disks on two of the machines.
 
-| | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| Commit | 7aabaed | e99c7b9 | 1727d59 |
-| Faults | 94 | 106 | 106 |
-| Machines destroyed and replaced / old disks restored | 2 / 7 | 2 / 8 | 2 / 8 |
-| Requests | 575,659 | 633,921 | 596,160 |
-| Saved versions | 5,786 | 3,925 | 4,117 |
-| Devices that changed cluster | 82 | 122 | 110 |
-| Acknowledged readings on surviving disks, all present | 112,590 | 124,404 | 118,765 |
-| Time until within 3 rounds: after a long cut / the last blackout | 1.6 / 4.6 s | 1.2 / 4.0 s | 1.2 / 4.1 s |
-| Median collect wave | 0.50 s | 0.73 s | 0.64 s |
-| Violations, from HTTP and from `meshfl verify` | 0 | 0 | 0 |
+| | Run 1 | Run 2 | Run 3 | Run 4 |
+|---|---|---|---|---|
+| Commit | 7aabaed | e99c7b9 | 1727d59 | 0f3b868 |
+| Faults | 94 | 106 | 106 | 106 |
+| Machines destroyed and replaced / old disks restored | 2 / 7 | 2 / 8 | 2 / 8 | 2 / 8 |
+| Requests | 575,659 | 633,921 | 596,160 | 625,711 |
+| Saved versions | 5,786 | 3,925 | 4,117 | 4,503 |
+| Devices that changed cluster | 82 | 122 | 110 | 102 |
+| Acknowledged readings on surviving disks, all present | 112,590 | 124,404 | 118,765 | 124,583 |
+| Time until within 3 rounds: after a long cut / the last blackout | 1.6 / 4.6 s | 1.2 / 4.0 s | 1.2 / 4.1 s | 1.1 / 4.0 s |
+| Median collect wave | 0.50 s | 0.73 s | 0.64 s | 0.59 s |
+| Violations, from HTTP and from `meshfl verify` | 0 | 0 | 0 | 0 |
 
 Run 1 drew fewer than 100 faults, so run 2 extended the same seeds. Run 2 saved fewer versions
 partly because its two destroyed machines were absent together, which left connected parts of 3 and
@@ -47,6 +47,9 @@ Run 3 repeated run 2's seeds after the last fixes, with one change made beforeha
 without faults before the last scenario. The surviving machines logged no warning. `meshfl verify`
 could not recount 51 quorums, 93 witness sets and 354 versions' epoch records, whose histories were
 lost or truncated.
+
+Run 4 repeated run 3's seeds and timing after the cap on evictions, again without a warning on the
+surviving machines. `meshfl verify` could not recount 90 quorums and 666 versions' epoch records.
 
 **The check can fail.** Run 1's record, checked without the log of disk replacements, gives 1,941
 lost readings, 1,654 missing models and 3,491 missing versions. Each of the 19 checks also fails on a
