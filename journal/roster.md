@@ -9,7 +9,8 @@ has no majority. If they leave too fast, a sequence of cuts turns a minority int
 | Track each absence from its start, evict the longest absent first, carry fractions of the allowance | 1 of 719 |
 
 An independent review then found that a 2-hour pause accumulated allowance, so that 18% could leave within
-an hour. The limit is now also enforced over a sliding hour.
+an hour. The limit is now also enforced over a sliding hour. That state is volatile, so it holds per
+proposer: a change of proposer still allowed up to 19% within an hour.
 
 Timeouts are in seconds, not rounds. With rounds back to back, a limit per round would evict a cut-off 40%
 within seconds, and a second cut could then leave a third of the fleet with a quorum.
