@@ -17,11 +17,11 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from experiments.tree_model import RADIO_PROFILES, Mesh, RadioNetwork, TreeBuilder
 from experiments.unmerged_forwarding import find_bridges, format_bridge_load, simulate_rounds
 from meshfl.checker.verify import verify_entries
-from meshfl.data.synthetic import generate_fleet
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.progress import ProgressDisplay
 from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
 from meshfl.simulator.plan import SimulationOptions
+from meshfl.synthetic.generator import generate_fleet
 
 ROUND_INTERVAL_SECONDS = 900
 

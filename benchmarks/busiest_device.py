@@ -18,13 +18,13 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import EPOCH_TIMEOUT_SECONDS, build_minority_cut, format_bytes
-from meshfl.data.synthetic import SCENARIOS, generate_fleet
 from meshfl.faults.actions import SetCuts
 from meshfl.host.port import DevicePort
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.synthetic.generator import SCENARIOS, generate_fleet
 
 LISTED_DEVICE_COUNT = 3
 

@@ -21,12 +21,12 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.cluster_pipeline import score_clusters
 from meshfl.checker.verdict import Verdict
 from meshfl.checker.verify import verify_entries
-from meshfl.data.scenarios import CHANGE_FRACTION
-from meshfl.data.series import DAY_SECONDS
-from meshfl.data.synthetic import SCENARIOS, generate_fleet
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import DAY_SECONDS
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
+from meshfl.synthetic.generator import SCENARIOS, generate_fleet
+from meshfl.synthetic.scenarios import CHANGE_FRACTION
 
 DEFAULT_SCENARIOS = ["regional", "drift-move", "drift-new-kind", "drift-merge", "late-start"]
 DAY_COUNT = 56

@@ -11,8 +11,8 @@ from scipy.sparse.csgraph import breadth_first_order
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.clustering.coarsening import merge_summaries, summarize_signature
 from meshfl.clustering.partition import plan_partition
-from meshfl.data.buffer import MAX_WINDOW_STEPS
 from meshfl.learning.signature import compute_signatures
+from meshfl.readings.buffer import MAX_WINDOW_STEPS
 from meshfl.report.scoring import compute_adjusted_rand_index, compute_group_recalls
 
 

@@ -29,9 +29,9 @@ from benchmarks.cluster_pipeline import (
     score_clusters,
 )
 from meshfl.clustering.partition import decode_partition, plan_partition
-from meshfl.data.fleet import open_fleet
-from meshfl.data.synthetic import SCENARIOS, generate_fleet
 from meshfl.learning.signature import compute_signatures
+from meshfl.readings.fleet import open_fleet
+from meshfl.synthetic.generator import SCENARIOS, generate_fleet
 
 STATIC_SCENARIOS = [name for name, scenario in SCENARIOS.items() if not scenario.drifts]
 

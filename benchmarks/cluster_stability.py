@@ -14,8 +14,8 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks import cluster_pipeline as pipeline
 from meshfl.clustering.partition import plan_partition
-from meshfl.data.fleet import open_fleet
-from meshfl.data.series import DAY_SECONDS
+from meshfl.readings.fleet import open_fleet
+from meshfl.readings.series import DAY_SECONDS
 
 FIRST_DAY = 28
 

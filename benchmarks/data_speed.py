@@ -9,8 +9,8 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import dijkstra
 from threadpoolctl import threadpool_limits
 
-from meshfl.data.buffer import load_buffer
-from meshfl.data.synthetic import generate_fleet
+from meshfl.readings.buffer import load_buffer
+from meshfl.synthetic.generator import generate_fleet
 
 
 def measure_call(function):

@@ -21,12 +21,12 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.cluster_pipeline import build_tree, cluster_devices
-from meshfl.data.buffer import load_buffer
-from meshfl.data.fleet import Fleet, open_fleet
-from meshfl.data.synthetic import generate_fleet
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import load_buffer
+from meshfl.readings.fleet import Fleet, open_fleet
 from meshfl.report.evaluation import compute_reference, evaluate_models, sample_devices
+from meshfl.synthetic.generator import generate_fleet
 
 TRAIN_FRACTION = 0.8
 # Devices whose held-out load exceeds this multiple of their training load are reported separately.

@@ -11,11 +11,11 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_info, threadpool_limits
 
-from meshfl.data.buffer import load_buffer
-from meshfl.data.synthetic import generate_fleet
 from meshfl.learning.codec import decode_update, encode_sum
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import load_buffer
+from meshfl.synthetic.generator import generate_fleet
 
 DEVICE_COUNT = 400
 

@@ -15,7 +15,6 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from meshfl.checker.verify import Verdict, verify_entries
-from meshfl.data.geometry import label_components
 from meshfl.faults.actions import ReplaceDevice, SetCuts
 from meshfl.faults.churn import NOMINAL_ROUND_SECONDS, ROUNDS_PER_HOUR
 from meshfl.faults.schedule import DeviceChurn, FaultSchedule, Partition
@@ -25,6 +24,7 @@ from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
+from meshfl.synthetic.geometry import label_components
 
 REQUIRED_SHARE = 0.95
 CUT_INTERVAL_HOURS = 3

@@ -13,7 +13,7 @@ import psutil
 
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.launcher.local_fleet import LocalFleet
-from meshfl.runtime.config import NodeEntry, read_provisioning
+from meshfl.node.config import NodeEntry, read_provisioning
 
 MEMORY_INTERVAL_SECONDS = 0.5
 REQUEST_INTERVAL_SECONDS = 0.025

@@ -10,7 +10,7 @@ import numpy as np
 from scipy.signal import lfilter
 from scipy.spatial import Delaunay, KDTree
 
-from meshfl.data.series import SeriesBatch
+from meshfl.readings.series import SeriesBatch
 
 DAY_STEPS = 96
 NUISANCES = (

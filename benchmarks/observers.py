@@ -11,7 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from meshfl.data.fleet import open_fleet
+from meshfl.readings.fleet import open_fleet
 from tests.operations.dashboard_page import open_dashboard
 from tests.operations.mock_nodes import MockNodes
 from tests.support.browser import start_browser

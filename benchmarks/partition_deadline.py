@@ -20,8 +20,8 @@ from benchmarks import cluster_pipeline as pipeline
 from benchmarks.cluster_radio import simulate_coarsened_cuts, simulate_exchange
 from experiments import distributed_spectral as distributed
 from meshfl.clustering.encoding import decode_signatures
-from meshfl.data.synthetic import generate_fleet
 from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.synthetic.generator import generate_fleet
 
 DEADLINE_SECONDS = 900
 # Norm of the eigenvector's residual, relative to its eigenvalue, that counts as convergence.

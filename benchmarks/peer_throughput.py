@@ -20,13 +20,13 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.peer_workload import PeerWorkload
 from meshfl.checker.verify import verify_histories
 from meshfl.cli.options import SettingsOptions
-from meshfl.data.synthetic import generate_fleet
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.state import plan_state
+from meshfl.node.config import read_node_list
+from meshfl.node.process import NodeOptions, run_node
 from meshfl.protocol.history import Train
 from meshfl.report.observer import RunObserver
-from meshfl.runtime.config import read_node_list
-from meshfl.runtime.node import NodeOptions, run_node
+from meshfl.synthetic.generator import generate_fleet
 
 WARM_UP_ROUND_COUNT = 3
 

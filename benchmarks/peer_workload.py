@@ -13,7 +13,6 @@ from functools import partial
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from meshfl.data.series import SeriesBatch
 from meshfl.learning import network
 from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.model import FederatedModel, flatten_parameters
@@ -21,6 +20,7 @@ from meshfl.learning.optimizers import Sgd
 from meshfl.learning.signature import compute_signatures
 from meshfl.learning.training import retain_heap
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
+from meshfl.readings.series import SeriesBatch
 
 INPUT_COUNT, UNIT_COUNT, OUTPUT_COUNT = 32, 32, 4
 MINIBATCH_SIZE = 64

@@ -16,16 +16,16 @@ from threadpoolctl import threadpool_limits
 
 from meshfl.checker.verify import verify_entries
 from meshfl.cli.options import SettingsOptions, get_run_defaults
-from meshfl.data.fleet import open_fleet
-from meshfl.data.synthetic import SCENARIOS, generate_fleet
 from meshfl.faults.actions import SetCuts
 from meshfl.protocol.history import Traffic
+from meshfl.readings.fleet import open_fleet
 from meshfl.report.progress import ProgressDisplay
 from meshfl.report.summary import build_summary
 from meshfl.report.time_to_model import measure_time_to_model
 from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.synthetic.generator import SCENARIOS, generate_fleet
 
 MINORITY_SHARE = 0.4
 CUT_EPOCH_COUNT = 3

@@ -16,12 +16,12 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from experiments.unsafe_variants import remove_quorums
 from meshfl.checker.verify import verify_entries
-from meshfl.data.synthetic import generate_fleet
 from meshfl.faults.schedule import FaultSchedule, Partition
 from meshfl.protocol.history import Serve
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
+from meshfl.synthetic.generator import generate_fleet
 
 # The cut separates 4 of the 10 nodes.
 CUT = Partition(sides=((0, 1, 2, 3),), at_round=3, duration_rounds=4)

@@ -20,14 +20,14 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.node_probes import ForecastProbe, ResourceSampler
 from meshfl.checker.verify import verify_histories
 from meshfl.cli.options import SettingsOptions, get_run_defaults
-from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import MeshflError
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.state import count_available_cores, plan_state
 from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
+from meshfl.node.config import read_node_list
 from meshfl.report.summary import build_summary, format_summary, write_json_report
 from meshfl.report.time_to_model import DEFAULT_SAMPLE_SIZE, measure_time_to_model
-from meshfl.runtime.config import read_node_list
+from meshfl.synthetic.generator import generate_fleet
 
 
 def parse_arguments() -> argparse.Namespace:

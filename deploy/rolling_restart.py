@@ -10,12 +10,12 @@ import sys
 import time
 from pathlib import Path
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeError
 from meshfl.errors import MeshflError
-from meshfl.runtime.addresses import parse_address
-from meshfl.runtime.config import NodeEntry, read_node_list
-from meshfl.runtime.discovery import connect_fleet
+from meshfl.node.addresses import parse_address
+from meshfl.node.config import NodeEntry, read_node_list
 
 POLL_INTERVAL_SECONDS = 0.5
 

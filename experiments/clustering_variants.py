@@ -28,8 +28,8 @@ from experiments.random_fleets import draw_fleet
 from meshfl.clustering import grouping
 from meshfl.clustering.encoding import decode_signatures
 from meshfl.clustering.spectral import build_graph, find_sweep_cut
-from meshfl.data.synthetic import generate_fleet
 from meshfl.learning.signature import compute_signatures
+from meshfl.synthetic.generator import generate_fleet
 
 # Seeds below this were used for tuning.
 FIRST_SEED = 2000

@@ -20,7 +20,7 @@ from benchmarks.cluster_pipeline import build_tree, cluster_devices
 from benchmarks.forecast_accuracy import find_grown_rows, list_served, load_workload, train_round
 from meshfl.clustering import grouping
 from meshfl.clustering.encoding import decode_signatures
-from meshfl.data.fleet import open_fleet
+from meshfl.readings.fleet import open_fleet
 from meshfl.report.evaluation import evaluate_models
 
 

@@ -25,8 +25,8 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks import cluster_pipeline as pipeline
 from benchmarks import cluster_radio as radio
 from meshfl.clustering.encoding import RESOLUTION, SIGNATURE_BYTES, decode_signatures
-from meshfl.data.synthetic import SCENARIOS, generate_fleet
 from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.synthetic.generator import SCENARIOS, generate_fleet
 
 PROFILE = LINK_PROFILES["wisun-150"]
 VALUE_BYTES = 4

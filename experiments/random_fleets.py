@@ -7,7 +7,7 @@ no single generator's scales. Some draws have groups that are not separable.
 import numpy as np
 from scipy.signal import lfilter
 
-from meshfl.data.series import SeriesBatch
+from meshfl.readings.series import SeriesBatch
 
 # Readings start on a Thursday, so that even 5 days include a weekend.
 FIRST_STEP = 7 * 2900 * 96

@@ -16,13 +16,13 @@ from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import QuantileTransformer
 from threadpoolctl import threadpool_limits
 
-from meshfl.data.fleet import open_fleet
 from meshfl.learning import baseline
 from meshfl.learning.registry import load_model
 from meshfl.learning.signature import compute_signatures
 from meshfl.learning.training import measure_losses
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import open_fleet
 from meshfl.report.central import build_windows, iterate_rounds
 
 # Consecutive rounds, one new reading apart, that the observer records.

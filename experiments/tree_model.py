@@ -16,8 +16,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
 from benchmarks.forecast_accuracy import load_workload
-from meshfl.data.placement import plan_placement
-from meshfl.data.synthetic import generate_fleet
+from meshfl.admin.placement import plan_placement
 from meshfl.host.router import ENVELOPE_BYTES
 from meshfl.mesh.waves import MAX_LOAD, MIN_CHILDREN, RECORD_LOAD
 from meshfl.protocol.frames import encode_message
@@ -25,6 +24,7 @@ from meshfl.protocol.messages import Answer, ClusterSum, ModelTransfer, Reply
 from meshfl.simulator.fleet_run import choose_node_count
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.radio import Radios
+from meshfl.synthetic.generator import generate_fleet
 
 RADIO_PROFILES = {name: profile for name, profile in LINK_PROFILES.items() if profile.radio}
 

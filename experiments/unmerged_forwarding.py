@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import format_bytes
 from experiments import tree_model
-from meshfl.data.geometry import BRIDGES_PER_GAP, TOWN_COUNT
+from meshfl.synthetic.geometry import BRIDGES_PER_GAP, TOWN_COUNT
 
 
 @dataclass

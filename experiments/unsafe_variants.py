@@ -9,11 +9,11 @@ from unittest.mock import patch
 
 from meshfl.consensus.acceptor import Acceptor
 from meshfl.consensus.quorum import Tally
-from meshfl.device import trial
 from meshfl.device.device import Device
 from meshfl.device.replica import Replica
 from meshfl.protocol.messages import Propose
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
+from meshfl.rounds import trial
 
 
 def vote_before_fsync():

@@ -14,9 +14,9 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import list_served, load_workload
-from meshfl.data.fleet import open_fleet
 from meshfl.learning.codec import decode_update, encode_updates
 from meshfl.learning.mlp import MlpModel
+from meshfl.readings.fleet import open_fleet
 from meshfl.report.evaluation import evaluate_models, sample_devices
 
 

@@ -3,7 +3,7 @@ from itertools import count
 
 import pytest
 
-from meshfl.data.synthetic import generate_fleet
+from meshfl.synthetic.generator import generate_fleet
 from tests.support.commands import BackgroundCommand
 from tests.support.process_fleet import ProcessFleet
 

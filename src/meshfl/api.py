@@ -6,14 +6,14 @@ from tempfile import TemporaryDirectory
 import msgspec
 from msgspec import Struct, field
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import DeviceInfo, FleetInfo, Forecast, Reading, SavedVersion
 from meshfl.client.status import FleetStatus
-from meshfl.data.fleet import Fleet, open_fleet
-from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import InputError, MeshflError
-from meshfl.runtime.discovery import connect_fleet
+from meshfl.readings.fleet import Fleet, open_fleet
+from meshfl.synthetic.generator import generate_fleet
 
 __all__ = [
     "DeviceInfo",

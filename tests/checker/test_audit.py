@@ -9,8 +9,8 @@ import pytest
 
 from meshfl.checker.audit import CHUNK_BYTES, Auditor
 from meshfl.checker.capture import CaptureWriter, read_capture
-from meshfl.data.tags import Tag
 from meshfl.errors import InputError
+from meshfl.synthetic.tags import Tag
 
 RANDOM = np.random.default_rng(0)
 LOADS = (RANDOM.uniform(0.3, 1.7, (500, 16)) * RANDOM.lognormal(3, 1, (500, 1))).astype("f4")

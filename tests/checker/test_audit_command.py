@@ -7,14 +7,14 @@ import sys
 import numpy as np
 import pytest
 
-from meshfl.data.synthetic import generate_fleet
-from meshfl.data.tags import read_tags
 from meshfl.device.device import Device
+from meshfl.node.config import read_provisioning
 from meshfl.protocol.messages import ModelTransfer
 from meshfl.protocol.settings import FleetSettings
-from meshfl.runtime.config import read_provisioning
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
+from meshfl.synthetic.generator import generate_fleet
+from meshfl.synthetic.tags import read_tags
 
 
 @pytest.fixture

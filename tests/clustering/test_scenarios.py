@@ -4,8 +4,8 @@ import pytest
 
 from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_clusters
 from benchmarks.cluster_quality import STATIC_SCENARIOS, run_case
-from meshfl.data.synthetic import generate_fleet
 from meshfl.learning.signature import compute_signatures
+from meshfl.synthetic.generator import generate_fleet
 
 
 @pytest.mark.parametrize("device_count", [200, 1000])

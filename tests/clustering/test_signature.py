@@ -5,8 +5,8 @@ import pytest
 
 from meshfl.clustering.encoding import RESOLUTION, SIGNATURE_BYTES, decode_signatures
 from meshfl.clustering.partition import decode_partition, plan_partition
-from meshfl.data.series import SeriesBatch
 from meshfl.learning.signature import SIGNATURE_FORMAT_VERSION, compute_signatures
+from meshfl.readings.series import SeriesBatch
 from tests.clustering.point_clouds import summarize_fleet
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")

@@ -13,13 +13,13 @@ import numpy as np
 import pyarrow.parquet
 import pytest
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.checker.verify import verify_histories
 from meshfl.client.schema import Reading
-from meshfl.data.buffer import load_buffer
-from meshfl.data.synthetic import generate_fleet
 from meshfl.learning.workload import ForecastWorkload
-from meshfl.runtime.config import read_config
-from meshfl.runtime.discovery import connect_fleet
+from meshfl.node.config import read_config
+from meshfl.readings.buffer import load_buffer
+from meshfl.synthetic.generator import generate_fleet
 from tests.support.running_fleet import find_proposer, wait_for_new_version
 from tests.support.waiting import TIMEOUT_SECONDS
 

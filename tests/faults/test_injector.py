@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from meshfl.data.placement import plan_placement
+from meshfl.admin.placement import plan_placement
 from meshfl.faults import schedule
 from meshfl.faults.actions import (
     NodeConditions,

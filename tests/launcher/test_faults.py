@@ -6,13 +6,13 @@ from contextlib import closing
 import pytest
 
 from meshfl.checker.verify import verify_histories
-from meshfl.data.fleet import open_fleet
 from meshfl.faults import schedule
 from meshfl.launcher.fault_driver import FaultDriver
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.state import plan_state
 from meshfl.launcher.supervisor import check_outcome
 from meshfl.protocol import history
+from meshfl.readings.fleet import open_fleet
 from tests.support.waiting import wait_until
 
 

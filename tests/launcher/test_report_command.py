@@ -4,8 +4,8 @@ from contextlib import closing
 
 import pytest
 
-from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import InputError
+from meshfl.synthetic.generator import generate_fleet
 from tests.support.commands import BackgroundCommand, run_command
 
 LABEL = "<b>$a & b$</b>"

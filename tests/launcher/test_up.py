@@ -5,15 +5,15 @@ import socket
 import pyarrow.parquet
 import pytest
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.checker.files import read_history
 from meshfl.checker.verify import verify_histories
-from meshfl.data.fleet import open_fleet
-from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import InputError
+from meshfl.node.addresses import parse_address
+from meshfl.node.config import read_node_list
 from meshfl.protocol.history import Stop
-from meshfl.runtime.addresses import parse_address
-from meshfl.runtime.config import read_node_list
-from meshfl.runtime.discovery import connect_fleet
+from meshfl.readings.fleet import open_fleet
+from meshfl.synthetic.generator import generate_fleet
 from tests.support.commands import run_command
 from tests.support.running_fleet import wait_for_new_version
 

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from meshfl.data.buffer import ReadingBuffer
-from meshfl.data.series import Series
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.series import Series
 
 # Monday, 2024-03-18, 00:00 UTC. European clocks change 13 days later.
 START_SECONDS = 1_710_720_000

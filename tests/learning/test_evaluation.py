@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.forecast_accuracy import list_served, load_workload
-from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import InputError
 from meshfl.report import evaluation as evaluation_module
 from meshfl.report.evaluation import compute_reference, evaluate_models, sample_devices
+from meshfl.synthetic.generator import generate_fleet
 from tests.learning.support import train_model
 
 

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
-from meshfl.data.series import SeriesBatch
 from meshfl.learning.baseline import compute_baseline_terms
 from meshfl.learning.segment import draw_segment, select_whole_window
 from meshfl.learning.window import build_window
+from meshfl.readings.series import SeriesBatch
 from tests.learning.support import (
     START_SECONDS,
     compute_mean_scores,

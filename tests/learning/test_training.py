@@ -4,7 +4,6 @@ import sys
 import numpy as np
 import pytest
 
-from meshfl.data.series import SeriesBatch
 from meshfl.errors import InputError
 from meshfl.learning import network
 from meshfl.learning.codec import encode_model
@@ -13,6 +12,7 @@ from meshfl.learning.optimizers import Sgd
 from meshfl.learning.registry import load_model
 from meshfl.learning.window import build_window
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import SeriesBatch
 from tests.learning.support import (
     START_SECONDS,
     compute_mean_scores,

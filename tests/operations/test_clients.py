@@ -16,8 +16,8 @@ import openapi_spec_validator
 import pytest
 
 from meshfl.api import InputError, MeshflError, NodeClient, NodeError
-from meshfl.runtime.api import NodeApi
-from meshfl.runtime.config import read_config
+from meshfl.node.config import read_config
+from meshfl.node.http.api import NodeApi
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes
 from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until

@@ -8,7 +8,7 @@ import pytest
 
 from meshfl.checker.capture import read_capture
 from meshfl.checker.verify import verify_histories
-from meshfl.data.synthetic import generate_fleet
+from meshfl.synthetic.generator import generate_fleet
 
 
 @pytest.fixture(scope="module")

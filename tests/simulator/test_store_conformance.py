@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from meshfl.errors import StorageError
-from meshfl.runtime.store import SqliteStore
+from meshfl.node.storage.store import SqliteStore
 from meshfl.simulator.store import MemoryStore
 
 

@@ -12,8 +12,8 @@ from meshfl.checker.encodings import NumberView, decode_message_scalars, decode_
 from meshfl.checker.run_search import RunIndex
 from meshfl.checker.value_search import ValueIndex, ValueMatches
 from meshfl.checker.verdict import Status
-from meshfl.data.tags import TAG_LENGTH, Tag
 from meshfl.errors import InputError
+from meshfl.synthetic.tags import TAG_LENGTH, Tag
 
 CHUNK_BYTES = 1 << 20
 # Consecutive chunks of a file overlap by more than the longest encoding of a tag.

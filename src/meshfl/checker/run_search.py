@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.data.tags import TAG_LENGTH
+from meshfl.synthetic.tags import TAG_LENGTH
 
 # A tag is found if rounding left at least this many levels between its minimum and its maximum.
 MIN_LEVEL_COUNT = 32

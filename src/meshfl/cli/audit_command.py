@@ -14,8 +14,8 @@ from rich.progress import track
 
 from meshfl.checker.files import find_files
 from meshfl.checker.verdict import EXIT_CODES
-from meshfl.data.tags import read_tags
 from meshfl.errors import InputError
+from meshfl.synthetic.tags import read_tags
 
 if TYPE_CHECKING:
     from meshfl.checker.audit import AuditReport
@@ -61,7 +61,7 @@ def run_audit(
 
 def resolve_inputs(paths: list[Path], state_directory: Path | None) -> list[Path]:
     """Return the fleet directory, followed by the paths to search."""
-    from meshfl.runtime.config import read_fleet_path, read_node_list
+    from meshfl.node.config import read_fleet_path, read_node_list
 
     if state_directory is not None:
         fleet_directory = read_fleet_path(read_node_list(state_directory)[0].config)
@@ -74,8 +74,8 @@ def resolve_inputs(paths: list[Path], state_directory: Path | None) -> list[Path
 def search_inputs(
     fleet_directory: Path, paths: list[Path], metrics_state: Path | None
 ) -> "AuditReport":
+    from meshfl.admin.discovery import connect_fleet
     from meshfl.checker.audit import Auditor
-    from meshfl.runtime.discovery import connect_fleet
 
     auditor = Auditor(read_tags(fleet_directory))
     if metrics_state is not None:
@@ -91,9 +91,9 @@ def search_inputs(
 
 def find_own_device_ids(path: Path) -> Container[str]:
     """Return a node's devices if `path` is one of the files in which it keeps their readings."""
-    from meshfl.runtime.assembly import CACHE_DIRECTORY
-    from meshfl.runtime.config import CONFIG_FILE, read_provisioning
-    from meshfl.runtime.data_directory import READINGS_FILE
+    from meshfl.node.assembly import CACHE_DIRECTORY
+    from meshfl.node.config import CONFIG_FILE, read_provisioning
+    from meshfl.node.storage.data_directory import READINGS_FILE
 
     path = path.resolve()
     for directory in path.parents:

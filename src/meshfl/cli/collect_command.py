@@ -7,8 +7,8 @@ import typer
 
 from meshfl.client.results import RESULTS_SUFFIX, is_results_archive
 from meshfl.errors import InputError
-from meshfl.runtime.config import DATA_DIRECTORY, read_config
-from meshfl.runtime.files import write_file
+from meshfl.node.config import DATA_DIRECTORY, read_config
+from meshfl.node.files import write_file
 
 
 def run_collect(
@@ -41,7 +41,7 @@ def run_collect(
     ] = 0.1,
 ) -> None:
     """Pack one node's history and saved models into an archive for `report` and `verify`."""
-    from meshfl.runtime.collection import collect_results
+    from meshfl.admin.collection import collect_results
 
     if not is_results_archive(output_path):
         raise InputError(f"--output must end in {RESULTS_SUFFIX}, but is {output_path}")

@@ -8,7 +8,7 @@ import typer
 
 from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
-from meshfl.runtime.config import read_fleet_path, read_node_list
+from meshfl.node.config import read_fleet_path, read_node_list
 
 
 def run_dashboard(
@@ -30,7 +30,7 @@ def run_dashboard(
     from meshfl.dashboard.devices import DeviceTable
     from meshfl.dashboard.monitor import FleetMonitor
     from meshfl.dashboard.server import serve_dashboard
-    from meshfl.data.fleet import open_fleet
+    from meshfl.readings.fleet import open_fleet
 
     client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
     if fleet_directory is None and state_directory and not urls:

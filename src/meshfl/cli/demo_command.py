@@ -22,11 +22,11 @@ def run_demo(
     Exits 0 if the recorded histories keep the promises.
     """
     from meshfl.checker.verify import verify_histories
-    from meshfl.data.synthetic import generate_fleet
     from meshfl.launcher import demo
     from meshfl.launcher.state import plan_state
     from meshfl.launcher.supervisor import check_outcome, run_fleet
     from meshfl.report.summary import format_summary, write_outputs
+    from meshfl.synthetic.generator import generate_fleet
 
     directory = demo.choose_output_directory(output)
     state_directory, html_path = directory / "state", directory / "report.html"

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
-    from meshfl.runtime.registry import OperatorState
+    from meshfl.admin.registry import OperatorState
 
 app = typer.Typer(no_args_is_help=True, help="Change the provisioned devices of a running fleet.")
 
@@ -49,7 +49,7 @@ def run_enroll(
     urls: UrlOption = None,
 ) -> None:
     """Add a device. Its neighbors need no new configuration."""
-    from meshfl.runtime.life_cycle import enroll_device
+    from meshfl.admin.life_cycle import enroll_device
 
     with _change_fleet(state, urls) as operator:
         neighbor_ids = [
@@ -80,7 +80,7 @@ def run_replace(
 
     A device that shares its node with others restarts there with empty protocol state instead.
     """
-    from meshfl.runtime.life_cycle import replace_device
+    from meshfl.admin.life_cycle import replace_device
 
     with _change_fleet(state, urls) as operator:
         entry = replace_device(
@@ -96,7 +96,7 @@ def run_replace(
 @app.command("revoke")
 def run_revoke(device_id: DeviceArgument, state: StateOption, urls: UrlOption = None) -> None:
     """Exclude a device for good. A node's certificate is revoked with its last device."""
-    from meshfl.runtime.life_cycle import revoke_device
+    from meshfl.admin.life_cycle import revoke_device
 
     with _change_fleet(state, urls) as operator:
         entry = revoke_device(operator, device_id)
@@ -106,7 +106,7 @@ def run_revoke(device_id: DeviceArgument, state: StateOption, urls: UrlOption = 
 @app.command("publish")
 def run_publish(state: StateOption, urls: UrlOption = None) -> None:
     """Send the signed changes to running nodes again. Exits 1 if none is reached."""
-    from meshfl.runtime.registry import open_operator_state
+    from meshfl.admin.registry import open_operator_state
 
     with open_operator_state(state) as operator:
         raise typer.Exit(0 if _publish_changes(operator, urls) else 1)
@@ -124,9 +124,9 @@ def run_renew(
     ] = None,
 ) -> None:
     """Write new certificates for the nodes' present keys."""
-    from meshfl.runtime.authority import DEFAULT_VALIDITY_DAYS
-    from meshfl.runtime.life_cycle import renew_certificates
-    from meshfl.runtime.registry import open_operator_state
+    from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
+    from meshfl.admin.life_cycle import renew_certificates
+    from meshfl.admin.registry import open_operator_state
 
     with open_operator_state(state) as operator:
         print(*renew_certificates(operator, nodes or (), days or DEFAULT_VALIDITY_DAYS), sep="\n")
@@ -135,7 +135,7 @@ def run_renew(
 
 @contextmanager
 def _change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorState"]:
-    from meshfl.runtime.registry import open_operator_state
+    from meshfl.admin.registry import open_operator_state
 
     with open_operator_state(state) as operator:
         yield operator
@@ -143,7 +143,7 @@ def _change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorStat
 
 
 def _publish_changes(operator: "OperatorState", urls: list[str] | None) -> bool:
-    from meshfl.runtime.publishing import publish_changes
+    from meshfl.admin.publishing import publish_changes
 
     reached_urls = publish_changes(operator, urls or ())
     if reached_urls:

@@ -14,8 +14,8 @@ from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import SavedVersion
 from meshfl.errors import InputError
-from meshfl.runtime.export import VersionReader, open_snapshot
-from meshfl.runtime.files import write_file
+from meshfl.node.files import write_file
+from meshfl.node.storage.export import VersionReader, open_snapshot
 
 MODEL_SUFFIX = ".safetensors"
 

@@ -14,7 +14,7 @@ def run_format(
 
     Later, start the node on an empty directory instead: it then rejoins as a replacement.
     """
-    from meshfl.runtime.provisioning import format_node
+    from meshfl.admin.provisioning import format_node
 
     format_node(config, data_directory)
     print(f"Formatted {data_directory}")

@@ -6,7 +6,7 @@ from typing import Annotated
 from rich.console import Console
 from typer import Argument, Option
 
-from meshfl.data.scenarios import SCENARIOS
+from meshfl.synthetic.scenarios import SCENARIOS
 
 
 def run_generate(
@@ -27,7 +27,7 @@ def run_generate(
     overwrite: Annotated[bool, Option("--overwrite", help="Replace an existing fleet.")] = False,
 ) -> None:
     """Write a synthetic fleet."""
-    from meshfl.data.synthetic import generate_fleet
+    from meshfl.synthetic.generator import generate_fleet
 
     with Console(stderr=True).status("Generating") as status:
         generate_fleet(

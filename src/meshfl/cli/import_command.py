@@ -6,7 +6,7 @@ from typing import Annotated
 from rich.console import Console
 from typer import Argument, Option
 
-from meshfl.data.importing.options import (
+from meshfl.readings.importing.options import (
     DecimalMark,
     DuplicatePolicy,
     ImportOptions,
@@ -58,7 +58,7 @@ def run_import(
     overwrite: Annotated[bool, Option("--overwrite", help="Replace an existing fleet.")] = False,
 ) -> None:
     """Convert meter exports to a fleet. Columns and formats are detected where unambiguous."""
-    from meshfl.data.importing.importer import import_fleet
+    from meshfl.readings.importing.importer import import_fleet
 
     options = ImportOptions(
         device_column=device_column,

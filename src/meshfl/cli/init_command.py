@@ -50,12 +50,12 @@ def run_init(
     from rich.console import Console
     from rich.progress import Progress
 
-    from meshfl.data.fleet import open_fleet
+    from meshfl.admin.provisioning import provision_fleet
+    from meshfl.admin.sites import parse_hosts
     from meshfl.launcher.topology_check import check_topology
     from meshfl.learning.registry import load_model
-    from meshfl.runtime.config import NODE_LIST_FILE, OPERATOR_DIRECTORY
-    from meshfl.runtime.provisioning import provision_fleet
-    from meshfl.runtime.sites import parse_hosts
+    from meshfl.node.config import NODE_LIST_FILE, OPERATOR_DIRECTORY
+    from meshfl.readings.fleet import open_fleet
 
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:

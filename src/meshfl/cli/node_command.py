@@ -47,9 +47,9 @@ def run_node(
         signal.signal(signal_number, lambda *_: sys.exit(0))
     gc.disable()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    from meshfl.runtime import node
+    from meshfl.node import process
 
-    options = node.NodeOptions(
+    options = process.NodeOptions(
         config, data_directory, fleet, history, capture, churn, replay, fault_control
     )
-    raise typer.Exit(node.run_node(options))
+    raise typer.Exit(process.run_node(options))

@@ -13,7 +13,7 @@ from meshfl.errors import InputError
 from meshfl.protocol.settings import FleetSettings
 
 if TYPE_CHECKING:
-    from meshfl.data.fleet import Fleet
+    from meshfl.readings.fleet import Fleet
 
 # Defaults of `up` and `simulate`. Those of `init` are the defaults of FleetSettings.
 OPEN_ENDED_ROUND_INTERVAL_SECONDS = 10.0

@@ -10,7 +10,7 @@ from meshfl.cli.client_options import JsonOption, print_json, print_table
 from meshfl.errors import InputError
 
 if TYPE_CHECKING:
-    from meshfl.runtime.recovery import RecoveryResult
+    from meshfl.admin.recovery import RecoveryResult
 
 
 def run_recover(
@@ -39,7 +39,7 @@ def run_recover(
     as_json: JsonOption = False,
 ) -> None:
     """Start a new fleet generation from surviving data directories. Stop their nodes first."""
-    from meshfl.runtime.recovery import recover_fleet, rejoin_directories
+    from meshfl.admin.recovery import recover_fleet, rejoin_directories
 
     if rejoin:
         if dry_run or not data_directories:

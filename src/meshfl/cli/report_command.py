@@ -37,8 +37,8 @@ def run_report(
 
     Exits 1 if the histories violate a promise.
     """
-    from meshfl.data.fleet import open_fleet
     from meshfl.launcher.collected_run import load_run
+    from meshfl.readings.fleet import open_fleet
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.report.time_to_model import measure_time_to_model
 

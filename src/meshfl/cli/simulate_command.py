@@ -55,9 +55,9 @@ def run_simulate(
     ] = None,
 ) -> None:
     """Run the protocol on a seeded virtual clock, until --rounds or Ctrl-C."""
-    from meshfl.data.fleet import open_fleet
     from meshfl.faults.random_schedule import select_schedule
     from meshfl.launcher.topology_check import check_topology
+    from meshfl.readings.fleet import open_fleet
     from meshfl.report.progress import ProgressDisplay
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count

@@ -40,11 +40,11 @@ def run_up(
     capture: options.CaptureOption = None,
 ) -> None:
     """Run a fleet's nodes on this machine, until --rounds or Ctrl-C. Resumes existing state."""
-    from meshfl.data.fleet import open_fleet
     from meshfl.faults.random_schedule import select_schedule
     from meshfl.launcher.state import plan_state
     from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
     from meshfl.launcher.topology_check import check_topology
+    from meshfl.readings.fleet import open_fleet
     from meshfl.report.summary import format_summary, write_outputs
 
     console = Console(stderr=True)

@@ -3,14 +3,12 @@
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
+from meshfl.clustering.membership import Membership
 from meshfl.consensus.quorum import CONFIRMED
 from meshfl.consensus.receipts import Receipts
-from meshfl.device.membership import Membership
-from meshfl.device.models import ModelCache
 from meshfl.device.proposer import Proposer
 from meshfl.device.replica import Replica
 from meshfl.device.responder import Responder
-from meshfl.device.training import decline_offer
 from meshfl.mesh.timeouts import compute_initial_timeout
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
@@ -20,6 +18,8 @@ from meshfl.protocol.messages import NO_DEVICE
 from meshfl.protocol.records import Bundle, Epoch, open_bundle
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.protocol.workload import Aggregation
+from meshfl.rounds.models import ModelCache
+from meshfl.rounds.training import decline_offer
 
 # A device that relays for more clusters is among the busiest senders, and does not gossip.
 MAX_GOSSIP_RELAY_CLUSTERS = 4

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from meshfl.clustering.coarsening import merge_summaries
 from meshfl.consensus.quorum import merge_votes
 from meshfl.consensus.receipts import Source
-from meshfl.device.trial import merge_trial_results
 from meshfl.protocol.messages import MAX_DOMAIN_COUNT, Answer, ClusterSum, Findings
 from meshfl.protocol.workload import Aggregation
+from meshfl.rounds.trial import merge_trial_results
 
 
 class Accumulator:

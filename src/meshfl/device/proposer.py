@@ -19,7 +19,6 @@ from meshfl.clustering.partition import plan_partition
 from meshfl.consensus.events import describe_decision, describe_proposal
 from meshfl.consensus.quorum import Tally, count_votes
 from meshfl.consensus.roster import RosterPlanner
-from meshfl.device.candidates import CandidateSet, build_candidate_sets
 from meshfl.device.drafting import (
     DriftMonitor,
     build_partition_entries,
@@ -28,7 +27,6 @@ from meshfl.device.drafting import (
     may_repartition,
 )
 from meshfl.device.pacing import Pacer
-from meshfl.device.trial import choose_domains, has_enough_witnesses
 from meshfl.device.wave_runner import WaveRunner
 from meshfl.protocol.history import Save
 from meshfl.protocol.messages import (
@@ -53,6 +51,8 @@ from meshfl.protocol.records import (
     build_epoch,
     open_bundle,
 )
+from meshfl.rounds.candidates import CandidateSet, build_candidate_sets
+from meshfl.rounds.trial import choose_domains, has_enough_witnesses
 
 if TYPE_CHECKING:
     from meshfl.device.device import Device

@@ -4,14 +4,14 @@ The head advances in memory at once, so that relaying never waits for the disk. 
 serving and the reported cluster follow `durable`.
 """
 
+from meshfl.clustering.membership import Membership
 from meshfl.consensus.acceptor import Acceptor
 from meshfl.consensus.quorum import CONFIRMED, EMPTY
-from meshfl.device.membership import Membership
-from meshfl.device.models import ModelCache
 from meshfl.protocol.effects import DurableState, Port
 from meshfl.protocol.history import Commit, Serve
 from meshfl.protocol.messages import NO_DEVICE, HeadRequest, HeadTransfer, SavedHeads
 from meshfl.protocol.records import Epoch, Version
+from meshfl.rounds.models import ModelCache
 
 
 class Replica:

@@ -15,8 +15,6 @@ from typing import TYPE_CHECKING
 from meshfl.clustering.coarsening import summarize_signature
 from meshfl.consensus.quorum import CONFIRMED, STANDING_NAMES, build_vote
 from meshfl.device.merging import Accumulator
-from meshfl.device.training import TrainingRound
-from meshfl.device.trial import route_trial
 from meshfl.protocol import history
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.messages import (
@@ -31,6 +29,8 @@ from meshfl.protocol.messages import (
     Witness,
 )
 from meshfl.protocol.records import Epoch, open_bundle
+from meshfl.rounds.training import TrainingRound
+from meshfl.rounds.trial import route_trial
 
 if TYPE_CHECKING:
     from meshfl.device.device import Device

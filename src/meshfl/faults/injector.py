@@ -14,7 +14,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from meshfl.data.placement import Placement
+from meshfl.admin.placement import Placement
 from meshfl.faults import actions, schedule
 from meshfl.faults.actions import Action, NodeConditions, StopMode
 from meshfl.faults.churn import DepartureProcess

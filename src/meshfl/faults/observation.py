@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from meshfl.data.placement import Placement, format_node_name
+from meshfl.admin.placement import Placement, format_node_name
 from meshfl.faults import actions
 from meshfl.report.observer import RunObserver
 

@@ -4,7 +4,7 @@ from collections import Counter
 from functools import cached_property
 from random import Random
 
-from meshfl.data.placement import Placement
+from meshfl.admin.placement import Placement
 from meshfl.faults.schedule import Phase, Role, Targets
 from meshfl.protocol.history import Commit, Decide, Entry, Propose, Provision, Save, Start, WaveEnd
 

@@ -3,11 +3,11 @@
 from collections.abc import Sequence
 from pathlib import Path
 
-from meshfl.data.placement import Placement, format_node_name
-from meshfl.data.recipe import format_device_id
-from meshfl.runtime import life_cycle
-from meshfl.runtime.publishing import publish_changes
-from meshfl.runtime.registry import open_operator_state
+from meshfl.admin import life_cycle
+from meshfl.admin.placement import Placement, format_node_name
+from meshfl.admin.publishing import publish_changes
+from meshfl.admin.registry import open_operator_state
+from meshfl.synthetic.recipe import format_device_id
 
 
 class DeviceReplacer:

@@ -5,10 +5,10 @@ from pathlib import Path
 
 from meshfl.errors import CorruptStoreError
 from meshfl.faults.actions import StartNode
-from meshfl.runtime.data_directory import STATE_FILE
-from meshfl.runtime.export import copy_database
-from meshfl.runtime.salvage import PAGE_BYTES
-from meshfl.runtime.store import SqliteStore
+from meshfl.node.storage.data_directory import STATE_FILE
+from meshfl.node.storage.export import copy_database
+from meshfl.node.storage.salvage import PAGE_BYTES
+from meshfl.node.storage.store import SqliteStore
 
 CORRUPTED_PAGE_STRIDE = 3
 CORRUPTED_BYTES_PER_PAGE = 16

@@ -6,8 +6,7 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from meshfl.data.fleet import Fleet
-from meshfl.data.placement import Placement, plan_placement
+from meshfl.admin.placement import Placement, plan_placement
 from meshfl.errors import InputError
 from meshfl.faults import actions
 from meshfl.faults.injector import FaultInjector
@@ -16,8 +15,9 @@ from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher import disk_faults
 from meshfl.launcher.device_replacement import DeviceReplacer
 from meshfl.launcher.local_fleet import LocalFleet
-from meshfl.runtime import fault_commands as commands
-from meshfl.runtime.config import NodeEntry, read_config, read_provisioning
+from meshfl.node import fault_commands as commands
+from meshfl.node.config import NodeEntry, read_config, read_provisioning
+from meshfl.readings.fleet import Fleet
 
 
 class FaultDriver:

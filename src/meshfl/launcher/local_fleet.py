@@ -12,17 +12,17 @@ from typing import Self
 
 import psutil
 
-from meshfl.data.fleet import Fleet
 from meshfl.errors import MeshflError
 from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
 from meshfl.launcher.stored_models import StoredModels
+from meshfl.node.config import read_config, read_node_list
+from meshfl.node.files import lock_directory
 from meshfl.protocol.history import Entry, Start
+from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader
-from meshfl.runtime.config import read_config, read_node_list
-from meshfl.runtime.files import lock_directory
 
 # A node that has not exited this long after SIGTERM is killed.
 STOP_TIMEOUT_SECONDS = 60.0

@@ -1,9 +1,9 @@
 """Explains why a local fleet completes no round, by asking its nodes."""
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.errors import InputError
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.report.progress import ProgressDisplay
-from meshfl.runtime.discovery import connect_fleet
 
 # The nodes are asked once a round is this much overdue, and again at this interval.
 STALL_TIMEOUT_SECONDS = 30.0

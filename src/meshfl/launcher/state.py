@@ -10,11 +10,10 @@ from typing import Any
 
 from msgspec.structs import asdict
 
-from meshfl.data.fleet import Fleet
+from meshfl.admin.provisioning import provision_fleet
 from meshfl.errors import InputError
 from meshfl.learning.registry import load_model
-from meshfl.protocol.settings import FleetSettings
-from meshfl.runtime.config import (
+from meshfl.node.config import (
     NodeEntry,
     is_provisioned,
     read_config,
@@ -22,7 +21,8 @@ from meshfl.runtime.config import (
     read_node_list,
     read_provisioning,
 )
-from meshfl.runtime.provisioning import provision_fleet
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
 
 # A saved version needs three failure domains to survive the loss of two nodes.
 MIN_DEFAULT_NODE_COUNT = 3

@@ -4,8 +4,8 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from meshfl.host import archive
-from meshfl.runtime.data_directory import STATE_FILE
-from meshfl.runtime.export import open_snapshot
+from meshfl.node.storage.data_directory import STATE_FILE
+from meshfl.node.storage.export import open_snapshot
 
 
 class StoredModels:

@@ -8,12 +8,12 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from meshfl.data.fleet import Fleet
 from meshfl.errors import MeshflError
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher.fault_driver import FaultDriver
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.stalls import StallReporter
+from meshfl.readings.fleet import Fleet
 from meshfl.report.progress import ProgressDisplay
 
 POLL_INTERVAL_SECONDS = 0.05

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
-from meshfl.data.synthetic import generate_fleet
 from meshfl.errors import MeshflError
 from meshfl.launcher.state import plan_state
 from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
+from meshfl.synthetic.generator import generate_fleet
 
 DEVICE_COUNT = 200
 PROCESS_COUNT = 3

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from meshfl.data.fleet import Fleet
-from meshfl.data.geometry import label_components
 from meshfl.errors import InputError
 from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.readings.fleet import Fleet
+from meshfl.synthetic.geometry import label_components
 
 
 def check_topology(fleet: Fleet, *, requires_quorum: bool = True) -> None:

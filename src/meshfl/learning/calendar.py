@@ -6,8 +6,8 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.data.series import DAY_SECONDS
-from meshfl.data.time_zones import get_offset_seconds, load_zone
+from meshfl.readings.series import DAY_SECONDS
+from meshfl.readings.time_zones import get_offset_seconds, load_zone
 
 # Weekday of 1970-01-01, with Monday as 0.
 _EPOCH_WEEKDAY = 3

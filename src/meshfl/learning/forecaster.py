@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshfl.data.series import SeriesBatch
 from meshfl.learning import correction
 from meshfl.learning.arrays import Floats, stack_lags
 from meshfl.learning.codec import Parameters
@@ -19,6 +18,7 @@ from meshfl.learning.window import (
     slice_batch,
 )
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import SeriesBatch
 
 # The correction learns from this many of the newest steps.
 CORRECTION_WINDOW_STEPS = 2 * WINDOW_STEPS

@@ -3,10 +3,10 @@
 from importlib import import_module
 from inspect import isabstract
 
-from meshfl.data.series import DAY_SECONDS
 from meshfl.errors import InputError
 from meshfl.learning.model import ForecastModel
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import DAY_SECONDS
 
 BUILT_IN_MODELS = {
     "linear": "meshfl.learning.linear:LinearModel",

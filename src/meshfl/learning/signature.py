@@ -29,9 +29,9 @@ from meshfl.clustering.encoding import (
     Indexes,
     encode_signatures,
 )
-from meshfl.data.series import DAY_SECONDS, SeriesBatch
 from meshfl.learning.calendar import Calendar, build_calendar
 from meshfl.learning.standardization import compute_masked_mean, standardize_loads
+from meshfl.readings.series import DAY_SECONDS, SeriesBatch
 
 __all__ = ["SIGNATURE_FORMAT_VERSION", "compute_signatures"]
 

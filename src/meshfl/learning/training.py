@@ -5,10 +5,10 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.data.series import SeriesBatch
 from meshfl.learning.arrays import Floats
 from meshfl.learning.segment import MIN_MEMBERS_PER_PART
 from meshfl.learning.window import WINDOW_STEPS, LoadWindow, build_window, slice_batch
+from meshfl.readings.series import SeriesBatch
 
 # Two days with a quarter of the readings missing.
 MIN_HISTORY_DAYS = 1.5

@@ -7,13 +7,13 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.data.series import SeriesBatch
 from meshfl.learning.arrays import (
     Floats,
     stack_leads,
     sum_steps,
 )
 from meshfl.learning.calendar import Calendar, build_calendar
+from meshfl.readings.series import SeriesBatch
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688

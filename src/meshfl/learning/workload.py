@@ -7,8 +7,6 @@ from typing import Literal, TypeVar
 
 import numpy as np
 
-from meshfl.data.buffer import ReadingBuffer
-from meshfl.data.series import SeriesBatch
 from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import decode_update
@@ -24,6 +22,8 @@ from meshfl.learning.training import (
 )
 from meshfl.learning.window import WINDOW_STEPS, LoadWindow, find_readings, slice_batch
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.series import SeriesBatch
 
 # A correction is fitted at the first forecast with a model, and again after this many steps.
 CORRECTION_LIFETIME_STEPS = 24

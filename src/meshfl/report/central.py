@@ -4,7 +4,6 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from meshfl.data.series import SeriesBatch
 from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.model import ForecastModel
@@ -12,6 +11,7 @@ from meshfl.learning.registry import load_model
 from meshfl.learning.training import has_enough_history, measure_losses, split_training_windows
 from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import SeriesBatch
 from meshfl.report.held_out import DeviceErrors, HeldOutBatch
 from meshfl.report.ridge import Ridge, fit_pooled_ridge
 

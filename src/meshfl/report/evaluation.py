@@ -16,8 +16,8 @@ import numpy as np
 from joblib import Parallel, cpu_count, delayed
 from threadpoolctl import threadpool_limits
 
-from meshfl.data.fleet import Fleet
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
 from meshfl.report.batch_evaluation import BatchEvaluator, load_forecaster
 from meshfl.report.central import CentralModels, evaluate_central_models, train_central_models
 from meshfl.report.held_out import DeviceErrors, count_training_steps, load_batches

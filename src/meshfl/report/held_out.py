@@ -7,8 +7,6 @@ from itertools import compress
 
 import numpy as np
 
-from meshfl.data.fleet import Fleet
-from meshfl.data.series import SeriesBatch
 from meshfl.errors import InputError
 from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.forecaster import convert_to_kilowatts
@@ -20,6 +18,8 @@ from meshfl.learning.window import (
     slice_batch,
 )
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
+from meshfl.readings.series import SeriesBatch
 
 # A live device recomputes its scale at every forecast; the replay does so after this many steps.
 _SEGMENT_STEPS = 1024

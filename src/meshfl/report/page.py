@@ -9,8 +9,8 @@ import jinja2
 import numpy as np
 
 from meshfl.checker.verdict import Verdict
-from meshfl.data.fleet import Fleet
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
 from meshfl.report import charts
 from meshfl.report.evaluation import evaluate_models
 from meshfl.report.observer import RunObserver

@@ -5,8 +5,8 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.data.fleet import Fleet
 from meshfl.errors import MeshflError
+from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
 
 # Returns the model with a hexadecimal hash, or None if no node holds it.

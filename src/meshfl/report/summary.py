@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 
 from meshfl.checker.verdict import Verdict
-from meshfl.data.fleet import Fleet
 from meshfl.errors import MeshflError
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
 from meshfl.report.scoring import compute_adjusted_rand_index
 from meshfl.report.served import ModelReader, collect_served_models, pair_labels

@@ -7,8 +7,8 @@ is the later of its completion and of the moment when all of those models were r
 
 from dataclasses import dataclass
 
-from meshfl.data.fleet import Fleet
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
 from meshfl.report.evaluation import compute_reference, evaluate_models
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader, collect_served_models

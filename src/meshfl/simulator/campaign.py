@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from random import Random
 
 from meshfl.checker.verify import verify_entries
-from meshfl.data.scenarios import Territory
 from meshfl.faults.random_schedule import draw_schedule
 from meshfl.faults.schedule import Fault, PowerLoss
 from meshfl.simulator.durability import DurabilityCheck
@@ -15,6 +14,7 @@ from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LinkProfile
 from meshfl.simulator.simulation import Simulation
+from meshfl.synthetic.scenarios import Territory
 
 # Ranges of the device count, and the share of cases in each.
 SIZE_SHARES = {(20, 40): 0.80, (41, 120): 0.17, (121, 500): 0.025, (501, 2000): 0.005}

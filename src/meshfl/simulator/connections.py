@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
-from meshfl.data.placement import Placement, format_node_name
+from meshfl.admin.placement import Placement, format_node_name
 from meshfl.simulator.events import Frame
 from meshfl.simulator.profiles import LinkProfile
 

@@ -6,11 +6,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from meshfl.data.fleet import Fleet
-from meshfl.data.placement import plan_placement
+from meshfl.admin.placement import plan_placement
 from meshfl.errors import MeshflError
 from meshfl.faults.observation import report_action
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
 from meshfl.simulator.node_data import FleetData
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan

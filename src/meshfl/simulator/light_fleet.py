@@ -16,14 +16,14 @@ from random import Random
 
 import numpy as np
 
-from meshfl.data.geometry import generate_mesh
-from meshfl.data.placement import Coordinates, Integers, plan_placement
-from meshfl.data.scenarios import Territory
-from meshfl.data.synthetic import generate_fleet
+from meshfl.admin.placement import Coordinates, Integers, plan_placement
 from meshfl.learning.signature import compute_signatures
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan
+from meshfl.synthetic.generator import generate_fleet
+from meshfl.synthetic.geometry import generate_mesh
+from meshfl.synthetic.scenarios import Territory
 
 POOL_DEVICE_COUNT = 1000
 UPDATE_BYTES = 8

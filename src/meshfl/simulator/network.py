@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from itertools import count
 from random import Random
 
-from meshfl.data.placement import Placement
+from meshfl.admin.placement import Placement
 from meshfl.faults.actions import SetPaused, StartNode, StopNode
 from meshfl.simulator.events import Connect, Disconnect, Event, SetBlockedPeers
 from meshfl.simulator.profiles import LinkProfile

@@ -13,8 +13,8 @@ from random import Random
 from msgspec import Struct
 from msgspec.structs import replace
 
+from meshfl.admin.placement import format_node_name
 from meshfl.checker.capture import CaptureWriter
-from meshfl.data.placement import format_node_name
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
 from meshfl.host.archive import format_store
 from meshfl.host.host import Host

@@ -4,12 +4,12 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Protocol
 
-from meshfl.data.buffer import load_buffer
 from meshfl.faults.replay import Replay
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.workload import Workload
+from meshfl.readings.buffer import load_buffer
 
 
 class NodeData(Protocol):

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from meshfl.data.placement import Placement
+from meshfl.admin.placement import Placement
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.node_data import NodeDataFactory

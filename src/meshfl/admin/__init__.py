@@ -1,0 +1,1 @@
+"""The operator's tools: authority, provisioning, placement, life cycle and recovery."""

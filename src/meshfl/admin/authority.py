@@ -1,0 +1,131 @@
+"""The fleet's certificate authority. Only the operator's commands import this module."""
+
+import ipaddress
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from meshfl.errors import InputError
+from meshfl.node.credentials import format_device_grant
+
+AUTHORITY_VALIDITY_DAYS = 30 * 365
+DEFAULT_VALIDITY_DAYS = 5 * 365
+# A sensor without a battery-backed clock must be able to connect after a power loss.
+VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
+
+
+@dataclass(frozen=True)
+class Authority:
+    key: ec.EllipticCurvePrivateKey
+    certificate: x509.Certificate
+
+    def encode_certificate(self) -> bytes:
+        return self.certificate.public_bytes(Encoding.PEM)
+
+    def sign_payload(self, payload: bytes) -> bytes:
+        return self.key.sign(payload, ec.ECDSA(hashes.SHA256()))
+
+    def issue_certificate(
+        self,
+        node_name: str,
+        public_key: bytes,
+        *,
+        serial: int,
+        devices: range,
+        host: str,
+        validity_days: float = DEFAULT_VALIDITY_DAYS,
+    ) -> bytes:
+        """Return a PEM certificate that lets a node speak for `devices` and serve as `host`."""
+        key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), public_key)
+        alternative_names = [
+            x509.UniformResourceIdentifier(format_device_grant(devices)),
+            *map(_build_host_name, dict.fromkeys([host, "localhost", "127.0.0.1"])),
+        ]
+        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        issuer_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        return (
+            _start_certificate(node_name, key, validity_days, is_authority=False)
+            .issuer_name(self.certificate.subject)
+            .serial_number(serial)
+            .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+            .add_extension(issuer_key_id, critical=False)
+            .sign(self.key, hashes.SHA256())
+            .public_bytes(Encoding.PEM)
+        )
+
+
+def generate_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def encode_private_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def encode_public_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.public_key().public_bytes(Encoding.X962, serialization.PublicFormat.CompressedPoint)
+
+
+def create_authority(fleet_id: str) -> Authority:
+    key = generate_key()
+    name = f"meshfl authority {fleet_id}"[:64]
+    certificate = (
+        _start_certificate(name, key.public_key(), AUTHORITY_VALIDITY_DAYS, is_authority=True)
+        .issuer_name(_build_subject(name))
+        .serial_number(x509.random_serial_number())
+        .sign(key, hashes.SHA256())
+    )
+    return Authority(key, certificate)
+
+
+def decode_authority(key_pem: bytes, certificate_pem: bytes) -> Authority:
+    key = serialization.load_pem_private_key(key_pem, password=None)
+    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    if isinstance(key, ec.EllipticCurvePrivateKey) and key.public_key() == certificate.public_key():
+        return Authority(key, certificate)
+    raise InputError("ca.key does not match ca.crt; restore both from this fleet's backup")
+
+
+def _build_subject(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _build_host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _start_certificate(
+    common_name: str, key: ec.EllipticCurvePublicKey, validity_days: float, *, is_authority: bool
+) -> x509.CertificateBuilder:
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_authority,
+        crl_sign=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_build_subject(common_name))
+        .public_key(key)
+        .not_valid_before(VALID_FROM)
+        .not_valid_after(datetime.now(UTC) + timedelta(days=validity_days))
+        .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
+    )

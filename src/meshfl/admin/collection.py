@@ -1,0 +1,93 @@
+"""Builds a node's result archive.
+
+Many nodes store each model, and the reader needs one copy. Under a size limit, each node takes the
+models that its devices served last, then those of the first rounds, then a random sample of the
+others, so that the archives complement each other without coordination.
+"""
+
+import random
+from bisect import bisect_right
+from pathlib import Path
+from typing import NamedTuple
+
+from meshfl.admin.compaction import merge_entries, reduce_persist_events, sum_traffic
+from meshfl.checker.files import read_history
+from meshfl.client.results import encode_results
+from meshfl.host.archive import list_versions, read_model
+from meshfl.node.config import NodeConfig
+from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol.history import Entry, Serve
+from meshfl.protocol.records import Version
+from meshfl.protocol.settings import FleetSettings
+
+# The time to model depends on the first rounds.
+FIRST_ROUND_COUNT = 3
+# History and models are measured apart, and can compress slightly worse in one stream.
+MARGIN_BYTES = 1000
+
+
+class CollectedResults(NamedTuple):
+    archive: bytes
+    included_model_count: int
+    stored_model_count: int
+
+
+def find_served_hashes(entries: list[Entry]) -> set[str]:
+    """Return the hash of the model that each device served last."""
+    served: dict[int, str] = {}
+    for entry in entries:
+        if isinstance(entry.event, Serve):
+            served |= dict.fromkeys(entry.devices, entry.event.model_hash)
+    return set(served.values())
+
+
+def rank_versions(
+    versions: list[Version], served_hashes: set[str], node_name: str
+) -> list[Version]:
+    """Return `versions` in the order in which the node includes them."""
+    generator = random.Random(node_name)
+
+    def draw_rank(version: Version) -> float:
+        if version.model_hash.hex() in served_hashes:
+            return 0
+        return min(version.round, FIRST_ROUND_COUNT + 1) + generator.random()
+
+    return sorted(versions, key=draw_rank)
+
+
+def select_models(
+    settings: FleetSettings, models: dict[str, bytes], free_bytes: int
+) -> dict[str, bytes]:
+    """Return the leading `models` that compress into `free_bytes`."""
+    items = list(models.items())
+    model_count = bisect_right(
+        range(1, len(items) + 1),
+        free_bytes,
+        key=lambda count: len(encode_results(settings, [], dict(items[:count]))),
+    )
+    return dict(items[:model_count])
+
+
+def collect_results(
+    config: NodeConfig,
+    data_directory: Path,
+    history_path: Path,
+    resolution_seconds: float,
+    max_bytes: int | None,
+) -> CollectedResults:
+    # The history is read first: on a running node, the store then has every version that it names.
+    entries = list(sum_traffic(list(read_history(history_path))))
+    with open_snapshot(data_directory) as store:
+        versions = [stored.version for stored in list_versions(store)]
+        models = {
+            version.model_hash.hex(): model
+            for version in rank_versions(versions, find_served_hashes(entries), config.name)
+            if (model := read_model(store, version.model_hash))
+        }
+    entries = merge_entries(reduce_persist_events(entries, versions), resolution_seconds)
+    selected = models
+    if max_bytes is not None:
+        history_bytes = len(encode_results(config.settings, entries, {}))
+        selected = select_models(config.settings, models, max_bytes - history_bytes - MARGIN_BYTES)
+    archive = encode_results(config.settings, entries, selected)
+    return CollectedResults(archive, len(selected), len(models))

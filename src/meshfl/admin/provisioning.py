@@ -1,0 +1,149 @@
+"""Creation of a fleet's state directory: `meshfl init` and `meshfl format`."""
+
+import hashlib
+import secrets
+import shutil
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Protocol
+
+from msgspec import Raw, msgpack
+
+from meshfl.admin.authority import create_authority, encode_private_key
+from meshfl.admin.placement import Placement, Topology, format_node_name, plan_placement
+from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
+from meshfl.admin.sites import Site, plan_sites
+from meshfl.errors import InputError
+from meshfl.node import config as files
+from meshfl.node.config import NodeConfig, NodeEntry, Provisioning
+from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, sync_trees, write_file
+from meshfl.node.storage.data_directory import Identity, format_directory
+from meshfl.protocol.records import build_epoch
+from meshfl.protocol.settings import FleetSettings
+
+
+class FleetTopology(Topology, Protocol):
+    @property
+    def path(self) -> Path: ...
+
+
+def provision_fleet(
+    fleet: FleetTopology,
+    settings: FleetSettings,
+    state_directory: Path,
+    *,
+    node_count: int | None = None,
+    hosts: Sequence[str] | None = None,
+    api_port: int | None = None,
+    remote_api: bool = False,
+    report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
+) -> list[NodeEntry]:
+    """Write the node directories, the operator's files and, last, nodes.json."""
+    state_directory = state_directory.absolute()
+    if existing_paths := _list_state_paths(state_directory):
+        raise InputError(
+            f"{state_directory} already holds a fleet's state ({existing_paths[0].name}); "
+            "start that fleet with `meshfl up`, or choose another --state directory"
+        )
+    sites = plan_sites(node_count, hosts, api_port, remote_api)
+    placement = plan_placement(fleet, [site.failure_domain for site in sites])
+    state_directory.mkdir(parents=True, exist_ok=True)
+    # Of two concurrent calls, only one passes this line.
+    (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
+    try:
+        state = _create_operator_state(state_directory, fleet.path, settings, placement, sites)
+        _write_nodes(state, placement, report_progress)
+        state.save_registry()
+    except BaseException:
+        for path in _list_state_paths(state_directory):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        raise
+    return state.entries
+
+
+def format_node(config_path: Path, data_directory: Path) -> None:
+    config, provisioning = files.read_config(config_path), files.read_provisioning(config_path)
+    if provisioning.initial_device_count is None:
+        raise InputError(
+            f"{config.name} was provisioned after the fleet's first start; "
+            "start it on an empty directory without formatting"
+        )
+    format_directory(
+        data_directory,
+        Identity(config.settings.fleet_id, config.name),
+        [spec.index for spec in provisioning.specs],
+        build_epoch(0, range(provisioning.initial_device_count)),
+    )
+    sync_trees([data_directory])
+
+
+def _list_state_paths(state_directory: Path) -> list[Path]:
+    patterns = (
+        files.NODE_LIST_FILE,
+        files.OPERATOR_DIRECTORY,
+        files.CA_CERTIFICATE_FILE,
+        files.API_TOKEN_FILE,
+        "node-[0-9]*/",
+    )
+    return [path for pattern in patterns for path in state_directory.glob(pattern)]
+
+
+def _create_operator_state(
+    state_directory: Path,
+    fleet_directory: Path,
+    settings: FleetSettings,
+    placement: Placement,
+    sites: list[Site],
+) -> OperatorState:
+    authority = create_authority(settings.fleet_id)
+    token = secrets.token_hex(32).encode()
+    key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
+    write_file(key_path, encode_private_key(authority.key), PRIVATE_FILE_MODE)
+    write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
+    write_file(state_directory / files.API_TOKEN_FILE, token, PRIVATE_FILE_MODE)
+    registry = Registry(device_ids=list(placement.device_ids), nodes=[])
+    for node, (site, devices) in enumerate(zip(sites, placement.node_ranges, strict=True)):
+        config = NodeConfig(
+            name=format_node_name(node),
+            failure_domain=site.failure_domain,
+            fleet_directory=str(fleet_directory.resolve()),
+            mesh_listen=str(site.mesh_address.get_listen_address()),
+            api_listen=str(site.api_address.get_listen_address()),
+            api_token_sha256=hashlib.sha256(token).hexdigest(),
+            settings=settings,
+            peers={
+                format_node_name(peer): str(sites[peer].mesh_address)
+                for peer in placement.get_peer_nodes(node)
+            },
+        )
+        config_path = str(state_directory / config.name / files.CONFIG_FILE)
+        registry.nodes.append(
+            NodeRecord(
+                config=config,
+                entry=NodeEntry(
+                    config.name, config_path, site.api_url, str(site.mesh_address), len(devices)
+                ),
+                initial_devices=(devices.start, devices.stop),
+                initial_specs=Raw(),
+                serial=registry.allocate_serial(),
+            )
+        )
+    return OperatorState(state_directory, authority, registry)
+
+
+def _write_nodes(
+    state: OperatorState, placement: Placement, report_progress: Callable[[int, int], None]
+) -> None:
+    device_count, node_count = len(placement.device_ids), len(placement.node_ranges)
+    epoch = build_epoch(0, range(device_count))
+    for node, record in enumerate(state.registry.nodes):
+        directory = state.state_directory / record.config.name
+        specs = placement.build_specs(node)
+        record.initial_specs = Raw(msgpack.encode(specs))
+        provisioning = Provisioning(initial_device_count=device_count, specs=specs)
+        state.write_node_directory(directory, record, provisioning)
+        identity = Identity(record.config.settings.fleet_id, record.config.name)
+        devices = placement.node_ranges[node]
+        format_directory(directory / files.DATA_DIRECTORY, identity, devices, epoch)
+        report_progress(node + 1, node_count)
+    sync_trees(state.state_directory / entry.name for entry in state.entries)

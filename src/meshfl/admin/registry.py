@@ -1,0 +1,128 @@
+"""The operator's record of what was provisioned. No node reads it."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from msgspec import Raw, Struct, msgpack, toml
+
+from meshfl.admin.authority import (
+    DEFAULT_VALIDITY_DAYS,
+    Authority,
+    decode_authority,
+    encode_private_key,
+    encode_public_key,
+    generate_key,
+)
+from meshfl.node import config as files
+from meshfl.node.addresses import parse_address
+from meshfl.node.changes import ChangeLog
+from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, decode_file
+from meshfl.node.files import (
+    PRIVATE_FILE_MODE,
+    create_file,
+    lock_directory,
+    sync_directory,
+    write_file,
+)
+
+AUTHORITY_KEY_FILE = "ca.key"
+REGISTRY_FILE = "registry.msgpack"
+
+
+class NodeRecord(Struct, kw_only=True):
+    config: NodeConfig
+    # A node without devices is revoked, and absent from nodes.json.
+    entry: NodeEntry
+    # Half-open range of the indexes that `init` placed on the node, and their encoded specs.
+    initial_devices: tuple[int, int]
+    initial_specs: Raw
+    enrolled_devices: list[int] = []
+    public_key: bytes = b""
+    serial: int = 0
+
+    def hosts_device(self, index: int) -> bool:
+        return index in range(*self.initial_devices) or index in self.enrolled_devices
+
+
+class Registry(Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    # By index; None for a revoked device, whose index is never reused.
+    device_ids: list[str | None]
+    nodes: list[NodeRecord]
+    # Signed changes, by sequence number.
+    changes: list[bytes] = []
+    last_serial: int = 0
+
+    def allocate_serial(self) -> int:
+        self.last_serial += 1
+        return self.last_serial
+
+    def build_change_log(self) -> ChangeLog:
+        # The operator signed these changes, so they need no verification.
+        change_log = ChangeLog(verify_signature=lambda payload, signature: None)
+        for signed_change in self.changes:
+            change_log.add_change(signed_change)
+        return change_log
+
+
+@dataclass
+class OperatorState:
+    """The operator's side of a state directory."""
+
+    state_directory: Path
+    authority: Authority
+    registry: Registry
+
+    @property
+    def entries(self) -> list[NodeEntry]:
+        return [record.entry for record in self.registry.nodes if record.entry.device_count]
+
+    def write_node_directory(
+        self, directory: Path, record: NodeRecord, provisioning: Provisioning
+    ) -> None:
+        """Write a node's configuration and a new, certified key. The caller syncs them."""
+        key = generate_key()
+        record.public_key = encode_public_key(key)
+        directory.mkdir(exist_ok=True)
+        create_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
+        create_file(directory / files.CERTIFICATE_FILE, self.issue_certificate(record))
+        create_file(directory / files.CA_CERTIFICATE_FILE, self.authority.encode_certificate())
+        create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
+        create_file(directory / files.CONFIG_FILE, toml.encode(record.config))
+
+    def issue_certificate(
+        self, record: NodeRecord, validity_days: float = DEFAULT_VALIDITY_DAYS
+    ) -> bytes:
+        return self.authority.issue_certificate(
+            record.config.name,
+            record.public_key,
+            serial=record.serial,
+            devices=range(*record.initial_devices),
+            host=parse_address(record.entry.mesh_address).host,
+            validity_days=validity_days,
+        )
+
+    def save_registry(self) -> None:
+        directory = self.state_directory / files.OPERATOR_DIRECTORY
+        write_file(directory / REGISTRY_FILE, msgpack.encode(self.registry), PRIVATE_FILE_MODE)
+        sync_directory(directory)
+        files.write_node_list(self.state_directory, self.entries)
+        sync_directory(self.state_directory)
+
+
+@contextmanager
+def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
+    """Lock and read the operator's files. The caller saves its changes with `save_registry`."""
+    directory = state_directory / files.OPERATOR_DIRECTORY
+    certificate_pem = decode_file(state_directory / files.CA_CERTIFICATE_FILE, bytes)
+    authority = decode_file(
+        directory / AUTHORITY_KEY_FILE, lambda key_pem: decode_authority(key_pem, certificate_pem)
+    )
+    with lock_directory(directory):
+        registry = decode_file(directory / REGISTRY_FILE, msgpack.Decoder(Registry).decode)
+        for record in registry.nodes:
+            record.entry = record.entry.relocate(state_directory)
+        yield OperatorState(state_directory.absolute(), authority, registry)

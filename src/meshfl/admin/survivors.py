@@ -1,0 +1,195 @@
+"""Reads the data directories that survived the loss of a quorum, and converts them."""
+
+import resource
+import tempfile
+from collections.abc import Container, Iterator, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec import json, msgpack
+
+from meshfl.admin.registry import OperatorState
+from meshfl.errors import InputError, StorageError
+from meshfl.host import archive
+from meshfl.host.store import Store
+from meshfl.node.config import DATA_DIRECTORY
+from meshfl.node.files import lock_directory
+from meshfl.node.storage.data_directory import (
+    GENERATIONS_KEY,
+    READINGS_FILE,
+    STATE_FILE,
+    Identity,
+    open_store,
+    read_identity,
+    write_identity,
+)
+from meshfl.node.storage.export import open_snapshot
+from meshfl.node.storage.store import SqliteStore
+from meshfl.protocol.records import NO_EPOCH, Epoch
+from meshfl.protocol.settings import DeviceSpec
+
+# Followed by a fleet_id: the protocol state of that generation, which no node reads again.
+RETIRED_KEY_PREFIX = b"retired/"
+
+
+@dataclass(frozen=True)
+class Survivor:
+    node: str
+    data_directory: Path
+    # Whether the operator named the directory.
+    is_explicit: bool
+    # By file name. The stores differ in fleet_id after an interrupted conversion.
+    identities: dict[str, Identity]
+    epoch: Epoch
+    # Version number and model, by cluster identifier.
+    newest_models: dict[str, tuple[int, bytes]]
+
+
+def read_survivors(
+    operator: OperatorState,
+    fleet_ids: Container[str],
+    data_directories: Sequence[Path],
+    locks: ExitStack,
+    *,
+    with_defaults: bool = True,
+) -> Iterator[Survivor]:
+    """Lock and read `data_directories`, then the other nodes' default data directories."""
+    # Each lock holds a file descriptor.
+    with suppress(ValueError):
+        hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    candidates: dict[Path, str | None] = {path.resolve(): None for path in data_directories}
+    for entry in operator.entries if with_defaults else ():
+        path = Path(entry.config).with_name(DATA_DIRECTORY)
+        if list_store_files(path):
+            candidates.setdefault(path.resolve(), entry.name)
+    paths: dict[str | None, Path] = {}
+    for path, default_node in candidates.items():
+        if not list_store_files(path):
+            raise InputError(f"{path} has no {STATE_FILE}; pass a node's data directory")
+        locks.enter_context(lock_directory(path))
+        if default_node in paths:
+            continue
+        survivor = read_survivor(path, fleet_ids, is_explicit=default_node is None)
+        if survivor is None:
+            continue
+        if paths.setdefault(survivor.node, path) != path:
+            raise InputError(
+                f"{paths[survivor.node]} and {path} both belong to {survivor.node}; "
+                "pass only the newer one"
+            )
+        yield survivor
+
+
+def list_store_files(data_directory: Path) -> list[str]:
+    return [name for name in (STATE_FILE, READINGS_FILE) if (data_directory / name).is_file()]
+
+
+def read_identities(data_directory: Path, fleet_ids: Container[str]) -> dict[str, Identity]:
+    identities = {}
+    for file_name in list_store_files(data_directory):
+        with open_snapshot(data_directory, file_name) as store:
+            identity = read_identity(store)
+        if identity is None:
+            continue
+        if identity.fleet_id not in fleet_ids:
+            raise InputError(
+                f"{data_directory} belongs to another fleet ({identity.fleet_id}); "
+                "pass the --state directory of that fleet"
+            )
+        identities[file_name] = Identity(identity.fleet_id, identity.node)
+    return identities
+
+
+def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -> Survivor | None:
+    """Return None for a default directory without an owner; a node treats that as blank."""
+    identities = read_identities(path, fleet_ids)
+    if not identities:
+        if is_explicit:
+            raise InputError(f"{path} is too damaged to name its node; omit this --data-dir")
+        return None
+    epoch, models = NO_EPOCH, {}
+    if (path / STATE_FILE).is_file():
+        with open_snapshot(path) as store:
+            # A damaged store can still supply models.
+            with suppress(StorageError):
+                epoch = archive.read_newest_epoch(store)
+            models = read_newest_models(store, epoch)
+    node = next(iter(identities.values())).node
+    return Survivor(node, path, is_explicit, identities, epoch, models)
+
+
+def read_newest_models(store: Store, epoch: Epoch) -> dict[str, tuple[int, bytes]]:
+    versions = [stored.version for stored in archive.list_versions(store)]
+    versions += [entry.head for entry in epoch.record.clusters]
+    models = {}
+    for version in sorted(versions, key=lambda version: -version.version):
+        if version.cluster_id in models:
+            continue
+        if model := archive.read_model(store, version.model_hash):
+            models[version.cluster_id] = version.version, model
+    return models
+
+
+def list_devices(
+    operator: OperatorState, survivors: Sequence[Survivor]
+) -> dict[str, list[DeviceSpec]]:
+    """Return each survivor's devices, after all enrollments and revocations."""
+    change_log = operator.registry.build_change_log()
+    names = {survivor.node for survivor in survivors}
+    return {
+        record.config.name: change_log.apply_to_specs(
+            record.config.name, msgpack.decode(record.initial_specs, type=list[DeviceSpec])
+        )
+        for record in operator.registry.nodes
+        if record.config.name in names
+    }
+
+
+def convert_directory(
+    survivor: Survivor,
+    fleet_ids: Sequence[str],
+    voters: Sequence[int] = (),
+    epoch: Epoch = NO_EPOCH,
+    models: Sequence[bytes] = (),
+) -> None:
+    """Give the stores to the last of `fleet_ids`. Devices other than `voters` become empty.
+
+    A readings store that stayed on the device is converted by the node, from GENERATIONS_KEY.
+    """
+    identity = Identity(fleet_ids[-1], survivor.node)
+    for file_name in dict.fromkeys([STATE_FILE, *survivor.identities]):
+        previous = survivor.identities.get(file_name)
+        if previous == identity:
+            continue
+        rows = build_rows(identity, voters if file_name == STATE_FILE else (), epoch, models)
+        if file_name == STATE_FILE:
+            rows[GENERATIONS_KEY] = json.encode(fleet_ids[:-1])
+        with open_store(survivor.data_directory / file_name, previous or identity) as store:
+            batch = retire_protocol_state(store, (previous or identity).fleet_id)
+            store.write_batch(batch | rows)
+
+
+def build_rows(
+    identity: Identity, voters: Sequence[int], epoch: Epoch, models: Sequence[bytes]
+) -> dict[bytes, bytes]:
+    """Return the rows of a newly formatted store, so that one transaction can write them all."""
+    with (
+        tempfile.TemporaryDirectory(prefix="meshfl-") as directory,
+        SqliteStore(Path(directory, STATE_FILE)) as store,
+    ):
+        write_identity(store, identity)
+        if voters:
+            archive.format_store(store, voters, epoch, models)
+        return dict(store.scan_prefix(b""))
+
+
+def retire_protocol_state(store: Store, fleet_id: str) -> dict[bytes, bytes | None]:
+    """Return the batch that renames the host's keys, except those of versions and models."""
+    batch: dict[bytes, bytes | None] = {}
+    for key, value in store.scan_prefix(b"host/"):
+        if not key.startswith(archive.ARCHIVE_PREFIXES):
+            batch[key] = None
+            batch[RETIRED_KEY_PREFIX + fleet_id.encode() + b"/" + key] = value
+    return batch

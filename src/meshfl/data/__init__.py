@@ -1,1 +1,0 @@
-"""Fleet directories, readings, importers and synthetic fleets."""

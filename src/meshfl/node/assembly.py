@@ -1,0 +1,230 @@
+"""The parts of a running node, and the effect of links and signed changes on them."""
+
+import asyncio
+import logging
+import secrets
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from meshfl.checker.capture import CaptureWriter
+from meshfl.errors import InputError, ProtocolError
+from meshfl.faults.replay import Replay
+from meshfl.host.host import Host
+from meshfl.node.changes import (
+    CHANGE_KEY_PREFIX,
+    ChangeLog,
+    DeviceReset,
+    DeviceRevocation,
+    Enrollment,
+    build_change_key,
+)
+from meshfl.node.config import NodeConfig, read_provisioning
+from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.driver import HostDriver
+from meshfl.node.forecasting import Forecasting
+from meshfl.node.history_file import HistoryFile
+from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
+from meshfl.node.storage.data_directory import Stores
+from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.node.transport.stream import Transport
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.status import DeviceStatus
+from meshfl.protocol.workload import Workload
+
+MAINTENANCE_INTERVAL_SECONDS = 2.0
+CACHE_DIRECTORY = "cache"
+STOPPED_STATUS = DeviceStatus("paused", "the device is stopped", None, None, None, None)
+
+logger = logging.getLogger(__name__)
+
+
+class Node:
+    """Implements transport.LinkListener. Create it inside a running event loop."""
+
+    def __init__(
+        self,
+        options: NodeOptions,
+        config: NodeConfig,
+        stores: Stores,
+        workload_factory: WorkloadFactory | None,
+    ) -> None:
+        self.config, self.store = config, stores.state
+        self.stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self.state_writer = StoreWriter(stores.state, self.request_stop)
+        self.readings_writer = StoreWriter(stores.readings, self.request_stop)
+        self.credentials = Credentials(options.config_path.parent)
+        self.changes = ChangeLog(self.credentials.verify_signature)
+        self._unstored_changes: dict[bytes, bytes] = {}
+        specs = self._load_specs(options.config_path)
+        self.device_indexes = {spec.device_id: spec.index for spec in specs}
+        self.transport = Transport(config, self.credentials, self.changes, self)
+        self.forecasting: Forecasting | None = None
+        replay = None
+        if workload_factory:
+            workload = workload_factory(config.settings, specs)
+        else:
+            self.forecasting = self._load_readings(options, specs)
+            workload = self.forecasting.workload
+            replay = Replay(self.forecasting.buffer.reveal_steps, options.replay_steps)
+        self.host = self._create_host(options, specs, workload)
+        flush_functions = [recorder.flush for recorder in self._recorders]
+        self.driver = HostDriver(
+            self.host, self.state_writer, flush_functions, options.churn_per_hour, replay
+        )
+        if self.forecasting:
+            self.driver.is_pacing = self.forecasting.workload.is_pacing
+        self.host.start(self.driver.get_time())
+
+    def request_stop(self, error: BaseException | None = None) -> None:
+        if not self.stopped.done():
+            self.stopped.set_exception(error) if error else self.stopped.set_result(None)
+
+    def close(self) -> None:
+        self.state_writer.close()
+        self.readings_writer.close()
+        self.host.close()
+        for recorder in self._recorders:
+            recorder.close()
+
+    async def run_maintenance(self) -> None:
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            self.credentials.reload_certificate()
+            await self.store_changes()
+
+    async def follow_reading_files(self, forecasting: Forecasting) -> None:
+        while True:
+            await asyncio.sleep(self.config.readings_poll_seconds)
+            await forecasting.reload_changed_files()
+            self.driver.schedule_slice()
+
+    def get_status(self, spec: DeviceSpec) -> DeviceStatus:
+        """Return the host's status of a device, with any error of its reading file as a reason."""
+        status = self.host.get_status(spec.index)
+        if status is None:
+            return STOPPED_STATUS
+        if self.forecasting and (error := self.forecasting.file_errors.get(spec.device_id)):
+            reasons = status.reason, f"ignoring its reading file: {error}"
+            return replace(status, reason="; ".join(filter(None, reasons)))
+        return status
+
+    def connect_peer(self, certificate: NodeCertificate) -> None:
+        devices = self.changes.get_devices(certificate)
+        self.host.connect_peer(certificate.name, devices, self.driver.get_time())
+        self.driver.schedule_slice()
+
+    def disconnect_peer(self, name: str) -> None:
+        if not self.stopped.done():
+            self.host.disconnect_peer(name, self.driver.get_time())
+            self.driver.schedule_slice()
+
+    def receive_frame(self, name: str, frame: bytes) -> None:
+        self.host.receive_frame(name, frame, self.driver.get_time())
+        self.driver.schedule_slice()
+
+    def receive_change(self, signed_change: bytes) -> None:
+        """Verify, forward and apply a change. It takes effect even if the disk is full."""
+        change = self.changes.add_change(signed_change)
+        if change is None:
+            return
+        logger.info("applying change %d (%s)", change.sequence, type(change).__name__)
+        self._unstored_changes[build_change_key(change.sequence)] = signed_change
+        self.store_changes()
+        # Peers get the change before any frame that depends on it.
+        self.transport.broadcast_change(signed_change)
+        self.transport.apply_access_rules()
+        now = self.driver.get_time()
+        match change:
+            case Enrollment() if change.spec.index not in self.changes.revoked_devices:
+                self._apply_enrollment(change, now)
+            case DeviceReset() if change.index in self.host.specs:
+                self.host.stop_device(change.index, now)
+                self.host.start_device(change.index, now, wipe=True)
+            case DeviceRevocation():
+                self.host.remove_device(change.index, now)
+                self.device_indexes = {s.device_id: s.index for s in self.host.specs.values()}
+        self.driver.schedule_slice()
+        if error := self._find_own_revocation():
+            self.request_stop(error)
+
+    def store_changes(self) -> asyncio.Future[bool]:
+        """Return a future that tells whether all changes received so far are durable."""
+        batch = dict(self._unstored_changes)
+
+        def forget_stored(result: asyncio.Future[bool]) -> None:
+            if not result.cancelled() and result.result():
+                for key in batch:
+                    self._unstored_changes.pop(key, None)
+
+        result = self.state_writer.submit_batch(batch)
+        result.add_done_callback(forget_stored)
+        return result
+
+    def _find_own_revocation(self) -> RevokedError | None:
+        if not self.changes.is_revoked(self.credentials.certificate):
+            return None
+        return RevokedError(
+            f"the operator revoked this certificate of {self.config.name}; "
+            "if the node was replaced, start its new directory instead"
+        )
+
+    def _load_specs(self, config_path: Path) -> list[DeviceSpec]:
+        if self.credentials.certificate.name != self.config.name:
+            raise InputError(
+                f"{config_path} configures {self.config.name}, but the certificate beside it is "
+                f"for {self.credentials.certificate.name}; copy the whole node directory"
+            )
+        provisioning = read_provisioning(config_path)
+        stored_changes = [value for _, value in self.store.scan_prefix(CHANGE_KEY_PREFIX)]
+        try:
+            for signed_change in provisioning.changes + stored_changes:
+                self.changes.add_change(signed_change)
+        except ProtocolError as error:
+            raise InputError(f"a device change of {self.config.name} is invalid: {error}") from None
+        if revocation := self._find_own_revocation():
+            raise revocation
+        return self.changes.apply_to_specs(self.config.name, provisioning.specs)
+
+    def _load_readings(self, options: NodeOptions, specs: list[DeviceSpec]) -> Forecasting:
+        fleet_directory = (
+            options.fleet_directory or options.config_path.parent / self.config.fleet_directory
+        )
+        devices = {spec.index: spec.device_id for spec in specs}
+        cache_directory = self.store.path.with_name(CACHE_DIRECTORY)
+        return Forecasting(
+            self.config.settings, devices, fleet_directory, cache_directory, self.readings_writer
+        )
+
+    def _create_host(
+        self, options: NodeOptions, specs: list[DeviceSpec], workload: Workload
+    ) -> Host:
+        config = self.config
+        history = options.history_path and HistoryFile(options.history_path, config.name)
+        capture = options.capture_directory and CaptureWriter(
+            options.capture_directory, config.name
+        )
+        self._recorders = [recorder for recorder in (history, capture) if recorder]
+        return Host(
+            config.settings,
+            specs,
+            failure_domain=config.failure_domain,
+            store=self.store,
+            workload=workload,
+            seed=secrets.randbits(64),
+            record=history.record_event if history else None,
+            capture=capture.write_message if capture else None,
+        )
+
+    def _apply_enrollment(self, change: Enrollment, now: float) -> None:
+        neighbors = tuple(sorted(set(change.spec.neighbors) - self.changes.revoked_devices))
+        spec = replace(change.spec, neighbors=neighbors)
+        if change.node != self.config.name:
+            for neighbor in self.host.specs.keys() & neighbors:
+                self.host.add_link(neighbor, spec.index, now)
+            return
+        self.device_indexes[spec.device_id] = spec.index
+        if self.forecasting:
+            self.forecasting.buffer.add_device(spec.index, spec.device_id)
+            self.forecasting.reading_log.restore_readings({spec.index})
+        self.host.add_device(spec, now)

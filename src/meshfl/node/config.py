@@ -1,0 +1,129 @@
+"""Files of a state directory and of a node directory."""
+
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from meshfl.errors import InputError
+from meshfl.node.addresses import parse_address
+from meshfl.node.files import write_file
+from meshfl.protocol.settings import DeviceSpec, FleetSettings
+
+# In a state directory.
+NODE_LIST_FILE = "nodes.json"
+OPERATOR_DIRECTORY = "operator"
+API_TOKEN_FILE = "api.token"
+# In a state directory and in each node directory.
+CA_CERTIFICATE_FILE = "ca.crt"
+# In a node directory.
+CONFIG_FILE = "node.toml"
+PROVISIONING_FILE = "devices.msgpack"
+CERTIFICATE_FILE = "node.crt"
+KEY_FILE = "node.key"
+DATA_DIRECTORY = "data"
+
+T = TypeVar("T")
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Content of node.toml. The other files of the node are found beside it."""
+
+    format_version: Literal[1] = 1
+    name: str
+    failure_domain: int
+    # Source of the devices' past readings. A relative path starts at the node directory.
+    fleet_directory: str
+    mesh_listen: str
+    # On any address but loopback, the API uses TLS and requires the token.
+    api_listen: str
+    api_token_sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    # Silence after which a peer counts as down. The node adds to it while its own event loop lags.
+    peer_timeout_seconds: Annotated[float, Meta(ge=0.1)] = 3.0
+    # Interval at which the node looks for new data in the fleet directory's reading files.
+    readings_poll_seconds: Annotated[float, Meta(ge=0.1)] = 30.0
+    settings: FleetSettings
+    # Address to dial for each neighboring node.
+    peers: dict[str, str] = {}
+
+
+class Provisioning(Struct, frozen=True, kw_only=True):
+    """Content of devices.msgpack: the part of a node's configuration that nobody edits."""
+
+    format_version: Literal[1] = 1
+    # Size of the roster of epoch 0; None for a node that was provisioned after the first start.
+    initial_device_count: int | None
+    specs: list[DeviceSpec]
+    # Signed changes that were issued before the node was provisioned.
+    changes: list[bytes] = []
+
+
+class NodeEntry(Struct, frozen=True):
+    """An element of nodes.json."""
+
+    name: str
+    config: str
+    api_url: str
+    mesh_address: str
+    device_count: int
+
+    def relocate(self, state_directory: Path) -> "NodeEntry":
+        """Return the entry with `config` under the state directory's present location."""
+        config_path = state_directory.absolute().joinpath(*Path(self.config).parts[-2:])
+        return msgspec.structs.replace(self, config=str(config_path))
+
+
+def decode_file(path: Path, decode: Callable[[bytes], T]) -> T:
+    """Read a file that `meshfl init` wrote."""
+    try:
+        return decode(path.read_bytes())
+    except OSError as error:
+        raise InputError(
+            f"cannot read {path}: {error.strerror}; `meshfl init` writes that file"
+        ) from None
+    except (msgspec.MsgspecError, ValueError) as error:
+        raise InputError(f"{path} is invalid: {error}; correct or restore it") from None
+
+
+def read_config(path: Path | str) -> NodeConfig:
+    config = decode_file(
+        Path(path), lambda content: msgspec.convert(tomllib.loads(content.decode()), NodeConfig)
+    )
+    try:
+        for address in (config.mesh_listen, config.api_listen, *config.peers.values()):
+            parse_address(address)
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from None
+    return config
+
+
+def read_fleet_path(config_path: Path | str) -> Path:
+    """Return the fleet directory that a node.toml names."""
+    return Path(config_path).parent / read_config(config_path).fleet_directory
+
+
+def write_config(path: Path | str, config: NodeConfig) -> None:
+    write_file(Path(path), msgspec.toml.encode(config))
+
+
+def read_provisioning(config_path: Path | str) -> Provisioning:
+    path = Path(config_path).with_name(PROVISIONING_FILE)
+    return decode_file(path, msgspec.msgpack.Decoder(Provisioning).decode)
+
+
+def is_provisioned(state_directory: Path) -> bool:
+    return (state_directory / NODE_LIST_FILE).exists()
+
+
+def read_node_list(state_directory: Path) -> list[NodeEntry]:
+    decoder = msgspec.json.Decoder(list[NodeEntry])
+    entries = decode_file(state_directory / NODE_LIST_FILE, decoder.decode)
+    return [entry.relocate(state_directory) for entry in entries]
+
+
+def write_node_list(state_directory: Path, entries: list[NodeEntry]) -> None:
+    content = msgspec.json.format(msgspec.json.encode(entries)) + b"\n"
+    write_file(state_directory / NODE_LIST_FILE, content)

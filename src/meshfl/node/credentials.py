@@ -1,0 +1,122 @@
+"""A node's TLS contexts, and what a certificate says about a peer."""
+
+import logging
+import re
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from meshfl.errors import InputError, ProtocolError
+from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
+
+DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class NodeCertificate:
+    name: str
+    serial: int
+    # Indexes that `init` placed on the node. Signed changes add and remove others.
+    devices: range
+    expiry_unix_seconds: float
+
+
+def format_device_grant(devices: range) -> str:
+    return f"{DEVICE_GRANT_PREFIX}{devices.start}-{devices.stop}"
+
+
+def parse_certificate(fields: dict[str, Any]) -> NodeCertificate:
+    """Interpret the result of `SSLObject.getpeercert()`."""
+    for _, value in fields.get("subjectAltName", ()):
+        if match := re.fullmatch(DEVICE_GRANT_PREFIX + r"(\d+)-(\d+)", value):
+            return NodeCertificate(
+                name=dict(fields["subject"][0])["commonName"],
+                serial=int(fields["serialNumber"], 16),
+                devices=range(int(match[1]), int(match[2])),
+                expiry_unix_seconds=ssl.cert_time_to_seconds(fields["notAfter"]),
+            )
+    raise ProtocolError("the certificate grants no devices")
+
+
+class Credentials:
+    """The key and certificates of a node directory. They trust the fleet's authority alone."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        try:
+            self._authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
+            self._certificate_pem = (directory / CERTIFICATE_FILE).read_bytes()
+            self.dial_context = self._build_mutual_context(ssl.PROTOCOL_TLS_CLIENT)
+            self.accept_context = self._build_mutual_context(ssl.PROTOCOL_TLS_SERVER)
+            self.accept_context.num_tickets = 0
+            self.api_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            self._load_chain(self.api_context)
+            self.certificate = self._verify_own_certificate()
+        except (OSError, ValueError) as error:
+            raise InputError(
+                f"cannot use {CERTIFICATE_FILE}, {KEY_FILE} and {CA_CERTIFICATE_FILE} in "
+                f"{directory}: {error}; restore them, or run `meshfl device renew` if expired"
+            ) from None
+
+    def reload_certificate(self) -> None:
+        """Use a renewed certificate file for new connections. Ignore an unusable one."""
+        try:
+            certificate_pem = (self._directory / CERTIFICATE_FILE).read_bytes()
+        except OSError:
+            return
+        if certificate_pem == self._certificate_pem:
+            return
+        self._certificate_pem = certificate_pem
+        try:
+            renewed = Credentials(self._directory).certificate
+            if renewed.name != self.certificate.name:
+                raise InputError(f"it is the certificate of {renewed.name}")
+        except InputError as error:
+            logger.error("ignoring the changed %s: %s", CERTIFICATE_FILE, error)
+            return
+        for context in (self.dial_context, self.accept_context, self.api_context):
+            self._load_chain(context)
+        self.certificate = renewed
+        logger.info("loaded the certificate with serial number %d", renewed.serial)
+
+    def verify_signature(self, payload: bytes, signature: bytes) -> None:
+        """Raise ProtocolError unless the fleet's authority signed `payload`."""
+        # Imported here because most nodes never see a signed change.
+        from cryptography import exceptions, x509
+        from cryptography.hazmat.primitives import hashes
+        from cryptography.hazmat.primitives.asymmetric import ec
+
+        key = x509.load_pem_x509_certificate(self._authority_pem.encode()).public_key()
+        assert isinstance(key, ec.EllipticCurvePublicKey)
+        try:
+            key.verify(signature, payload, ec.ECDSA(hashes.SHA256()))
+        except exceptions.InvalidSignature:
+            raise ProtocolError("the signature is not from this fleet's authority") from None
+
+    def _load_chain(self, context: ssl.SSLContext) -> None:
+        context.load_cert_chain(self._directory / CERTIFICATE_FILE, self._directory / KEY_FILE)
+
+    def _build_mutual_context(self, protocol: int) -> ssl.SSLContext:
+        context = ssl.SSLContext(protocol)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The transport compares node names instead, so that an address may be a proxy's.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.load_verify_locations(cadata=self._authority_pem)
+        self._load_chain(context)
+        return context
+
+    def _verify_own_certificate(self) -> NodeCertificate:
+        """Run a handshake in memory, so that the node checks its certificate as its peers will."""
+        to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+        client = self.dial_context.wrap_bio(to_client, to_server)
+        server = self.accept_context.wrap_bio(to_server, to_client, server_side=True)
+        for side in (client, server, client):
+            try:
+                side.do_handshake()
+            except ssl.SSLWantReadError:
+                continue
+        return parse_certificate(client.getpeercert() or {})

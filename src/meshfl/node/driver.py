@@ -1,0 +1,107 @@
+"""Runs a Host on the event loop: time slices, timers, outgoing frames and writes."""
+
+import asyncio
+import gc
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from meshfl.faults.churn import Churn
+from meshfl.faults.clock import SkewedClock
+from meshfl.faults.replay import Replay
+from meshfl.host.host import SLICE_EVENT_COUNT, Host
+from meshfl.node.storage.store_writer import StoreWriter
+
+PACED_EVENT_COUNT = 100
+LONG_SLICE_SECONDS = 0.002
+# A request on a new connection takes about seven iterations of the event loop, and would wait for
+# a slice between each two. So after a long slice, the loop runs until it is idle, within a budget.
+IDLE_ITERATION_COUNT = 8
+IDLE_ITERATION_SECONDS = 0.0001
+MIN_IO_BUDGET_SECONDS = 0.02
+
+
+class HostDriver:
+    def __init__(
+        self,
+        host: Host,
+        writer: StoreWriter,
+        flush_functions: Sequence[Callable[[], None]],
+        churn_per_hour: float,
+        replay: Replay | None,
+    ) -> None:
+        """`flush_functions` write out the records of a slice before its frames are sent."""
+        self.host = host
+        self.clock = SkewedClock()
+        self.churn = Churn(host, churn_per_hour, secrets.randbits(64), self.get_time())
+        self.busy_seconds = 0.0
+        # While this is true, slices are short, for the latency of forecasts.
+        self.is_pacing: Callable[[], bool] = lambda: False
+        self._writer, self._flush_functions, self._replay = writer, flush_functions, replay
+        self._wakeup = asyncio.Event()
+        self._write_result: asyncio.Future[bool] | None = None
+        self._epoch_number: int | None = None
+
+    def get_time(self) -> float:
+        return self.clock.get_local_time(time.monotonic())
+
+    def schedule_slice(self) -> None:
+        """Call after any call that changed the host."""
+        self._wakeup.set()
+
+    async def run(self, send_frame: Callable[[str, bytes], None]) -> None:
+        while True:
+            self._wakeup.clear()
+            start_time = time.monotonic()
+            self._run_slice(send_frame)
+            slice_seconds = time.monotonic() - start_time
+            self.busy_seconds += slice_seconds
+            if slice_seconds > LONG_SLICE_SECONDS:
+                # Allocations and frees balance in a round, so the young generations would grow
+                # for many slices without reaching their threshold, and then take 100 ms.
+                gc.collect(1)
+                await _yield_until_idle(max(slice_seconds, MIN_IO_BUDGET_SECONDS))
+            if self.host.has_work or self._wakeup.is_set():
+                await asyncio.sleep(0)
+            else:
+                await self._wait_for_work()
+
+    def _run_slice(self, send_frame: Callable[[str, bytes], None]) -> None:
+        host, now = self.host, self.get_time()
+        if self._write_result and self._write_result.done():
+            host.complete_write(self._write_result.result(), now)
+            self._write_result = None
+        host.advance(now, PACED_EVENT_COUNT if self.is_pacing() else SLICE_EVENT_COUNT)
+        self.churn.advance(now)
+        if host.newest_epoch.number != self._epoch_number:
+            self._epoch_number = host.newest_epoch.number
+            host.record_traffic()
+            if self._replay:
+                self._replay.advance(host.newest_epoch)
+        for flush_records in self._flush_functions:
+            flush_records()
+        for peer, frame in host.take_frames():
+            send_frame(peer, frame)
+        if (batch := host.take_write_batch()) is not None:
+            self._write_result = self._writer.submit_batch(batch)
+            self._write_result.add_done_callback(lambda _: self.schedule_slice())
+
+    async def _wait_for_work(self) -> None:
+        deadlines = {self.host.next_deadline, self.churn.next_deadline}
+        deadline = min((value for value in deadlines if value is not None), default=None)
+        timer = None
+        if deadline is not None:
+            # Timers have a resolution of 1 ms; a shorter delay would become a busy loop.
+            delay_seconds = max(self.clock.get_reference_time(deadline) - time.monotonic(), 0.001)
+            timer = asyncio.get_running_loop().call_later(delay_seconds, self.schedule_slice)
+        await self._wakeup.wait()
+        if timer:
+            timer.cancel()
+
+
+async def _yield_until_idle(budget_seconds: float) -> None:
+    deadline, idle_count = time.monotonic() + budget_seconds, 0
+    while idle_count < IDLE_ITERATION_COUNT and (start_time := time.monotonic()) < deadline:
+        await asyncio.sleep(0)
+        is_idle = time.monotonic() - start_time < IDLE_ITERATION_SECONDS
+        idle_count = idle_count + 1 if is_idle else 0

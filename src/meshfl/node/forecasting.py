@@ -1,0 +1,68 @@
+"""The parts of a node that reach readings: its files, its posted readings and its workload."""
+
+import asyncio
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+
+from meshfl.errors import InputError, MeshflError
+from meshfl.node.paced_workload import PacedWorkload
+from meshfl.node.storage.reading_log import ReadingLog
+from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.reader_process import open_node_source
+from meshfl.readings.sources import TolerantFileSource
+
+logger = logging.getLogger(__name__)
+
+
+class Forecasting:
+    def __init__(
+        self,
+        settings: FleetSettings,
+        devices: Mapping[int, str],
+        fleet_directory: Path,
+        cache_directory: Path,
+        writer: StoreWriter,
+    ) -> None:
+        if not fleet_directory.is_dir():
+            raise InputError(
+                f"the fleet directory {fleet_directory} does not exist; give its location with "
+                "--fleet, or an empty directory if all readings are posted"
+            )
+        source = open_node_source(fleet_directory, len(devices), cache_directory)
+        self.buffer = ReadingBuffer(
+            source,
+            devices,
+            train_fraction=settings.train_fraction,
+            step_seconds=settings.step_seconds,
+            time_zone=settings.time_zone,
+        )
+        # By device_id, why its reading file is ignored. The source keeps this up to date.
+        self.file_errors: dict[str, str] = {}
+        if isinstance(source, TolerantFileSource):
+            self.file_errors = source.errors
+            self.buffer.load_histories(devices)
+            self._log_new_errors(set())
+        self.workload = PacedWorkload(settings, self.buffer)
+        self.reading_log = ReadingLog(writer, self.buffer)
+        self.reading_log.restore_readings(devices)
+
+    async def reload_changed_files(self) -> None:
+        """A device whose file became invalid keeps the readings that it has."""
+        known_errors = set(self.file_errors.values())
+        try:
+            histories = await asyncio.to_thread(self.buffer.read_changed_files)
+        except (MeshflError, OSError) as error:
+            logger.error("cannot read new readings: %s", error)
+            return
+        for device_id in self.file_errors:
+            histories.pop(device_id, None)
+        self.buffer.replace_histories(histories)
+        self._log_new_errors(known_errors)
+
+    def _log_new_errors(self, known_errors: set[str]) -> None:
+        if errors := set(self.file_errors.values()) - known_errors:
+            subject = "a reading file" if len(errors) == 1 else f"{len(errors)} reading files"
+            logger.error("ignoring %s: %s", subject, min(errors))

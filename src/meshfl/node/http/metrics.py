@@ -1,0 +1,83 @@
+"""Prometheus metrics of a node. None is labeled by device or derived from a reading's value."""
+
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from meshfl.client.schema import NodeSummary
+from meshfl.node.assembly import Node
+
+
+class NodeCollector(Collector):
+    def __init__(self, node: Node, summary: NodeSummary) -> None:
+        self._node, self._summary = node, summary
+
+    def collect(self) -> Iterator[Metric]:
+        yield from self._collect_counters()
+        yield from self._collect_gauges()
+        yield from self._collect_labeled_gauges()
+
+    def _collect_counters(self) -> Iterator[Metric]:
+        node, host = self._node, self._node.host.counters
+        reading_count = node.forecasting.reading_log.accepted_count if node.forecasting else 0
+        for name, description, value in (
+            ("messages_sent", "Messages that devices sent.", host.messages_sent),
+            ("sent_bytes", "Bytes that devices sent, to any neighbor.", host.bytes_sent),
+            ("invalid_messages", "Messages that devices discarded.", host.invalid_messages),
+            ("updates_computed", "Local model updates.", host.updates_computed),
+            ("group_commits", "Commits of protocol state.", host.group_commits),
+            ("write_failures", "Failed commits of protocol state.", host.write_failures),
+            ("commit_seconds", "Time in those commits.", node.state_writer.commit_seconds),
+            ("busy_seconds", "Time spent on the protocol and training.", node.driver.busy_seconds),
+            ("link_failures", "Links that went down.", node.transport.link_failure_count),
+            ("refused_connections", "Peer connections refused.", node.transport.refusal_count),
+            ("posted_readings", "Readings that were acknowledged.", reading_count),
+        ):
+            yield CounterMetricFamily(f"meshfl_{name}", description, value)
+
+    def _collect_gauges(self) -> Iterator[Metric]:
+        node, epoch = self._node, self._node.host.newest_epoch
+        expiry = node.credentials.certificate.expiry_unix_seconds
+        for name, description, value in (
+            ("epoch", "Newest durable epoch.", epoch.number),
+            ("roster_size", "Voters in that epoch.", len(epoch.roster)),
+            ("proposers", "Devices that are the root of a tree.", len(self._summary.proposer_ids)),
+            ("device_changes", "Signed changes known.", len(node.changes.signed_changes)),
+            ("loop_lag_seconds", "Delay of the latest timer.", node.transport.loop_lag_seconds),
+            ("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", expiry),
+        ):
+            yield GaugeMetricFamily(f"meshfl_{name}", description, value)
+
+    def _collect_labeled_gauges(self) -> Iterator[Metric]:
+        state_counts: Counter[str] = Counter()
+        for group in self._summary.groups:
+            state_counts[group.state] += group.device_count
+        yield _build_gauge("devices", "Devices by state.", "state", state_counts)
+        link_states = self._node.transport.get_link_states()
+        yield _build_gauge("peer_up", "1 if the link works both ways.", "peer", link_states)
+        clusters = self._node.host.newest_epoch.record.clusters
+        cluster_ids = [entry.head.cluster_id for entry in clusters]
+        for name, description, values in (
+            ("cluster_round", "Round of the head.", [entry.head.round for entry in clusters]),
+            ("cluster_version", "Version of the head.", [entry.head.version for entry in clusters]),
+            ("cluster_members", "Member count.", [entry.member_count for entry in clusters]),
+        ):
+            samples = dict(zip(cluster_ids, values, strict=True))
+            yield _build_gauge(name, description, "cluster_id", samples)
+
+
+def encode_metrics(node: Node, summary: NodeSummary) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(NodeCollector(node, summary))
+    ProcessCollector(registry=registry)
+    return generate_latest(registry)
+
+
+def _build_gauge(name: str, description: str, label: str, samples: Mapping[str, float]) -> Metric:
+    gauge = GaugeMetricFamily(f"meshfl_{name}", description, labels=[label])
+    for label_value, value in samples.items():
+        gauge.add_metric([label_value], value)
+    return gauge

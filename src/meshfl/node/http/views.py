@@ -1,0 +1,109 @@
+"""Builds the bodies of the HTTP API. Long listings come in pages, between which the node runs."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator
+from functools import lru_cache
+from typing import Any
+
+import msgspec
+
+from meshfl.client import schema
+from meshfl.clustering.partition import decode_partition
+from meshfl.host.archive import list_versions
+from meshfl.host.host import Host
+from meshfl.node.assembly import STOPPED_STATUS, Node
+from meshfl.node.storage.export import build_saved_version, describe_version
+from meshfl.node.storage.store import SqliteStore, StorePage
+from meshfl.protocol.records import Epoch, Version
+from meshfl.protocol.settings import DeviceSpec
+
+# Each page takes about a millisecond.
+DEVICE_PAGE_SIZE = 200
+VERSION_PAGE_SIZE = 100
+
+
+@lru_cache(maxsize=256)
+def build_serving(version: Version | None) -> schema.Serving | None:
+    if version is None:
+        return None
+    return schema.Serving(
+        version.cluster_id, version.version, version.round, version.model_hash.hex()
+    )
+
+
+def build_device_info(node: Node, spec: DeviceSpec) -> schema.DeviceInfo:
+    status = node.get_status(spec)
+    serving = build_serving(status.serving)
+    return schema.DeviceInfo(
+        spec.device_id, status.state, status.reason, status.epoch, status.cluster_id, serving
+    )
+
+
+async def iterate_device_pages(host: Host) -> AsyncIterator[list[DeviceSpec]]:
+    specs = list(host.specs.values())
+    for start in range(0, len(specs), DEVICE_PAGE_SIZE):
+        await asyncio.sleep(0)
+        yield [spec for spec in specs[start : start + DEVICE_PAGE_SIZE] if spec.index in host.specs]
+
+
+async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSummary:
+    host, config = node.host, node.config
+    group_indexes: dict[tuple[Any, ...], int] = {}
+    columns = schema.DeviceColumns([], [], [])
+    async for specs in iterate_device_pages(host):
+        for spec in specs:
+            status = node.get_status(spec)
+            state = "stopped" if status is STOPPED_STATUS else status.state
+            key = state, status.reason, status.epoch, status.cluster_id, status.serving
+            columns.device_ids.append(spec.device_id)
+            columns.group_indexes.append(group_indexes.setdefault(key, len(group_indexes)))
+            columns.sent_bytes.append(host.get_sent_bytes(spec.index))
+    counts = Counter(columns.group_indexes)
+    groups = [
+        schema.DeviceGroup(state, reason, epoch, cluster_id, build_serving(serving), counts[index])
+        for (state, reason, epoch, cluster_id, serving), index in group_indexes.items()
+    ]
+    return schema.NodeSummary(
+        name=config.name,
+        fleet_id=config.settings.fleet_id,
+        epoch=host.newest_epoch.number,
+        proposer_ids=[host.specs[index].device_id for index in host.get_proposers()],
+        groups=groups,
+        devices=columns if with_devices else None,
+    )
+
+
+async def iterate_version_pages(
+    store: SqliteStore, include_unsaved: bool, limit: int
+) -> AsyncIterator[list[schema.SavedVersion]]:
+    """Yield the newest `limit` versions. The newest page comes first; each page is ascending."""
+    page = StorePage(store, VERSION_PAGE_SIZE)
+    while limit and (versions := list_versions(page)):
+        oldest = versions[0].version
+        page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
+        selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
+        limit -= len(selected)
+        yield [build_saved_version(stored) for stored in selected]
+        await asyncio.sleep(0)
+
+
+def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:
+    clusters = [
+        schema.ClusterInfo(
+            **describe_version(entry.head),
+            member_count=entry.member_count,
+            conductance=entry.conductance_permille and entry.conductance_permille / 1000,
+            validation_loss=entry.validation_loss,
+        )
+        for entry in epoch.record.clusters
+    ]
+    certificates = decode_partition(epoch.partition).certificates if epoch.partition else ()
+    return schema.FleetInfo(
+        fleet_id=fleet_id,
+        epoch=epoch.number,
+        epoch_hash=epoch.hash.hex(),
+        roster_size=len(epoch.roster),
+        clusters=clusters,
+        cut_certificates=msgspec.to_builtins(list(certificates)),
+    )

@@ -1,0 +1,42 @@
+"""Shortens training batches while clients wait for forecasts."""
+
+import time
+from collections.abc import Sequence
+
+from meshfl.learning.workload import Forecast, ForecastWorkload
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import ReadingBuffer
+
+TARGET_BATCH_SECONDS = 0.008
+# Small batches cost more per device, so full ones return this long after the last forecast.
+PACING_SECONDS = 10.0
+MIN_BATCH_FRACTION = 0.125
+
+
+class PacedWorkload(ForecastWorkload):
+    """A request waits for the batch in progress, whose duration depends on the machine."""
+
+    def __init__(self, settings: FleetSettings, buffer: ReadingBuffer) -> None:
+        super().__init__(settings, buffer)
+        self._full_batch_size = self.batch_size
+        self._pacing_end_time = 0.0
+
+    def is_pacing(self) -> bool:
+        return time.monotonic() < self._pacing_end_time
+
+    def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
+        self._pacing_end_time = time.monotonic() + PACING_SECONDS
+        return super().compute_forecast(device, model)
+
+    def compute_updates(
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
+    ) -> list[bytes | None]:
+        start_time = time.monotonic()
+        updates = super().compute_updates(devices, model, round_number, member_count)
+        if not self.is_pacing():
+            self.batch_size = self._full_batch_size
+        elif len(devices) == self.batch_size:
+            size = len(devices) * TARGET_BATCH_SECONDS / (time.monotonic() - start_time)
+            size = max(size, MIN_BATCH_FRACTION * self._full_batch_size, 1)
+            self.batch_size = min(round(size), self._full_batch_size)
+        return updates

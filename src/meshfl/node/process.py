@@ -1,0 +1,115 @@
+"""One node process: assembles the store, the host, the transport and the HTTP API."""
+
+import asyncio
+import gc
+import logging
+import signal
+import socket
+import sys
+from contextlib import closing
+
+import uvloop
+
+from meshfl.errors import CorruptStoreError, InputError, StorageError
+from meshfl.node.addresses import open_listener, parse_address
+from meshfl.node.assembly import Node
+from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
+from meshfl.node.fault_control import FaultControl
+from meshfl.node.http.api import serve_api
+from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
+from meshfl.node.storage.data_directory import Identity, Stores, open_directory
+
+__all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
+
+# A writer thread waits this long for the GIL after each call into SQLite; the default is 5 ms.
+GIL_SWITCH_SECONDS = 0.0002
+# Messages form no cycles, and a full collection visits the state of every device.
+GC_THRESHOLDS = (20_000, 5, 1_000)
+FULL_COLLECTION_INTERVAL_SECONDS = 300.0
+EXIT_CODES = (
+    (InputError, ExitCode.INVALID_CONFIGURATION),
+    (CorruptStoreError, ExitCode.STORE_CORRUPTED),
+    (StorageError, ExitCode.STORAGE_UNAVAILABLE),
+    (RevokedError, ExitCode.REVOKED),
+)
+
+logger = logging.getLogger(__name__)
+
+
+def run_node(options: NodeOptions, workload_factory: WorkloadFactory | None = None) -> ExitCode:
+    """Run a node in this process's main thread until SIGTERM or SIGINT.
+
+    With `workload_factory`, the node trains that workload, and offers no forecasts.
+    """
+    sys.setswitchinterval(GIL_SWITCH_SECONDS)
+    gc.disable()
+    try:
+        config = read_config(options.config_path)
+        data_directory = options.data_directory or options.config_path.with_name(DATA_DIRECTORY)
+        with (
+            open_directory(
+                data_directory, Identity(config.settings.fleet_id, config.name)
+            ) as stores,
+            open_listener(parse_address(config.mesh_listen)) as mesh_socket,
+            open_listener(parse_address(config.api_listen)) as api_socket,
+        ):
+            uvloop.run(_serve(options, config, stores, mesh_socket, api_socket, workload_factory))
+    except (InputError, StorageError, RevokedError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        return next(code for error_type, code in EXIT_CODES if isinstance(error, error_type))
+    return ExitCode.STOPPED
+
+
+def _install_signal_handlers(node: Node) -> None:
+    """Unlike the loop's own handlers, these outlive it, so a second signal changes nothing."""
+    loop = asyncio.get_running_loop()
+
+    def handle_signal(*_: object) -> None:
+        if not node.stopped.done() and not loop.is_closed():
+            loop.call_soon_threadsafe(node.request_stop)
+
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, handle_signal)
+
+
+async def _collect_old_garbage() -> None:
+    while True:
+        await asyncio.sleep(FULL_COLLECTION_INTERVAL_SECONDS)
+        gc.collect()
+
+
+async def _serve(
+    options: NodeOptions,
+    config: NodeConfig,
+    stores: Stores,
+    mesh_socket: socket.socket,
+    api_socket: socket.socket,
+    workload_factory: WorkloadFactory | None,
+) -> None:
+    with closing(Node(options, config, stores, workload_factory)) as node:
+        _install_signal_handlers(node)
+        if options.fault_control:
+            FaultControl(node, options.churn_per_hour).read_commands(sys.stdin.fileno())
+        gc.freeze()
+        gc.set_threshold(*GC_THRESHOLDS)
+        gc.enable()
+        logger.info(
+            "%s hosts %d devices; mesh on %s, API on %s",
+            *(config.name, len(node.host.specs), config.mesh_listen, config.api_listen),
+        )
+        tasks = [
+            asyncio.create_task(node.driver.run(node.transport.send_frame)),
+            asyncio.create_task(node.transport.run(mesh_socket)),
+            asyncio.create_task(serve_api(node, api_socket)),
+            asyncio.create_task(node.run_maintenance()),
+            asyncio.create_task(_collect_old_garbage()),
+        ]
+        if node.forecasting:
+            tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
+        done, _ = await asyncio.wait([*tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        await node.store_changes()
+        for future in done:
+            future.result()

@@ -1,0 +1,97 @@
+"""Reads saved versions from a data directory without a node, and without modifying it."""
+
+import logging
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from meshfl.client.schema import SavedVersion
+from meshfl.errors import CorruptStoreError, InputError, StorageError
+from meshfl.host.archive import StoredVersion, list_versions, read_model
+from meshfl.host.store import Store
+from meshfl.node.storage.data_directory import STATE_FILE
+from meshfl.node.storage.salvage import salvage_rows
+from meshfl.node.storage.store import SqliteStore
+from meshfl.protocol.records import Version, compute_hash
+
+MAX_COPY_ATTEMPTS = 20
+
+logger = logging.getLogger(__name__)
+
+
+def describe_version(version: Version) -> dict[str, Any]:
+    return {
+        "cluster_id": version.cluster_id,
+        "version": version.version,
+        "round": version.round,
+        "record_hash": version.record_hash.hex(),
+        "parent_hash": version.parent_hash.hex(),
+        "model_hash": version.model_hash.hex(),
+    }
+
+
+def build_saved_version(stored: StoredVersion) -> SavedVersion:
+    return SavedVersion(**describe_version(stored.version), witnesses=list(stored.witnesses))
+
+
+class VersionReader:
+    """The offline counterpart of FleetClient.list_versions and FleetClient.get_model."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    def list_versions(self) -> list[SavedVersion]:
+        """Include versions without witnesses: a witness can fail before it learns of the others."""
+        versions = map(build_saved_version, list_versions(self._store))
+        return sorted(versions, key=lambda saved: (saved.cluster_id, saved.version))
+
+    def get_model(self, model_hash: str) -> bytes:
+        model = read_model(self._store, bytes.fromhex(model_hash))
+        if model is None or compute_hash(model).hex() != model_hash:
+            raise StorageError(
+                f"model {model_hash} is missing or damaged here; "
+                "export it from the data directory of another witness"
+            )
+        return model
+
+
+@contextmanager
+def open_snapshot(data_directory: Path, file_name: str = STATE_FILE) -> Iterator[Store]:
+    """Open a temporary copy of a store, or of its intact rows if it is corrupt.
+
+    SQLite writes to a database even to read it after a crash, so it never sees the original.
+    """
+    if not (data_directory / file_name).is_file():
+        raise InputError(
+            f"{data_directory} has no {file_name}; "
+            "pass a node's data directory, such as STATE/node-0/data"
+        )
+    with ExitStack() as stack:
+        copy_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="meshfl-")))
+        copy_database(data_directory / file_name, copy_directory)
+        try:
+            store = stack.enter_context(SqliteStore(copy_directory / file_name))
+            store.verify_content()
+        except CorruptStoreError:
+            rows = salvage_rows(copy_directory / file_name)
+            logger.warning("%s is corrupt; using its %d intact rows", data_directory, len(rows))
+            store = stack.enter_context(SqliteStore(copy_directory / "salvaged.sqlite"))
+            store.write_batch(rows)
+        yield store
+
+
+def copy_database(database_path: Path, copy_directory: Path) -> None:
+    """Copy the database and its log; repeat if a running node checkpoints meanwhile."""
+    log_name = f"{database_path.name}-wal"
+    for _ in range(MAX_COPY_ATTEMPTS):
+        modification_time_ns = database_path.stat().st_mtime_ns
+        shutil.copyfile(database_path, copy_directory / database_path.name)
+        (copy_directory / log_name).unlink(missing_ok=True)
+        with suppress(FileNotFoundError):
+            shutil.copyfile(database_path.with_name(log_name), copy_directory / log_name)
+        if database_path.stat().st_mtime_ns == modification_time_ns:
+            return
+    raise StorageError(f"{database_path} changes too often to be copied; stop its node first")

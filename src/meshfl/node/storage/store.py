@@ -1,0 +1,200 @@
+"""A durable key-value store with checksummed rows in one SQLite file."""
+
+import sqlite3
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from itertools import chain, islice
+from pathlib import Path
+from typing import Self
+
+from meshfl.errors import CorruptStoreError, StorageError
+from meshfl.host.store import WriteBatch
+from meshfl.node.files import sync_directory, sync_path
+
+# Inserting into the view `changes` writes or deletes rows, so that a batch is one statement.
+# Every call into SQLite releases the GIL, and regaining it from the event loop takes a while.
+SCHEMA = """
+BEGIN;
+CREATE TABLE entries (key BLOB NOT NULL UNIQUE, checksum INTEGER NOT NULL, value BLOB NOT NULL);
+CREATE VIEW changes AS SELECT key, checksum, value FROM entries;
+CREATE TRIGGER apply_change INSTEAD OF INSERT ON changes BEGIN
+    DELETE FROM entries WHERE NEW.value IS NULL AND key = NEW.key;
+    INSERT INTO entries SELECT NEW.key, NEW.checksum, NEW.value WHERE NEW.value IS NOT NULL
+        ON CONFLICT (key) DO UPDATE SET checksum = excluded.checksum, value = excluded.value;
+END;
+COMMIT;
+"""
+SELECT_ROWS = "SELECT key, checksum, value FROM entries"
+KEY_RANGE = "WHERE key >= ? AND key < ? ORDER BY key"
+# Sorts after the remainder of any key of up to 1,024 bytes.
+KEY_SUFFIX_BOUND = b"\xff" * 1025
+# SQLite allows 32,766 parameters in a statement.
+MAX_STATEMENT_ROWS = 10_000
+# Result codes that are no evidence against the file's content.
+ENVIRONMENT_ERROR_CODES = {
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_PROTOCOL,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_TOOBIG,
+}
+
+
+class UnavailableStoreError(StorageError):
+    """The disk is full or failing, or the store is locked or not writable."""
+
+
+class SqliteStore:
+    """Implements host.store.Store. One thread may write while another reads.
+
+    Reads have their own connection, so they never wait for an fsync. Opening needs no free
+    space: a new store that cannot be initialized reads as empty, and each write tries again.
+    """
+
+    def __init__(self, path: Path, *, sync_writes: bool = True) -> None:
+        """Without `sync_writes`, the caller must sync the file after closing the store."""
+        self.path = path
+        self._connections: list[sqlite3.Connection] = []
+        self._has_schema = False
+        self._deferred_rows: dict[bytes, bytes | None] = {}
+        # After a crash, the log can hold a commit that is readable but was never synced.
+        with suppress(FileNotFoundError):
+            sync_path(path.with_name(f"{path.name}-wal"))
+        try:
+            with self._translate_errors():
+                self._writer = self._connect()
+                level = "FULL" if sync_writes else "OFF"
+                self._writer.execute(f"PRAGMA synchronous={level}")
+                # This read must succeed, or a store with content could be taken for empty.
+                self._has_schema = self._find_schema()
+                with suppress(UnavailableStoreError):
+                    self._initialize_file()
+                if sync_writes:
+                    sync_directory(path.parent)
+                self._reader = self._connect()
+        except StorageError:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        while self._connections:
+            self._connections.pop().close()
+
+    def read_value(self, key: bytes) -> bytes | None:
+        return dict(self._select_rows("WHERE key = ?", key)).get(key)
+
+    def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
+        return list(self._select_rows(KEY_RANGE, prefix, prefix + KEY_SUFFIX_BOUND))
+
+    def scan_backward(self, start: bytes, stop: bytes, row_count: int) -> list[tuple[bytes, bytes]]:
+        """Return, in descending order, the last `row_count` rows of a half-open key range."""
+        return list(self._select_rows(f"{KEY_RANGE} DESC LIMIT {row_count}", start, stop))
+
+    def write_batch(self, batch: WriteBatch) -> None:
+        if not self._has_schema:
+            self._initialize_file()
+        batch = {**self._deferred_rows, **batch}
+        rows = ((key, _compute_checksum(key, value or b""), value) for key, value in batch.items())
+        with self._translate_errors(), self._writer:
+            if len(batch) > MAX_STATEMENT_ROWS:
+                self._writer.execute("BEGIN")
+            while chunk := list(islice(rows, MAX_STATEMENT_ROWS)):
+                placeholders = ",".join(["(?,?,?)"] * len(chunk))
+                self._writer.execute(
+                    f"INSERT INTO changes VALUES {placeholders}", list(chain.from_iterable(chunk))
+                )
+        self._deferred_rows.clear()
+
+    def write_or_defer_batch(self, batch: WriteBatch) -> None:
+        """If the disk refuses `batch`, make it part of the next successful write."""
+        self._deferred_rows.update(batch)
+        with suppress(UnavailableStoreError):
+            self.write_batch({})
+
+    def verify_content(self) -> None:
+        """Raise CorruptStoreError unless the schema, all pages and all checksums are intact."""
+        if not self._has_schema:
+            return
+        with self._translate_errors():
+            statements = self._reader.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL")
+            schema = "".join(f"{statement};\n" for (statement,) in statements)
+            problems = self._reader.execute("PRAGMA integrity_check(1)").fetchall()
+        if f"\nBEGIN;\n{schema}COMMIT;\n" != SCHEMA or problems != [("ok",)]:
+            raise CorruptStoreError(f"{self.path} failed the integrity check")
+        for _ in self._select_rows(""):
+            pass
+
+    def _find_schema(self) -> bool:
+        return bool(self._writer.execute("SELECT 1 FROM sqlite_master").fetchall())
+
+    def _initialize_file(self) -> None:
+        with self._translate_errors(), self._writer:
+            self._writer.executescript("PRAGMA journal_mode=WAL")
+            if not self._find_schema():
+                self._writer.executescript(SCHEMA)
+        self._has_schema = True
+
+    def _connect(self) -> sqlite3.Connection:
+        # This VFS admits one process, and keeps the log's index in memory. The default one needs
+        # disk space for the index before it can read.
+        uri = f"{self.path.absolute().as_uri()}?vfs=unix-excl"
+        connection = sqlite3.connect(
+            uri, uri=True, isolation_level=None, check_same_thread=False, cached_statements=32
+        )
+        self._connections.append(connection)
+        return connection
+
+    def _select_rows(self, clause: str, *parameters: bytes) -> Iterator[tuple[bytes, bytes]]:
+        if not self._has_schema:
+            return
+        with self._translate_errors():
+            for key, checksum, value in self._reader.execute(f"{SELECT_ROWS} {clause}", parameters):
+                if not is_row_intact(key, checksum, value):
+                    raise CorruptStoreError(f"{self.path} has a row with a wrong checksum")
+                yield key, value
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in ENVIRONMENT_ERROR_CODES:
+                raise UnavailableStoreError(f"cannot use {self.path}: {error}") from None
+            # The message of the error can quote the content of a row.
+            error_name = getattr(error, "sqlite_errorname", type(error).__name__)
+            raise CorruptStoreError(f"{self.path} is corrupt ({error_name})") from None
+
+
+class StorePage:
+    """A view of a store whose scans return only the last rows below prefix + `suffix_bound`."""
+
+    def __init__(self, store: SqliteStore, row_count: int) -> None:
+        self.suffix_bound = KEY_SUFFIX_BOUND
+        self.read_value, self.write_batch = store.read_value, store.write_batch
+        self._store, self._row_count = store, row_count
+
+    def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
+        return self._store.scan_backward(prefix, prefix + self.suffix_bound, self._row_count)[::-1]
+
+
+def _compute_checksum(key: bytes, value: bytes) -> int:
+    return zlib.crc32(value, zlib.crc32(key, len(key)))
+
+
+def is_row_intact(key: object, checksum: object, value: object) -> bool:
+    return (
+        isinstance(key, bytes)
+        and isinstance(value, bytes)
+        and checksum == _compute_checksum(key, value)
+    )

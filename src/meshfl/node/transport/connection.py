@@ -1,0 +1,121 @@
+"""Length-prefixed frames on one mutually authenticated TLS connection."""
+
+import asyncio
+import struct
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import Protocol, cast
+
+from meshfl.errors import ProtocolError
+from meshfl.node.credentials import NodeCertificate, parse_certificate
+from meshfl.protocol.frames import MAX_FRAME_BYTES
+
+FRAMING_VERSION = 1
+# Framing version, frame kind, payload length.
+HEADER = struct.Struct(">BBI")
+# A peer that falls this far behind loses the connection, and catches up on the next one.
+MAX_SEND_BUFFER_BYTES = max(64 << 20, 2 * MAX_FRAME_BYTES)
+
+
+class FrameKind(IntEnum):
+    KEEPALIVE = 0
+    GREETING = 1
+    OPEN = 2
+    CHANGE = 3
+    HOST = 4
+
+
+def encode_frame(kind: FrameKind, payload: bytes = b"") -> bytes:
+    return HEADER.pack(FRAMING_VERSION, kind, len(payload)) + payload
+
+
+class FrameDecoder:
+    """Splits a byte stream into frames. It rejects a bad header without awaiting the payload."""
+
+    def __init__(self) -> None:
+        self._buffer = bytearray()
+
+    def decode_frames(self, data: bytes) -> Iterator[tuple[FrameKind, bytes]]:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= HEADER.size:
+            version, kind, length = HEADER.unpack_from(buffer)
+            if version != FRAMING_VERSION or kind >= len(FrameKind):
+                raise ProtocolError(f"unknown framing version {version} or frame kind {kind}")
+            if length > MAX_FRAME_BYTES:
+                raise ProtocolError(f"a frame has {length} bytes; the limit is {MAX_FRAME_BYTES}")
+            end = HEADER.size + length
+            if len(buffer) < end:
+                return
+            payload = bytes(memoryview(buffer)[HEADER.size : end])
+            del buffer[:end]
+            yield FrameKind(kind), payload
+
+
+class ConnectionListener(Protocol):
+    """A ProtocolError from `admit_connection` or `receive_frame` closes that connection."""
+
+    def admit_connection(self, connection: "Connection") -> None: ...
+
+    def receive_frame(self, connection: "Connection", kind: FrameKind, payload: bytes) -> None: ...
+
+    def remove_connection(self, connection: "Connection") -> None: ...
+
+
+class Connection(asyncio.Protocol):
+    certificate: NodeCertificate
+
+    def __init__(self, listener: ConnectionListener, dialed_name: str | None = None) -> None:
+        # None on an accepted connection.
+        self.dialed_name = dialed_name
+        self.connection_id = b""
+        self.silent_ticks = 0
+        self.close_reason = "the connection was closed"
+        self.is_refused = False
+        self.closed = asyncio.Event()
+        # Set by fault injection, for the rest of the connection's life.
+        self.drops_output = self.drops_input = False
+        self._listener = listener
+        self._decoder = FrameDecoder()
+        self._is_open = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._is_open = True
+        try:
+            self.certificate = parse_certificate(transport.get_extra_info("peercert"))
+            self._listener.admit_connection(self)
+        except ProtocolError as error:
+            self.refuse_peer(str(error))
+
+    def data_received(self, data: bytes) -> None:
+        if self.drops_input or not self._is_open:
+            return
+        self.silent_ticks = 0
+        try:
+            for kind, payload in self._decoder.decode_frames(data):
+                if self._is_open and kind != FrameKind.KEEPALIVE:
+                    self._listener.receive_frame(self, kind, payload)
+        except ProtocolError as error:
+            self.refuse_peer(f"{self.certificate.name}: {error}")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._is_open = False
+        self.closed.set()
+        self._listener.remove_connection(self)
+
+    def send_frame(self, kind: FrameKind, payload: bytes = b"") -> None:
+        if self._is_open and not self.drops_output:
+            self._transport.write(encode_frame(kind, payload))
+            if self._transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
+                self.abort(f"the send buffer exceeded {MAX_SEND_BUFFER_BYTES} bytes")
+
+    def refuse_peer(self, reason: str) -> None:
+        """Ignore further input, and close the connection once queued frames are sent."""
+        self._is_open, self.is_refused, self.close_reason = False, True, reason
+        self._transport.close()
+
+    def abort(self, reason: str) -> None:
+        if self._is_open:
+            self._is_open, self.close_reason = False, reason
+            self._transport.abort()

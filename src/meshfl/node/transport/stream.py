@@ -1,0 +1,314 @@
+"""Links between neighboring nodes.
+
+Each node dials every peer and sends only on the connection that it dialed. A link is such a pair
+of connections, so it is up only while the `[peers]` entries of both nodes work.
+
+1. The acceptor sends a GREETING. The dialer answers with its own, which holds a random connection
+   identifier, and with the signed changes that the acceptor lacks.
+2. A node that has both connections echoes the inbound one's identifier in an OPEN frame.
+3. The link is up when the node receives the identifier of its present outbound connection.
+
+Losing or replacing either connection takes the link down on both nodes and repeats step 2. Frames
+are thus delivered in order and without loss for as long as a link is up.
+"""
+
+import asyncio
+import logging
+import random
+import secrets
+import socket
+import ssl
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Annotated, Protocol
+
+from msgspec import Meta, MsgspecError, Struct, msgpack
+
+from meshfl.errors import ProtocolError
+from meshfl.node.addresses import parse_address
+from meshfl.node.changes import ChangeLog
+from meshfl.node.config import NodeConfig
+from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.transport.connection import Connection, FrameKind
+from meshfl.protocol.frames import WIRE_FORMAT_VERSION
+
+# Silence is counted in ticks of the event loop, which reads all sockets between two ticks. A node
+# that is itself paused or overloaded therefore never times out a peer whose bytes have arrived.
+TICKS_PER_TIMEOUT = 12
+TICKS_PER_KEEPALIVE = 2
+# Local lag predicts the lag of peers, which run the same round. A tick that is late by one period
+# extends the timeout by LAG_WEIGHT ticks; the extension decays by LAG_DECAY per tick.
+LAG_WEIGHT = 4
+LAG_DECAY = 0.95
+MAX_EXTRA_TICKS = 4 * TICKS_PER_TIMEOUT
+MIN_REDIAL_SECONDS = 0.05
+MAX_REDIAL_SECONDS = 1.0
+HANDSHAKE_TIMEOUT_SECONDS = 15.0
+MAX_LOGGED_REFUSALS = 100
+
+logger = logging.getLogger(__name__)
+
+
+class Greeting(Struct, frozen=True, forbid_unknown_fields=True):
+    wire_format_version: int
+    fleet_id: Annotated[str, Meta(max_length=256)]
+    connection_id: Annotated[bytes, Meta(max_length=16)]
+    change_count: Annotated[int, Meta(ge=0)]
+
+
+class LinkListener(Protocol):
+    def connect_peer(self, certificate: NodeCertificate) -> None:
+        """Called when a link comes up, and again after each change to the access rules."""
+
+    def disconnect_peer(self, name: str) -> None: ...
+
+    def receive_frame(self, name: str, frame: bytes) -> None: ...
+
+    def receive_change(self, signed_change: bytes) -> None: ...
+
+
+@dataclass(eq=False)
+class Link:
+    name: str
+    outbound: Connection | None = None
+    inbound: Connection | None = None
+    is_up: bool = False
+    # Set to skip the delay before the next dial.
+    redial: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Transport:
+    def __init__(
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        changes: ChangeLog,
+        listener: LinkListener,
+    ) -> None:
+        self.refusal_count = 0
+        self.link_failure_count = 0
+        self.loop_lag_seconds = 0.0
+        self._config, self._credentials = config, credentials
+        self._changes, self._listener = changes, listener
+        self._links: dict[str, Link] = {}
+        self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
+        self._connections: set[Connection] = set()
+        self._logged_refusals: set[str] = set()
+        self._extra_ticks = 0.0
+        self._send_blocked: Collection[str] = ()
+        self._receive_blocked: Collection[str] = ()
+
+    async def run(self, listening_socket: socket.socket) -> None:
+        """Accept, dial and monitor connections until cancelled."""
+        server = await asyncio.get_running_loop().create_server(
+            lambda: Connection(self),
+            sock=listening_socket,
+            ssl=self._credentials.accept_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
+        try:
+            self.apply_access_rules()
+            await self._monitor_connections()
+        finally:
+            server.close()
+            for dialer in self._dialers.values():
+                dialer.cancel()
+            for connection in list(self._connections):
+                connection.abort("this node is stopping")
+
+    def get_link_states(self) -> dict[str, bool]:
+        return {name: self._get_link(name).is_up for name, _ in self._dialers}
+
+    def send_frame(self, name: str, frame: bytes) -> None:
+        link = self._links[name]
+        if link.is_up and link.outbound:
+            link.outbound.send_frame(FrameKind.HOST, frame)
+
+    def broadcast_change(self, signed_change: bytes) -> None:
+        for link in self._links.values():
+            if link.outbound:
+                link.outbound.send_frame(FrameKind.CHANGE, signed_change)
+
+    def apply_access_rules(self) -> None:
+        """Make the connections, the dialed addresses and the grants follow the change log."""
+        for connection in list(self._connections):
+            self._refuse_if_revoked(connection)
+        peers = self._changes.get_peers(self._config.name, self._config.peers).items()
+        for peer in self._dialers.keys() - peers:
+            self._dialers.pop(peer).cancel()
+        for peer in peers - self._dialers.keys():
+            self._dialers[peer] = asyncio.create_task(self._maintain_outbound(*peer))
+        for link in self._links.values():
+            if link.is_up and link.inbound:
+                self._listener.connect_peer(link.inbound.certificate)
+
+    def block_peers(self, send: Collection[str], receive: Collection[str]) -> None:
+        """Inject a partition: silently drop the bytes to and from the named nodes."""
+        self._send_blocked, self._receive_blocked = send, receive
+        for connection in list(self._connections):
+            self._apply_blocks(connection)
+        for link in self._links.values():
+            link.redial.set()
+
+    def admit_connection(self, connection: Connection) -> None:
+        name = connection.certificate.name
+        if connection.dialed_name not in (None, name):
+            raise ProtocolError(f"{name} answered at the address of {connection.dialed_name}")
+        if name == self._config.name:
+            raise ProtocolError("the peer has this node's own name")
+        self._connections.add(connection)
+        self._apply_blocks(connection)
+        self._refuse_if_revoked(connection)
+        if connection.dialed_name is None:
+            self._send_greeting(connection)
+
+    def receive_frame(self, connection: Connection, kind: FrameKind, payload: bytes) -> None:
+        link = self._get_link(connection.certificate.name)
+        if kind == FrameKind.HOST and connection is link.inbound:
+            if link.is_up:
+                self._listener.receive_frame(link.name, payload)
+        elif kind == FrameKind.OPEN and connection is link.inbound:
+            if link.outbound and payload == link.outbound.connection_id and not link.is_up:
+                link.is_up = True
+                logger.info("link to %s is up", link.name)
+                self._listener.connect_peer(connection.certificate)
+        elif kind == FrameKind.CHANGE:
+            self._listener.receive_change(payload)
+        elif kind == FrameKind.GREETING and connection not in (link.inbound, link.outbound):
+            self._attach_connection(link, connection, self._decode_greeting(payload))
+        else:
+            raise ProtocolError(f"unexpected {kind.name} frame")
+
+    def remove_connection(self, connection: Connection) -> None:
+        if connection.is_refused:
+            self._record_refusal(connection.close_reason)
+        if connection not in self._connections:
+            return
+        self._connections.remove(connection)
+        link = self._get_link(connection.certificate.name)
+        if connection is link.outbound:
+            link.outbound = None
+        elif connection is link.inbound:
+            link.inbound = None
+        else:
+            return
+        self._close_link(link, connection.close_reason)
+
+    def _get_link(self, name: str) -> Link:
+        return self._links.get(name) or self._links.setdefault(name, Link(name))
+
+    def _apply_blocks(self, connection: Connection) -> None:
+        name = connection.certificate.name
+        drops_output, drops_input = name in self._send_blocked, name in self._receive_blocked
+        if connection.drops_output > drops_output or connection.drops_input > drops_input:
+            connection.abort("bytes were dropped during a partition")
+        connection.drops_output, connection.drops_input = drops_output, drops_input
+
+    def _refuse_if_revoked(self, connection: Connection) -> None:
+        if self._changes.is_revoked(connection.certificate) and not connection.is_refused:
+            connection.refuse_peer(f"the certificate of {connection.certificate.name} is revoked")
+
+    def _record_refusal(self, reason: str) -> None:
+        self.refusal_count += 1
+        if reason not in self._logged_refusals and len(self._logged_refusals) < MAX_LOGGED_REFUSALS:
+            self._logged_refusals.add(reason)
+            logger.warning("refused a connection: %s", reason)
+
+    def _send_greeting(self, connection: Connection) -> None:
+        greeting = Greeting(
+            WIRE_FORMAT_VERSION,
+            self._config.settings.fleet_id,
+            connection.connection_id,
+            len(self._changes.signed_changes),
+        )
+        connection.send_frame(FrameKind.GREETING, msgpack.encode(greeting))
+
+    def _decode_greeting(self, payload: bytes) -> Greeting:
+        try:
+            greeting = msgpack.decode(payload, type=Greeting)
+        except (MsgspecError, UnicodeDecodeError):
+            raise ProtocolError("malformed greeting") from None
+        if greeting.wire_format_version != WIRE_FORMAT_VERSION:
+            raise ProtocolError(
+                f"it uses wire format {greeting.wire_format_version}, not {WIRE_FORMAT_VERSION}"
+            )
+        if greeting.fleet_id != self._config.settings.fleet_id:
+            raise ProtocolError(f"it belongs to the fleet generation {greeting.fleet_id!r}")
+        return greeting
+
+    def _attach_connection(self, link: Link, connection: Connection, greeting: Greeting) -> None:
+        self._close_link(link, "the peer reconnected")
+        if connection.dialed_name is None:
+            replaced, link.inbound = link.inbound, connection
+            connection.connection_id = greeting.connection_id
+            link.redial.set()
+        else:
+            replaced, link.outbound = link.outbound, connection
+            connection.connection_id = secrets.token_bytes(8)
+            self._send_greeting(connection)
+            for signed_change in self._changes.signed_changes[greeting.change_count :]:
+                connection.send_frame(FrameKind.CHANGE, signed_change)
+        if replaced:
+            replaced.abort("a newer connection replaced it")
+        if link.outbound and link.inbound:
+            link.outbound.send_frame(FrameKind.OPEN, link.inbound.connection_id)
+
+    def _close_link(self, link: Link, reason: str) -> None:
+        if link.is_up:
+            link.is_up = False
+            self.link_failure_count += 1
+            logger.info("link to %s is down: %s", link.name, reason)
+            self._listener.disconnect_peer(link.name)
+
+    async def _maintain_outbound(self, name: str, address: str) -> None:
+        link, loop = self._get_link(name), asyncio.get_running_loop()
+        delay_seconds = MIN_REDIAL_SECONDS
+        while True:
+            link.redial.clear()
+            start_time = loop.time()
+            if connection := await self._dial_peer(name, address):
+                try:
+                    await connection.closed.wait()
+                finally:
+                    connection.abort("the address is no longer dialed")
+            if loop.time() - start_time > MAX_REDIAL_SECONDS:
+                delay_seconds = MIN_REDIAL_SECONDS
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_seconds * random.uniform(0.5, 1)):
+                    await link.redial.wait()
+            delay_seconds = min(2 * delay_seconds, MAX_REDIAL_SECONDS)
+
+    async def _dial_peer(self, name: str, address: str) -> Connection | None:
+        lag_factor = 1 + self._extra_ticks / TICKS_PER_TIMEOUT
+        try:
+            async with asyncio.timeout(self._config.peer_timeout_seconds * lag_factor):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    lambda: Connection(self, name),
+                    *parse_address(address),
+                    ssl=self._credentials.dial_context,
+                )
+                return connection
+        except ssl.SSLCertVerificationError as error:
+            self._record_refusal(f"{name} at {address}: {error.verify_message}")
+        except OSError as error:
+            logger.debug("cannot reach %s at %s: %r", name, address, error)
+        return None
+
+    async def _monitor_connections(self) -> None:
+        loop = asyncio.get_running_loop()
+        tick_seconds = self._config.peer_timeout_seconds / TICKS_PER_TIMEOUT
+        tick = 0
+        while True:
+            expected_time = loop.time() + tick_seconds
+            await asyncio.sleep(tick_seconds)
+            tick += 1
+            self.loop_lag_seconds = max(loop.time() - expected_time, 0.0)
+            lag_ticks = min(LAG_WEIGHT * self.loop_lag_seconds / tick_seconds, MAX_EXTRA_TICKS)
+            self._extra_ticks = max(lag_ticks, LAG_DECAY * self._extra_ticks)
+            for connection in list(self._connections):
+                connection.silent_ticks += 1
+                if connection.silent_ticks > TICKS_PER_TIMEOUT + self._extra_ticks:
+                    connection.abort("the peer is silent")
+                elif tick % TICKS_PER_KEEPALIVE == 0:
+                    connection.send_frame(FrameKind.KEEPALIVE)

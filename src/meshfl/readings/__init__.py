@@ -1,0 +1,1 @@
+"""Fleet directories, reading files, live readings and importers."""

@@ -1,0 +1,135 @@
+"""Converts columns of a table to text, numbers and instants."""
+
+from contextlib import suppress
+from datetime import datetime
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as compute
+from numpy.typing import NDArray
+
+from meshfl.readings.series import MAX_TIMESTAMP
+from meshfl.readings.tables import TableFile
+
+NULL_WORDS = ("", "null", "na", "n/a", "#n/a", "nan", "none", "-", "--", "?", "\\n")
+# Stands for an empty timestamp cell.
+NO_TIMESTAMP = np.iinfo(np.int64).min
+NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
+_UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+
+def parse_text(column: pa.Array) -> pa.Array:
+    """Return cells as text without padding; a null becomes the empty string."""
+    return compute.utf8_trim_whitespace(column.cast(pa.string())).fill_null("")
+
+
+def encode_text(column: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
+    """Return the distinct texts of `column`, and each cell's index among them."""
+    raw = column if pa.types.is_dictionary(column.type) else column.cast(pa.string())
+    raw = raw.dictionary_encode()
+    # The extra last entry stands for nulls.
+    texts = pa.concat_arrays(
+        [parse_text(raw.dictionary), pa.array([""] if raw.null_count else [], pa.string())]
+    )
+    encoded = texts.dictionary_encode()
+    indexes = encoded.indices.take(raw.indices.fill_null(len(raw.dictionary)))
+    return encoded.dictionary.to_pylist(), indexes.to_numpy()
+
+
+def clean_numbers(column: pa.Array) -> pa.Array:
+    """Return numeric cells as lowercase text, with nulls in place of NULL_WORDS."""
+    text = compute.replace_substring(compute.ascii_lower(parse_text(column)), "\u2212", "-")
+    # Accounting software writes a negative number as (1.5) or 1.5-.
+    text = compute.replace_substring_regex(text, r"^\((\d.*)\)$|^(\d.*)-$", r"-\1\2")
+    return compute.if_else(compute.is_in(text, pa.array(NULL_WORDS)), None, text)
+
+
+def find_mismatch(text: pa.Array, pattern: str) -> int | None:
+    """Return the index of the first cell that is neither null nor matched by `pattern`."""
+    index: int = compute.index(compute.match_substring_regex(text, pattern), False).as_py()
+    return None if index < 0 else index
+
+
+def parse_numbers(table: TableFile, column: pa.Array) -> NDArray[np.float64]:
+    """Parse ungrouped numbers; semicolon files may use decimal commas. Empty cells become NaN."""
+    with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        return cast_numbers(column)
+    text = clean_numbers(column)
+    if table.delimiter == ";" and not compute.match_substring(text, ".").true_count:
+        text = compute.replace_substring(text, ",", ".")
+    if (invalid := find_mismatch(text, NUMBER_PATTERN)) is not None:
+        raise table.build_value_error(
+            parse_text(column)[invalid].as_py(), "is not a number; write it like 1234.5"
+        )
+    return cast_numbers(text)
+
+
+def cast_numbers(column: pa.Array) -> NDArray[np.float64]:
+    if pa.types.is_string(column.type):
+        column = compute.if_else(compute.equal(column, ""), None, column)
+    return np.asarray(column.cast(pa.float64(), safe=False))
+
+
+def parse_instant(table: TableFile, text: str) -> datetime:
+    with suppress(ValueError):
+        instant = datetime.fromisoformat(text.upper())
+        if instant.tzinfo is not None:
+            return instant
+    raise table.build_value_error(
+        text,
+        "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00; "
+        "correct it, or convert the file with `meshfl import`",
+    )
+
+
+def cast_instants(column: pa.Array, zone: str | None = "UTC") -> NDArray[np.int64]:
+    """Return Unix seconds of timestamps or ISO 8601 text, or raise pyarrow.ArrowInvalid.
+
+    Text must have offsets, unless `zone` is None: then it must have none.
+    """
+    if not pa.types.is_timestamp(column.type):
+        # A failing cast formats an error for every cell, so try one cell first.
+        for part in (column[:1], column):
+            column = part.cast(pa.string()).cast(pa.timestamp("us", zone))
+    ticks = np.asarray(column.cast(pa.int64()).fill_null(NO_TIMESTAMP))
+    return np.where(ticks == NO_TIMESTAMP, ticks, ticks // _UNITS_PER_SECOND[column.type.unit])
+
+
+def parse_instants(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
+    """Return Unix seconds, or NO_TIMESTAMP. A Parquet timestamp without a zone is in UTC."""
+    try:
+        seconds = cast_instants(column)
+    except pa.ArrowInvalid:
+        texts, indexes = encode_text(column)
+        distinct = [
+            int(parse_instant(table, text).timestamp()) if text else NO_TIMESTAMP for text in texts
+        ]
+        seconds = np.array(distinct, np.int64)[indexes]
+    check_instants(table, seconds)
+    return seconds
+
+
+def check_instants(table: TableFile, seconds: NDArray[np.int64]) -> None:
+    invalid = seconds[((seconds < 0) & (seconds != NO_TIMESTAMP)) | (seconds >= MAX_TIMESTAMP)]
+    if len(invalid):
+        raise table.build_value_error(
+            str(invalid[0].astype("datetime64[s]")), "is outside the years 1970 to 2099"
+        )
+
+
+def parse_readings(
+    table: TableFile, timestamp_column: pa.Array, load_column: pa.Array
+) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    """Return Unix seconds and loads. A blank row has NO_TIMESTAMP and a NaN load."""
+    timestamps, loads = parse_instants(table, timestamp_column), parse_numbers(table, load_column)
+    check_present(table, timestamps == NO_TIMESTAMP, loads, "timestamp")
+    return timestamps, loads
+
+
+def check_present(
+    table: TableFile, is_empty: NDArray[np.bool_], loads: NDArray[np.float64], name: str
+) -> None:
+    """Refuse a load whose cell `name` is empty."""
+    orphans = loads[is_empty & ~np.isnan(loads)]
+    if len(orphans):
+        raise table.build_value_error(str(orphans[0]), f"is a load in a row without a {name}")

@@ -1,0 +1,177 @@
+"""Reads and writes readings.parquet and readings/<device_id>.csv or .parquet."""
+
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as parquet
+from numpy.typing import NDArray
+
+from meshfl.errors import InputError
+from meshfl.readings.cells import encode_text, parse_readings
+from meshfl.readings.history_cache import Averagers, HistoryCache
+from meshfl.readings.series import Series, StepAverager
+from meshfl.readings.tables import TableFile, open_named_columns
+
+_LINE_ENDINGS = (b"\n", b"\r")
+
+
+def open_reading_file(path: Path) -> tuple[TableFile, list[int]]:
+    """Open a file with its timestamp and load_kw columns.
+
+    An unterminated last CSV line that does not parse is excluded: a logger is still writing it.
+    """
+    table, columns = open_named_columns(path, "timestamp", "load_kw")
+    if table.delimiter is not None:
+        *_, tail = b"\n", *table.read_blocks(max(table.data_offset, table.end_offset - 1024))
+        if not tail.endswith(_LINE_ENDINGS):
+            try:
+                parse_readings(table, *table.parse_block(tail, columns))
+            except InputError:
+                table = replace(table, end_offset=table.end_offset - len(tail))
+    return table, columns
+
+
+def read_series(
+    path: Path,
+    device_ids: Sequence[str] | None,
+    step_seconds: int,
+    cache_directory: Path | None = None,
+) -> list[Series]:
+    """Average a file's readings in one streaming pass, which resumes at the cached checkpoint.
+
+    `device_ids` selects rows of readings.parquet; it is None for a single device's file.
+    """
+    names = [path.stem] if device_ids is None else device_ids
+    averagers = {name: StepAverager(step_seconds) for name in names}
+    cache = HistoryCache(cache_directory, path, averagers, step_seconds)
+    table, columns = open_reading_file(path)
+    if table.delimiter is not None:
+        _scan_csv(table, columns, averagers[path.stem], cache)
+    else:
+        device_columns = [] if device_ids is None else [table.require_column("device_id")]
+        _scan_parquet(table, columns + device_columns, averagers, cache)
+    return [averagers[name].build_series() for name in names]
+
+
+def _scan_csv(
+    table: TableFile, columns: list[int], averager: StepAverager, cache: HistoryCache
+) -> None:
+    offset = cache.restore_checkpoint() or table.data_offset
+    unterminated_line = b""
+    for block in table.read_blocks(offset):
+        if block.endswith(_LINE_ENDINGS):
+            averager.add_readings(*parse_readings(table, *table.parse_block(block, columns)))
+            offset += len(block)
+        else:
+            unterminated_line = block
+    cache.save_checkpoint(offset)
+    # This line may still grow, so it stays out of the checkpoint.
+    if unterminated_line:
+        averager.add_readings(
+            *parse_readings(table, *table.parse_block(unterminated_line, columns))
+        )
+
+
+def _scan_parquet(
+    table: TableFile, columns: list[int], averagers: Averagers, cache: HistoryCache
+) -> None:
+    groups: Sequence[int] = range(table.metadata.num_row_groups)
+    if len(columns) > 2:
+        groups = _select_row_groups(table, columns[2], list(averagers))
+    if offset := cache.restore_checkpoint():
+        groups = [group for group in groups if _find_group_end(table, group) > offset]
+    # Rewriting a file with more rows usually extends its last row group: checkpoint before it too.
+    for part in filter(None, (groups[:-1], groups[-1:])):
+        for chunk in table.read_row_groups(columns, part, columns[2:]):
+            _add_parquet_chunk(table, chunk, averagers)
+        cache.save_checkpoint(_find_group_end(table, part[-1]))
+
+
+def _add_parquet_chunk(table: TableFile, chunk: list[pa.Array], averagers: Averagers) -> None:
+    if len(chunk) == 2:
+        averagers[table.path.stem].add_readings(*parse_readings(table, *chunk))
+        return
+    names, codes = encode_text(chunk[2])
+    rows = np.flatnonzero(np.array([name in averagers for name in names])[codes])
+    timestamps, loads = parse_readings(table, chunk[0].take(rows), chunk[1].take(rows))
+    for code, indexes in group_indexes(codes[rows]):
+        averagers[names[code]].add_readings(timestamps[indexes], loads[indexes])
+
+
+def _find_group_end(table: TableFile, group: int) -> int:
+    """Return the byte offset at which a row group ends."""
+    chunk = table.metadata.row_group(group).column(table.metadata.num_columns - 1)
+    return int(
+        (chunk.dictionary_page_offset or chunk.data_page_offset) + chunk.total_compressed_size
+    )
+
+
+def group_indexes(codes: NDArray[np.integer]) -> Iterator[tuple[int, NDArray[np.intp]]]:
+    """Yield each distinct value of `codes` with the ascending indexes at which it occurs."""
+    order = np.argsort(codes, kind="stable")
+    if len(order):
+        for indexes in np.split(order, np.flatnonzero(np.diff(codes[order])) + 1):
+            yield int(codes[indexes[0]]), indexes
+
+
+def read_statistics(table: TableFile, column: int) -> list[Any]:
+    """Return the Parquet statistics of `column` per row group; None where bounds are absent."""
+    metadata = table.metadata
+    paths = [metadata.schema.column(index).path for index in range(metadata.num_columns)]
+    leaf = paths.index(table.names[column])
+    groups = [metadata.row_group(i).column(leaf).statistics for i in range(metadata.num_row_groups)]
+    return [group if group is not None and group.has_min_max else None for group in groups]
+
+
+def write_fleet_file(
+    path: Path,
+    devices: Iterable[tuple[str, NDArray[np.int64], NDArray[np.floating]]],
+    time_zone: str,
+    load_type: str,
+) -> None:
+    """Write (device_id, Unix seconds, loads) in row groups that hold a few whole devices."""
+    schema = pa.schema(
+        {"device_id": pa.string(), "timestamp": pa.timestamp("ms", time_zone), "load_kw": load_type}
+    )
+    # Small row groups let a node skip other nodes' devices; each costs 400 bytes of footer.
+    min_group_rows = 16_384
+    with parquet.ParquetWriter(
+        path,
+        schema,
+        compression="zstd",
+        use_dictionary=["device_id"],
+        column_encoding={"timestamp": "DELTA_BINARY_PACKED"},
+    ) as writer:
+        pending: list[pa.RecordBatch] = []
+        for device_id, timestamps, loads in devices:
+            columns = [pa.repeat(device_id, len(loads)), timestamps * 1000, loads]
+            pending.append(pa.record_batch(columns, schema=schema))
+            if sum(map(len, pending)) >= min_group_rows or len(pending) >= 256:
+                writer.write_table(pa.Table.from_batches(pending))
+                pending.clear()
+        if pending:
+            writer.write_table(pa.Table.from_batches(pending))
+
+
+def _select_row_groups(table: TableFile, column: int, device_ids: Sequence[str]) -> list[int]:
+    keys_by_type: dict[type, list[Any]] = {
+        str: sorted(device_ids),
+        int: sorted(int(name) for name in device_ids if name.removeprefix("-").isdecimal()),
+    }
+
+    def may_hold_devices(statistics: Any) -> bool:
+        if statistics is None or type(statistics.min) not in keys_by_type:
+            return True
+        lower, upper = statistics.min, statistics.max
+        if str(lower) != str(lower).strip():
+            return True
+        keys = keys_by_type[type(lower)]
+        index = bisect_left(keys, lower)
+        return index < len(keys) and bool(keys[index] <= upper)
+
+    return [i for i, group in enumerate(read_statistics(table, column)) if may_hold_devices(group)]

@@ -1,0 +1,120 @@
+"""Checkpoints of the pass over a large reading file, so that the next pass reads only new data.
+
+The cache can always be recomputed: one that is corrupt, outdated or unwritable is ignored.
+"""
+
+import hashlib
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from meshfl.readings.series import Series, StepAverager
+
+CACHE_FORMAT_VERSION = 1
+# With fewer readings per device, parsing the file again takes under 20 ms per device.
+MIN_CACHED_READINGS = 100_000
+_FINGERPRINT_BLOCK_COUNT = 64
+_FINGERPRINT_BLOCK_BYTES = 4096
+_CHECKSUM_BYTES = 32
+
+Averagers = dict[str, StepAverager]
+
+
+class _Checkpoint(msgspec.Struct, array_like=True):
+    # The devices' state after the file's first `offset` bytes, which `fingerprint` samples.
+    offset: int
+    fingerprint: bytes
+    # First step, float32 means and uint32 counts, by device_id.
+    devices: dict[str, tuple[int, bytes, bytes]]
+
+
+class _CacheFile(msgspec.Struct):
+    format_version: int
+    step_seconds: int
+    size_bytes: int
+    modified_ns: int
+    checkpoints: list[_Checkpoint]
+
+
+class HistoryCache:
+    """The checkpoints of `averagers` for the file at `path`. A `directory` of None disables it."""
+
+    def __init__(
+        self, directory: Path | None, path: Path, averagers: Averagers, step_seconds: int
+    ) -> None:
+        name = hashlib.sha256(os.fsencode(path.name)).hexdigest()[:32]
+        self._cache_path = directory / f"{name}.history" if directory else None
+        self._path = path
+        self._averagers = averagers
+        status = path.stat()
+        self._content = _CacheFile(
+            CACHE_FORMAT_VERSION, step_seconds, status.st_size, status.st_mtime_ns, []
+        )
+
+    def restore_checkpoint(self) -> int:
+        """Restore the newest checkpoint that matches the file. Return its offset, or 0."""
+        checkpoints = self._content.checkpoints = [
+            checkpoint
+            for checkpoint in self._read_checkpoints()
+            if checkpoint.devices.keys() == self._averagers.keys()
+            and checkpoint.fingerprint == self._compute_fingerprint(checkpoint.offset)
+        ]
+        if not checkpoints:
+            return 0
+        for device_id, (first_step, means, counts) in checkpoints[-1].devices.items():
+            self._averagers[device_id].means = Series(first_step, np.frombuffer(means, "<f4"))
+            self._averagers[device_id].counts = np.frombuffer(counts, "<u4")
+        return checkpoints[-1].offset
+
+    def save_checkpoint(self, offset: int) -> None:
+        """Record that the averagers hold the first `offset` bytes. Two checkpoints are kept."""
+        averagers, checkpoints = self._averagers, self._content.checkpoints
+        if self._cache_path is None or (checkpoints and checkpoints[-1].offset >= offset):
+            return
+        reading_count = sum(int(averager.counts.sum()) for averager in averagers.values())
+        if reading_count < MIN_CACHED_READINGS * len(averagers):
+            return
+        devices = {
+            device_id: (
+                averager.means.first_step,
+                averager.means.values.astype("<f4").tobytes(),
+                averager.counts.astype("<u4").tobytes(),
+            )
+            for device_id, averager in averagers.items()
+        }
+        checkpoints.append(_Checkpoint(offset, self._compute_fingerprint(offset), devices))
+        del checkpoints[:-2]
+        body = msgspec.msgpack.encode(self._content)
+        with suppress(OSError):
+            self._cache_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            staging_path = self._cache_path.with_suffix(".staging")
+            staging_path.write_bytes(hashlib.sha256(body).digest() + body)
+            staging_path.replace(self._cache_path)
+
+    def _read_checkpoints(self) -> list[_Checkpoint]:
+        try:
+            data = self._cache_path.read_bytes() if self._cache_path else b""
+            checksum, body = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
+            cached, current = msgspec.msgpack.decode(body, type=_CacheFile), self._content
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+            return []
+        is_edited = (
+            cached.size_bytes == current.size_bytes and cached.modified_ns != current.modified_ns
+        )
+        is_valid = (
+            checksum == hashlib.sha256(body).digest()
+            and cached.format_version == CACHE_FORMAT_VERSION
+            and cached.step_seconds == current.step_seconds
+        )
+        return cached.checkpoints if is_valid and not is_edited else []
+
+    def _compute_fingerprint(self, offset: int) -> bytes:
+        digest, length = hashlib.sha256(), min(_FINGERPRINT_BLOCK_BYTES, offset)
+        with self._path.open("rb", buffering=0) as file:
+            for start in np.linspace(0, offset - length, _FINGERPRINT_BLOCK_COUNT):
+                file.seek(int(start))
+                digest.update(file.read(length))
+        return digest.digest()

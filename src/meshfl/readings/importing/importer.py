@@ -1,0 +1,133 @@
+"""Converts meter exports to a fleet directory."""
+
+import os
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from meshfl.errors import InputError
+from meshfl.readings.files import write_fleet_file
+from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
+from meshfl.readings.importing.cleaning import Cleaner
+from meshfl.readings.importing.nem12 import is_nem12, read_nem12
+from meshfl.readings.importing.options import ImportOptions
+from meshfl.readings.importing.quality import ImportSummary, summarize_import
+from meshfl.readings.importing.records import RawReadings
+from meshfl.readings.importing.table_reader import TableReader
+from meshfl.readings.sources import write_metadata
+from meshfl.readings.tables import write_csv
+from meshfl.readings.time_zones import infer_zone
+from meshfl.readings.topology import (
+    find_summary_label,
+    read_devices,
+    read_labels,
+    read_links,
+    refuse_summary_row,
+    write_topology,
+)
+from meshfl.synthetic.geometry import build_mesh, generate_mesh, label_components
+
+
+def import_fleet(
+    paths: Sequence[str | os.PathLike[str]],
+    output_directory: str | os.PathLike[str],
+    options: ImportOptions | None = None,
+    report_progress: Callable[[str], None] = lambda _: None,
+) -> ImportSummary:
+    """Write a fleet from the exports at `paths`. On an error nothing is written."""
+    options, files, output = (
+        options or ImportOptions(),
+        list(map(Path, paths)),
+        Path(output_directory),
+    )
+    _check_inputs([*files, options.devices_path, options.links_path, options.labels_path], output)
+    readings = RawReadings()
+    cleaner = Cleaner(readings, options)
+    with create_fleet_directory(output, options.overwrite) as directory:
+        for number, path in enumerate(files, 1):
+            report_progress(f"Reading file {number} of {len(files)}")
+            if is_nem12(path):
+                read_nem12(path, readings)
+            else:
+                TableReader(path, options, readings).read_rows()
+        report_progress("Converting times and units")
+        meters = cleaner.build_meters()
+        if not any(len(meter.loads) for meter in meters.values()):
+            raise InputError(f"no readings in {', '.join(map(str, files[:3]))}")
+        if label := find_summary_label(meters):
+            readings.add_note(
+                f"{label!r} was imported as a meter. If it summarizes the others, delete its "
+                "rows, or pass --ignore-column for its column."
+            )
+        report_progress("Writing the fleet")
+        time_zone = options.time_zone or _choose_zone(readings)
+        _write_mesh(directory, list(meters), options, readings)
+        summary = summarize_import(meters, readings, time_zone)
+        rows = ((device_id, *meter) for device_id, meter in meters.items())
+        write_fleet_file(directory / "readings.parquet", rows, time_zone, "float64")
+        write_metadata(directory, summary.step_seconds, time_zone)
+    return summary
+
+
+def _check_inputs(paths: list[Path | None], output_directory: Path) -> None:
+    outputs = {(output_directory / name).resolve() for name in FLEET_FILE_NAMES}
+    for path in filter(None, paths):
+        if not path.is_file():
+            raise InputError(f"{path} does not exist or is not a file")
+        if path.resolve() in outputs:
+            raise InputError(f"the import would replace its input {path}; choose another --output")
+
+
+def _choose_zone(readings: RawReadings) -> str:
+    zones = readings.declared_zones
+    time_zone = min(zones) if len(zones) == 1 else infer_zone(readings.offset_samples)
+    readings.add_note(
+        f"Calendar features use {time_zone}, taken from the timestamps; "
+        "pass --time-zone if the meters follow another clock."
+    )
+    return time_zone
+
+
+def _write_mesh(
+    directory: Path, meter_ids: list[str], options: ImportOptions, readings: RawReadings
+) -> None:
+    device_ids, positions = meter_ids, None
+    if options.devices_path:
+        device_ids, positions = read_devices(options.devices_path)
+        if missing := set(meter_ids).difference(device_ids):
+            raise InputError(
+                f"{options.devices_path} lacks {len(missing)} of the meters, "
+                f"such as {min(missing)!r}; add a row for each"
+            )
+        if positions is None:
+            readings.add_note(
+                f"No position in {options.devices_path} is used: not every device has x and y."
+            )
+        if not options.links_path:
+            refuse_summary_row(set(device_ids).difference(meter_ids), "readings or links")
+        if extra_count := len(device_ids) - len(meter_ids):
+            readings.add_note(f"{extra_count} of the listed devices have no readings.")
+    if options.links_path:
+        links = read_links(options.links_path, device_ids)
+        if (part_count := label_components(len(device_ids), links).max() + 1) > 1:
+            readings.add_note(
+                f"The given mesh has {part_count} disconnected parts; training starts only in a "
+                "part with more than three quarters of the devices."
+            )
+    else:
+        basis = "random" if positions is None else "the given"
+        if positions is None:
+            random = np.random.default_rng(options.seed)
+            positions = random.permutation(generate_mesh(len(device_ids), "square", random)[0])
+        links = build_mesh(positions)
+        readings.add_note(
+            f"No mesh was given (--links), so a mesh of {len(links):,} links was synthesized "
+            f"from {basis} positions."
+        )
+    write_topology(directory, device_ids, positions, links)
+    if options.labels_path:
+        labels = read_labels(options.labels_path, device_ids)
+        write_csv(directory / "labels.csv", {"device_id": device_ids, "label": labels})
+        if unlabeled_count := labels.count(None):
+            readings.add_note(f"{unlabeled_count} devices have no label in {options.labels_path}.")

@@ -1,0 +1,76 @@
+"""Readings as parsed from exports, before any conversion of time or unit."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+from enum import IntEnum
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.readings.files import group_indexes
+from meshfl.readings.importing.options import IntervalLabel, Unit
+
+
+class Clock(IntEnum):
+    """What a parsed number of seconds refers to."""
+
+    UTC = 0
+    LOCAL = 1
+    # Marked as the second occurrence of the hour that repeats when the clock goes back.
+    LOCAL_REPEATED = 2
+
+
+class SeriesKey(NamedTuple):
+    """What the readings of one meter channel in one file have in common."""
+
+    path: Path
+    device_id: str
+    channel: str
+    unit: Unit
+    label: IntervalLabel
+    interval_seconds: int | None = None
+
+
+class RawSeries(NamedTuple):
+    seconds: NDArray[np.int64]
+    clocks: NDArray[np.int8]
+    values: NDArray[np.float64]
+
+
+class RawReadings:
+    """Collects the readings of all files, with the findings for the data-quality summary."""
+
+    def __init__(self) -> None:
+        # Number of readings by what happened to them.
+        self.counts: Counter[str] = Counter()
+        self.notes: list[str] = []
+        # Evidence of the time zone.
+        self.declared_zones: set[str] = set()
+        self.offset_samples: list[datetime] = []
+        self._codes: dict[SeriesKey, int] = {}
+        self._chunks: list[tuple[NDArray[np.generic], ...]] = []
+
+    def add_note(self, note: str) -> None:
+        if note not in self.notes:
+            self.notes.append(note)
+
+    def add_chunk(
+        self, keys: Sequence[SeriesKey], key_indexes: NDArray[np.integer], chunk: RawSeries
+    ) -> None:
+        """Add readings. `key_indexes` and the arrays of `chunk` are broadcast together."""
+        codes = np.array([self._codes.setdefault(key, len(self._codes)) for key in keys], np.int32)
+        arrays = np.broadcast_arrays(codes[key_indexes], *chunk)
+        self._chunks.append(tuple(array.ravel() for array in arrays))
+
+    def take_series(self) -> Iterator[tuple[SeriesKey, RawSeries]]:
+        """Yield each series once, with its readings in file order."""
+        if not self._chunks:
+            return
+        codes, *columns = (np.concatenate(arrays) for arrays in zip(*self._chunks, strict=True))
+        self._chunks.clear()
+        keys = list(self._codes)
+        for code, rows in group_indexes(codes):
+            yield keys[code], RawSeries(*(column[rows] for column in columns))

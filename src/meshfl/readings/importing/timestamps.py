@@ -1,0 +1,176 @@
+"""Dates and times as exports spell them."""
+
+import re
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta, timezone
+from functools import cached_property, lru_cache
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from meshfl.readings.cells import NO_TIMESTAMP, cast_instants, check_instants, encode_text
+from meshfl.readings.importing.records import Clock, RawReadings
+from meshfl.readings.series import DAY_SECONDS
+from meshfl.readings.tables import TableFile
+
+_TIME = r"(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)?\s*(?:([ap])\.?m\.?)?"
+_TIMESTAMP_PATTERN = re.compile(
+    rf"(?P<date>.{{6,40}}?)(?:(?:t|[\s,:_]+)(?P<time>{_TIME})\s*"
+    r"(?:(?P<utc>z|utc|gmt)?\s*(?P<offset>[+-]\d\d?(?::?\d\d)?)?|(?P<occurrence>[ab])))?"
+)
+_YEAR_LAST_PATTERN = re.compile(r"(\d{1,2})([/.-])\s*(\d{1,2})\2\s*(\d{4}|\d\d)(?!\d)")
+_IGNORED_WORDS = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[\s,.]*|(?<=\d)(st|nd|rd|th)")
+_DATE_FORMATS = ("%Y %m %d", "%d %b %Y", "%d %b %y", "%b %d %Y", "%Y %b %d")
+# Day number of 1970-01-01 in spreadsheets.
+_SPREADSHEET_EPOCH_DAYS = 25_569
+
+
+def parse_time_of_day(text: str) -> int | None:
+    """Return seconds since midnight, up to 24:00, or None if `text` is not a time."""
+    match = re.fullmatch(_TIME, text.lower())
+    if not match:
+        return None
+    hours, minutes, seconds = (int(part or 0) for part in match.groups()[:3])
+    if match[4]:
+        hours = hours % 12 + 12 * (match[4] == "p")
+    total = hours * 3600 + minutes * 60 + seconds
+    return total if minutes < 60 and seconds < 60 and total <= DAY_SECONDS else None
+
+
+def is_date_like(text: str) -> bool:
+    """Return whether `text` starts with a date that has separators or a month name."""
+    if _YEAR_LAST_PATTERN.match(text):
+        return True
+    match = _TIMESTAMP_PATTERN.fullmatch(text.lower()[:80])
+    return match is not None and not text.isdigit() and _parse_date(match["date"]) is not None
+
+
+class TimestampParser:
+    """Parses the timestamp column of one file, whose dates share one order of day and month."""
+
+    def __init__(
+        self, table: TableFile, column: int, day_first: bool | None, readings: RawReadings
+    ) -> None:
+        self._table = table
+        self._column = column
+        self._day_first = day_first
+        self._readings = readings
+        self._parse_cached = lru_cache(1 << 18)(self._parse_text)
+        # The first timestamp at 24:00, which suggests that timestamps label interval ends.
+        self.end_of_day_example: str | None = None
+
+    def parse_column(self, column: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
+        """Return each cell's seconds, or NO_TIMESTAMP, and the Clock that they refer to."""
+        try:
+            seconds, clock = self._cast_column(column)
+            clocks = np.full(len(column), clock, np.int8)
+        except pa.ArrowInvalid:
+            texts, indexes = encode_text(column)
+            parsed = np.array(list(map(self._parse_cached, texts)), np.int64).reshape(-1, 2)
+            seconds, clocks = parsed[indexes, 0], parsed[indexes, 1].astype(np.int8)
+        check_instants(self._table, seconds)
+        return seconds, clocks
+
+    def _cast_column(self, column: pa.Array) -> tuple[NDArray[np.int64], Clock]:
+        """Convert typed timestamps and uniform ISO 8601 text without a Python loop."""
+        if pa.types.is_timestamp(column.type) and not column.type.tz:
+            return cast_instants(column), Clock.LOCAL
+        if pa.types.is_timestamp(column.type) and column.type.tz[0].isalpha():
+            self._readings.declared_zones.add(column.type.tz)
+            return cast_instants(column), Clock.UTC
+        samples, _ = encode_text(column[:: len(column) // 100 + 1])
+        if {self._parse_cached(text)[1] for text in samples} == {Clock.UTC}:
+            return cast_instants(column), Clock.UTC
+        return cast_instants(column, None), Clock.LOCAL
+
+    def _parse_text(self, text: str) -> tuple[int, Clock]:
+        if not text:
+            return NO_TIMESTAMP, Clock.UTC
+        if parsed := _parse_serial_number(text):
+            return parsed
+        match = _TIMESTAMP_PATTERN.fullmatch(_expand_compact_form(text.lower()[:80]))
+        date = self._parse_any_date(match["date"]) if match else None
+        time = parse_time_of_day(match["time"] or "0:00") if match else None
+        if not match or date is None or time is None:
+            raise self._table.build_value_error(
+                text,
+                "is not a valid date and time; correct it, or pass --timestamp-column, "
+                "--day-first or --month-first",
+            )
+        if time == DAY_SECONDS:
+            self.end_of_day_example = self.end_of_day_example or text
+        if not (match["utc"] or match["offset"]):
+            return date + time, Clock.LOCAL_REPEATED if match["occurrence"] == "b" else Clock.LOCAL
+        offset = _parse_offset(match["offset"] or "+0")
+        if abs(offset) > 14 * 3600:
+            raise self._table.build_value_error(text, "has an offset beyond 14 hours")
+        if time % 3600 < 60 or not self._readings.offset_samples:
+            wall_time = datetime.fromtimestamp(date + time % DAY_SECONDS, UTC)
+            zone = timezone(timedelta(seconds=offset))
+            self._readings.offset_samples.append(wall_time.replace(tzinfo=zone))
+        return date + time - offset, Clock.UTC
+
+    def _parse_any_date(self, text: str) -> int | None:
+        match = _YEAR_LAST_PATTERN.fullmatch(text)
+        if not match:
+            return _parse_date(text)
+        first, separator, second, year = match.groups()
+        day_first = self._day_first
+        if day_first is None:
+            day_first = separator == "." or int(first) == int(second) or self._detected_day_first
+        day, month = (first, second) if day_first else (second, first)
+        century = "" if len(year) == 4 else "19" if int(year) >= 70 else "20"
+        return _parse_date(f"{century}{year}-{month}-{day}")
+
+    @cached_property
+    def _detected_day_first(self) -> bool:
+        """Scan up to the first date with a field above 12."""
+        example = None
+        for (column,) in self._table.read_chunks([self._column]):
+            for match in filter(None, map(_YEAR_LAST_PATTERN.match, encode_text(column)[0])):
+                first, second = int(match[1]), int(match[3])
+                if max(first, second) > 12:
+                    return first > 12
+                if first != second:
+                    example = example or match.string
+        raise self._table.build_value_error(
+            example, "may start with the day or with the month; pass --day-first or --month-first"
+        )
+
+
+@lru_cache(1 << 16)
+def _parse_date(text: str) -> int | None:
+    """Return the seconds from 1970 to a date that starts with its year or names its month."""
+    text = re.sub(r"^(\d{4})(\d\d)(\d\d)$", r"\1 \2 \3", _IGNORED_WORDS.sub("", text))
+    fields = [word[:3] if word.isalpha() else word for word in re.findall(r"\d+|[a-z]+", text)]
+    for date_format in _DATE_FORMATS:
+        with suppress(ValueError):
+            date = datetime.strptime(" ".join(fields), date_format)
+            return int(date.replace(tzinfo=UTC).timestamp())
+    return None
+
+
+def _parse_serial_number(text: str) -> tuple[int, Clock] | None:
+    """Parse Unix seconds or milliseconds (2001 to 2033), or a spreadsheet's day number."""
+    if re.fullmatch(r"1\d{9}(\d{3}|\.\d+)?", text):
+        return int(text[:10]), Clock.UTC
+    if re.fullmatch(r"[3-5]\d{4}([.,]\d+)?", text):
+        days = float(text.replace(",", ".")) - _SPREADSHEET_EPOCH_DAYS
+        return round(days * DAY_SECONDS), Clock.LOCAL
+    return None
+
+
+def _expand_compact_form(text: str) -> str:
+    """Insert the separators that 20250131t081500z and 202501310815 omit."""
+    return re.sub(
+        r"^(\d{8})[t ]?(\d\d)(\d\d)(\d\d)?",
+        lambda match: f"{match[1]} {match[2]}:{match[3]}:{match[4] or '00'}",
+        text,
+    )
+
+
+def _parse_offset(text: str) -> int:
+    digits = text[1:].replace(":", "")
+    hours, minutes = divmod(int(digits), 100) if len(digits) > 2 else (int(digits), 0)
+    return (-1 if text[0] == "-" else 1) * (hours * 3600 + minutes * 60)

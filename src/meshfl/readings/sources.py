@@ -1,0 +1,206 @@
+"""Locates a fleet's metadata and readings. PyArrow is loaded only when a file must be parsed."""
+
+import os
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from itertools import chain, compress
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+
+from meshfl.errors import InputError
+from meshfl.readings.file_errors import redact_error
+from meshfl.readings.series import EMPTY_SERIES, STEP_CHOICES_SECONDS, Series
+from meshfl.readings.time_zones import load_zone
+from meshfl.synthetic.recipe import Recipe, RecipeSource
+
+METADATA_FILE_NAME = "fleet.json"
+FLEET_FORMAT_VERSION = 1
+
+# Size in bytes and status change time in nanoseconds of a device's files; None without a file.
+FileVersion = tuple[tuple[int, int], ...] | None
+
+
+class FleetMetadata(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The optional fleet.json. An absent step or zone is inferred from the readings."""
+
+    format_version: int
+    step_seconds: int | None = None
+    time_zone: str | None = None
+    recipe: Recipe | None = None
+
+
+class ReadingSource(Protocol):
+    def infer_step_and_zone(self) -> tuple[int, str]: ...
+
+    def find_time_range(self) -> tuple[int, int] | None:
+        """Return the fleet's first and last timestamp in Unix seconds; None without readings."""
+
+    def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
+        """Return each device's whole history, which is empty for an unknown device."""
+
+
+class FileSource:
+    """readings.parquet if it exists, otherwise the files under readings/."""
+
+    def __init__(self, fleet_path: Path, cache_directory: Path | None = None) -> None:
+        self.fleet_path = fleet_path
+        self.cache_directory = cache_directory
+        self._fleet_file = fleet_path / "readings.parquet"
+        self._directory = fleet_path / "readings"
+
+    def list_paths(self) -> list[Path]:
+        if self._fleet_file.exists():
+            return [self._fleet_file]
+        names = chain.from_iterable(self._list_file_names().values())
+        return [self._directory / name for name in sorted(names)]
+
+    def find_paths(self, device_ids: Sequence[str]) -> list[tuple[Path, ...]]:
+        """Return each device's files. Identifiers are matched against names, never made paths."""
+        if self._fleet_file.exists():
+            return [(self._fleet_file,)] * len(device_ids)
+        names = self._list_file_names()
+        return [
+            tuple(self._directory / name for name in names.get(device_id, ()))
+            for device_id in device_ids
+        ]
+
+    def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:
+        paths = self.find_paths(device_ids)
+        versions = {files: _read_file_version(files) for files in set(paths)}
+        return [versions[files] for files in paths]
+
+    def infer_step_and_zone(self) -> tuple[int, str]:
+        from meshfl.readings.time_survey import infer_step_and_zone
+
+        return infer_step_and_zone(self.list_paths())
+
+    def find_time_range(self) -> tuple[int, int] | None:
+        bounds = [bound for path in self.list_paths() for bound in self._read_time_bounds(path)]
+        return (min(bounds), max(bounds)) if bounds else None
+
+    def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
+        if self._fleet_file.exists():
+            return self._read_series((self._fleet_file,), device_ids, step_seconds)
+        return [
+            self._read_series(paths, [device_id], step_seconds)[0] if paths else EMPTY_SERIES
+            for device_id, paths in zip(device_ids, self.find_paths(device_ids), strict=True)
+        ]
+
+    def _read_time_bounds(self, path: Path) -> list[int]:
+        from meshfl.readings.time_survey import read_time_bounds
+
+        return read_time_bounds(path)
+
+    def _read_series(
+        self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
+    ) -> list[Series]:
+        from meshfl.readings.files import read_series
+
+        path, *duplicates = paths
+        if duplicates:
+            raise InputError(
+                f"{self._directory} has both {path.name} and {duplicates[0].name}; remove one"
+            )
+        selection = device_ids if path == self._fleet_file else None
+        return read_series(path, selection, step_seconds, self.cache_directory)
+
+    def _list_file_names(self) -> dict[str, list[str]]:
+        """Return the names of the files under readings/ by device_id."""
+        names: dict[str, list[str]] = {}
+        for name in os.listdir(self._directory) if self._directory.is_dir() else ():
+            device_id, _, extension = name.rpartition(".")
+            # macOS stores a file's attributes beside it under the prefix "._".
+            if extension.lower() in ("csv", "parquet") and not name.startswith("._"):
+                names.setdefault(device_id, []).append(name)
+        return names
+
+
+class TolerantFileSource(FileSource):
+    """A node's source: an unreadable file counts as empty, so that the other devices run."""
+
+    def __init__(self, fleet_path: Path, cache_directory: Path | None = None) -> None:
+        super().__init__(fleet_path, cache_directory)
+        # By device_id, why the latest read of its file failed. No message quotes the file.
+        self.errors: dict[str, str] = {}
+
+    def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:
+        versions = super().read_file_versions(device_ids)
+        self.clear_errors(compress(device_ids, (version is None for version in versions)))
+        return versions
+
+    def clear_errors(self, device_ids: Iterable[str]) -> None:
+        for device_id in device_ids:
+            self.errors.pop(device_id, None)
+
+    def _read_time_bounds(self, path: Path) -> list[int]:
+        with suppress(InputError, OSError):
+            return super()._read_time_bounds(path)
+        return []
+
+    def _read_series(
+        self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
+    ) -> list[Series]:
+        try:
+            histories = super()._read_series(paths, device_ids, step_seconds)
+        except (InputError, OSError) as error:
+            self.errors.update(dict.fromkeys(device_ids, redact_error(error)))
+            return [EMPTY_SERIES] * len(device_ids)
+        self.clear_errors(device_ids)
+        return histories
+
+
+def _read_file_version(paths: Iterable[Path]) -> FileVersion:
+    version = []
+    for path in paths:
+        try:
+            status = path.stat()
+            version.append((status.st_size, status.st_ctime_ns))
+        except OSError:
+            version.append((0, 0))
+    return tuple(version) or None
+
+
+def read_metadata(fleet_path: Path) -> FleetMetadata:
+    path = fleet_path / METADATA_FILE_NAME
+    if not path.exists():
+        return FleetMetadata(FLEET_FORMAT_VERSION)
+    try:
+        metadata = msgspec.json.decode(path.read_text("utf-8-sig"), type=FleetMetadata)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path} is invalid: {error}") from None
+    if metadata.format_version != FLEET_FORMAT_VERSION:
+        raise InputError(
+            f"{path} has format_version {metadata.format_version}; "
+            f"this meshfl reads {FLEET_FORMAT_VERSION}"
+        )
+    if metadata.step_seconds not in (None, *STEP_CHOICES_SECONDS):
+        raise InputError(f"{path}: step_seconds must be one of {STEP_CHOICES_SECONDS}")
+    if metadata.time_zone is not None:
+        load_zone(metadata.time_zone)
+    return metadata
+
+
+def write_metadata(
+    fleet_path: Path, step_seconds: int, time_zone: str, recipe: Recipe | None = None
+) -> None:
+    metadata = FleetMetadata(FLEET_FORMAT_VERSION, step_seconds, time_zone, recipe)
+    text = msgspec.json.format(msgspec.json.encode(metadata))
+    (fleet_path / METADATA_FILE_NAME).write_bytes(text + b"\n")
+
+
+def open_source(fleet_path: Path) -> ReadingSource:
+    """Return the fleet's readings. Reading files take precedence over a recipe."""
+    files, recipe = FileSource(fleet_path), read_metadata(fleet_path).recipe
+    return files if recipe is None or files.list_paths() else RecipeSource(fleet_path, recipe)
+
+
+def find_step_range(source: ReadingSource, step_seconds: int) -> range:
+    bounds = source.find_time_range()
+    return range(bounds[0] // step_seconds, bounds[1] // step_seconds + 1) if bounds else range(0)
+
+
+def count_train_steps(step_count: int, train_fraction: float) -> int:
+    # The epsilon keeps a product such as 0.29 * 100 from rounding down to 28.
+    return int(step_count * train_fraction + 1e-6)

@@ -1,0 +1,234 @@
+"""Reads CSV and Parquet files in chunks of bounded size. Importing this module loads PyArrow."""
+
+import csv
+import re
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.csv as arrow_csv
+import pyarrow.parquet as parquet
+
+from meshfl.errors import InputError
+from meshfl.readings.file_errors import ContentError
+
+DELIMITERS = ",;\t|"
+MAX_HEADER_LINE = 100
+# Bounds the search for an invalid value's line number to a fraction of a second.
+MAX_SEARCHED_LINES = 1_000_000
+CSV_BLOCK_BYTES = 2 << 20
+MAX_LINE_BYTES = 16 << 20
+PARQUET_BATCH_ROWS = 1 << 17
+
+# Otherwise each read_csv call starts a signal thread, which costs more than a small block.
+pa.enable_signal_handlers(False)
+
+# Receives the cells of a line and of the next line that is not blank.
+HeaderPredicate = Callable[[list[str], list[str]], bool]
+
+
+def normalize_name(name: str) -> str:
+    """Return a column name without case, padding and punctuation: "Device ID " is "deviceid"."""
+    return re.sub(r"[\W_]+", "", name.casefold())
+
+
+@dataclass(frozen=True)
+class TableFile:
+    """A table on disk. Columns are addressed by index; CSV cells are read as text."""
+
+    path: Path
+    names: list[str]
+    # None for Parquet.
+    delimiter: str | None = None
+    # Byte offset of the first line after the CSV header.
+    data_offset: int = 0
+    # Byte offset at which the CSV rows end. Rows appended after opening are not read.
+    end_offset: int = 0
+    # The Parquet footer, parsed once.
+    metadata: Any = None
+
+    def find_column(self, name: str) -> int | None:
+        key = normalize_name(name)
+        matches = [i for i, other in enumerate(self.names) if normalize_name(other) == key]
+        if len(matches) > 1:
+            raise InputError(f"{self.path}: {len(matches)} columns are named {name!r}; rename one")
+        return matches[0] if matches else None
+
+    def require_column(self, name: str) -> int:
+        index = self.find_column(name)
+        if index is None:
+            raise InputError(f"{self.path}: no column {name!r} among {self.names[:12]}")
+        return index
+
+    def read_chunks(self, columns: Sequence[int]) -> Iterator[list[pa.Array]]:
+        """Yield one array per entry of `columns` for each chunk of rows."""
+        if self.delimiter is None:
+            yield from self.read_row_groups(columns)
+        else:
+            for block in self.read_blocks(self.data_offset):
+                yield self.parse_block(block, columns)
+
+    def read_columns(self, columns: Sequence[int]) -> list[pa.Array]:
+        chunks = list(self.read_chunks(columns)) or [[pa.array([], pa.string()) for _ in columns]]
+        return [pa.concat_arrays(arrays) for arrays in zip(*chunks, strict=True)]
+
+    def read_row_groups(
+        self,
+        columns: Sequence[int],
+        row_groups: Sequence[int] | None = None,
+        dictionary_columns: Sequence[int] = (),
+    ) -> Iterator[list[pa.Array]]:
+        """Yield Parquet chunks. Only `dictionary_columns` may stay dictionary-encoded."""
+        names = [self.names[index] for index in columns]
+        encoded = [self.names[index] for index in dictionary_columns]
+        try:
+            with parquet.ParquetFile(
+                self.path,
+                metadata=self.metadata,
+                read_dictionary=encoded,
+                buffer_size=1 << 20,
+                pre_buffer=False,
+            ) as file:
+                for batch in file.iter_batches(
+                    PARQUET_BATCH_ROWS, row_groups, names, use_threads=False
+                ):
+                    yield [
+                        batch[name] if name in encoded else _decode_dictionary(batch[name])
+                        for name in names
+                    ]
+        except (pa.ArrowException, OSError) as error:
+            raise InputError(f"{self.path}: unreadable Parquet data: {error}") from None
+
+    def read_blocks(self, offset: int) -> Iterator[bytes]:
+        """Yield whole CSV lines from byte `offset`. An unterminated last line is its own block."""
+        with self.path.open("rb") as file:
+            file.seek(offset)
+            remainder = b""
+            while data := file.read(max(0, min(CSV_BLOCK_BYTES, self.end_offset - file.tell()))):
+                data = remainder + data
+                length = (data.rfind(b"\n") + 1) or (data.rfind(b"\r") + 1)
+                remainder = data[length:]
+                if len(remainder) > MAX_LINE_BYTES:
+                    raise InputError(f"{self.path}: a line exceeds {MAX_LINE_BYTES} bytes")
+                if length:
+                    yield data[:length]
+            if remainder:
+                yield remainder
+
+    def parse_block(self, block: bytes, columns: Sequence[int]) -> list[pa.Array]:
+        names = [str(index) for index in columns]
+        try:
+            table = arrow_csv.read_csv(
+                pa.BufferReader(block or b"\n"),
+                arrow_csv.ReadOptions(
+                    column_names=[str(index) for index in range(len(self.names))],
+                    use_threads=False,
+                    block_size=len(block) + 2,
+                ),
+                arrow_csv.ParseOptions(
+                    delimiter=self.delimiter, invalid_row_handler=_handle_invalid_row
+                ),
+                arrow_csv.ConvertOptions(
+                    include_columns=names, column_types=dict.fromkeys(names, pa.string())
+                ),
+            )
+        except pa.ArrowInvalid as error:
+            raise ContentError(
+                str(self.path),
+                f"a row ({error})",
+                "is malformed; every row needs the header's columns, in UTF-8",
+            ) from None
+        return [column.combine_chunks() for column in table.columns]
+
+    def build_value_error(self, value: object, problem: str) -> InputError:
+        """Return an error that names the first line that has `value` as a cell."""
+        location = str(self.path)
+        if self.delimiter is not None and value:
+            with self.path.open(encoding="utf-8", errors="replace") as file:
+                for number, line in enumerate(islice(file, MAX_SEARCHED_LINES), 1):
+                    if str(value) in line and value in _split_line(line, self.delimiter):
+                        location += f", line {number}"
+                        break
+        return ContentError(location, repr(str(value)[:80]), problem)
+
+
+def open_table(path: Path, is_header: HeaderPredicate, expected: str) -> TableFile:
+    """Open `path`, skipping title lines. `expected` describes the header in the error message."""
+    if not path.is_file():
+        raise InputError(f"{path} does not exist or is not a file")
+    try:
+        if path.suffix.lower() in (".parquet", ".pq"):
+            with parquet.ParquetFile(path) as file:
+                return TableFile(path, file.schema_arrow.names, metadata=file.metadata)
+        table = _find_csv_header(path, is_header)
+    except UnicodeDecodeError:
+        raise InputError(f"{path} is not UTF-8 text; save it as CSV in UTF-8") from None
+    except (pa.ArrowException, csv.Error) as error:
+        raise InputError(f"{path} is not a readable table: {error}") from None
+    if table is None:
+        raise InputError(f"{path}: the first {MAX_HEADER_LINE} lines have no header {expected}")
+    return table
+
+
+def open_named_columns(path: Path, *names: str) -> tuple[TableFile, list[int]]:
+    """Open a table that must have the columns `names`, and return their indexes."""
+    keys = set(map(normalize_name, names))
+    table = open_table(
+        path,
+        lambda cells, _: keys <= set(map(normalize_name, cells)),
+        f"with the columns {', '.join(names)}",
+    )
+    return table, [table.require_column(name) for name in names]
+
+
+def write_csv(path: Path, columns: dict[str, Any]) -> None:
+    """Write a table, with quotes only if some value needs them."""
+    table = pa.table(columns)
+    header = (",".join(columns) + "\n").encode()
+    with path.open("wb") as file:
+        file.write(header)
+        try:
+            arrow_csv.write_csv(table, file, _build_write_options("none"))
+        except pa.ArrowInvalid:
+            file.seek(len(header))
+            arrow_csv.write_csv(table, file, _build_write_options("needed"))
+
+
+def _build_write_options(quoting_style: str) -> arrow_csv.WriteOptions:
+    return arrow_csv.WriteOptions(include_header=False, quoting_style=quoting_style)
+
+
+def _find_csv_header(path: Path, is_header: HeaderPredicate) -> TableFile | None:
+    previous, previous_end, offset = "", 0, 0
+    with path.open(encoding="utf-8", newline="") as file:
+        lines = iter(lambda: file.readline(MAX_LINE_BYTES), None)
+        for line in islice(lines, MAX_HEADER_LINE + 1):
+            offset += len(line.encode())
+            if line and _is_blank(line):
+                continue
+            for delimiter in sorted(DELIMITERS, key=previous.count, reverse=True):
+                cells = _split_line(previous, delimiter)
+                if cells and is_header(cells, _split_line(line, delimiter)):
+                    return TableFile(path, cells, delimiter, previous_end, path.stat().st_size)
+            previous, previous_end = line.removeprefix("\ufeff"), offset
+    return None
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+    return [cell.strip() for cell in cells]
+
+
+def _is_blank(line: str) -> bool:
+    return not line.strip(DELIMITERS + " \r\n\x1a")
+
+
+def _handle_invalid_row(row: arrow_csv.InvalidRow) -> str:
+    return "skip" if _is_blank(row.text) else "error"
+
+
+def _decode_dictionary(array: pa.Array) -> pa.Array:
+    return array.dictionary_decode() if pa.types.is_dictionary(array.type) else array

@@ -1,0 +1,99 @@
+"""Reads and writes devices.csv, links.csv and labels.csv."""
+
+import re
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as compute
+from numpy.typing import NDArray
+
+from meshfl.errors import InputError
+from meshfl.readings.cells import parse_numbers, parse_text
+from meshfl.readings.tables import open_named_columns, write_csv
+
+_SUMMARY_LABEL = re.compile(
+    r"(grand |sub-?)?(totals?|totale|totaal|sum|summe|gesamt|gesamtergebnis|average|count):?",
+    re.IGNORECASE,
+)
+
+
+def find_summary_label(names: Iterable[str]) -> str | None:
+    """Return the first of `names` that a spreadsheet would give to a row or column of totals."""
+    return next(filter(_SUMMARY_LABEL.fullmatch, names), None)
+
+
+def refuse_summary_row(unused_device_ids: Iterable[str], missing_data: str) -> None:
+    """Identifiers are opaque, so only a device that lacks `missing_data` is suspect."""
+    if label := find_summary_label(unused_device_ids):
+        raise InputError(
+            f"the listed device {label!r} has no {missing_data}, and looks like a spreadsheet's "
+            f"summary row; delete that row from the device list, or add its {missing_data}"
+        )
+
+
+def read_devices(path: Path) -> tuple[list[str], NDArray[np.float64] | None]:
+    """Return the identifiers, and the positions if every device has one."""
+    table, columns = open_named_columns(path, "device_id")
+    axes = [index for name in "xy" if (index := table.find_column(name)) is not None]
+    identifiers, *coordinates = table.read_columns(columns + axes)
+    identifiers = parse_text(identifiers)
+    is_present = compute.not_equal(identifiers, "")
+    device_ids: list[str] = identifiers.filter(is_present).to_pylist()
+    if not device_ids:
+        raise InputError(f"{path} lists no devices")
+    if len(set(device_ids)) < len(device_ids):
+        duplicate, count = Counter(device_ids).most_common(1)[0]
+        raise table.build_value_error(duplicate, f"is listed {count} times; keep one row")
+    if len(coordinates) < 2:
+        return device_ids, None
+    positions = np.column_stack(
+        [parse_numbers(table, column.filter(is_present)) for column in coordinates]
+    )
+    return device_ids, positions if np.isfinite(positions).all() else None
+
+
+def read_links(path: Path, device_ids: Sequence[str]) -> NDArray[np.int64]:
+    """Return each undirected link once, as a pair of ascending rows. Self-links are dropped."""
+    table, columns = open_named_columns(path, "source", "target")
+    endpoints = pa.concat_arrays([parse_text(column) for column in table.read_columns(columns)])
+    rows = compute.index_in(endpoints, pa.array(device_ids, pa.string())).fill_null(-1).to_numpy()
+    is_blank = np.asarray(compute.equal(endpoints, "")).reshape(2, -1).all(axis=0)
+    unknown = np.flatnonzero((rows < 0) & ~np.tile(is_blank, 2))
+    if len(unknown):
+        raise table.build_value_error(
+            endpoints[unknown[0]].as_py(), "is not a listed device; add it or remove the link"
+        )
+    pairs = rows.astype(np.int64).reshape(2, -1)
+    unlinked_rows = np.flatnonzero(np.bincount(rows + 1, minlength=len(device_ids) + 1)[1:] == 0)
+    refuse_summary_row((device_ids[row] for row in unlinked_rows.tolist()), "links")
+    lower, upper = np.minimum(*pairs), np.maximum(*pairs)
+    keys = np.sort((lower * len(device_ids) + upper)[lower != upper])
+    keys = keys[np.diff(keys, prepend=-1) != 0]
+    return np.column_stack(np.divmod(keys, len(device_ids)))
+
+
+def read_labels(path: Path, device_ids: Sequence[str], column: str = "label") -> list[str | None]:
+    """Return each device's label. In a table of two columns, the second may have any name."""
+    table, columns = open_named_columns(path, "device_id")
+    columns.append(1 - columns[0] if len(table.names) == 2 else table.require_column(column))
+    identifiers, labels = (parse_text(array).to_pylist() for array in table.read_columns(columns))
+    label_by_id = dict(zip(identifiers, labels, strict=True))
+    return [label_by_id.get(device_id) or None for device_id in device_ids]
+
+
+def write_topology(
+    directory: Path,
+    device_ids: Sequence[str],
+    positions: NDArray[np.float64] | None,
+    links: NDArray[np.int64],
+) -> None:
+    identifiers = pa.array(device_ids, pa.string())
+    axes = {} if positions is None else {"x": positions[:, 0], "y": positions[:, 1]}
+    write_csv(directory / "devices.csv", {"device_id": identifiers, **axes})
+    write_csv(
+        directory / "links.csv",
+        {"source": identifiers.take(links[:, 0]), "target": identifiers.take(links[:, 1])},
+    )

@@ -1,0 +1,1 @@
+"""Training rounds: gossip, sums, candidates, validation, witnesses and model cache (sans-IO)."""

@@ -1,0 +1,1 @@
+"""Seeded synthetic fleets: load kinds, weather, scenarios and geometry."""

@@ -1,0 +1,158 @@
+import hashlib
+import random
+import shutil
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from datetime import timedelta
+
+import pytest
+from msgspec.structs import replace
+
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import Reading
+from meshfl.node.addresses import parse_address
+from meshfl.node.config import read_config, write_config
+from tests.support.process_fleet import ProcessFleet
+from tests.support.running_fleet import get_metric, post_next_reading
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+TAG = "731.0625"
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    with closing(ProcessFleet(tmp_path_factory.mktemp("api"), 6, 1)) as fleet:
+        fleet.start_all()
+        yield fleet
+        fleet.check_histories()
+
+
+def get_error(function, *arguments):
+    with pytest.raises(NodeError) as error:
+        function(*arguments)
+    return error.value
+
+
+def send_bytes(fleet, request, *, is_complete=True):
+    address = parse_address(fleet.get_entry(0).api_url.removeprefix("http://"))
+    with socket.create_connection(address, TIMEOUT_SECONDS) as connection:
+        connection.sendall(request)
+        if not is_complete:
+            connection.shutdown(socket.SHUT_WR)
+        return connection.recv(1 << 16)
+
+
+def test_models_and_versions_are_consistent(fleet):
+    client = fleet.get_client(0)
+    served_hash = hashlib.sha256(client.get_served_model(fleet.get_device_id(0))).hexdigest()
+    wait_until(lambda: served_hash in [version.model_hash for version in client.list_versions()])
+    versions = client.list_versions()
+    record_hashes = {(v.cluster_id, v.round): v.record_hash for v in versions}
+    for version in versions:
+        assert len(version.witnesses) >= 3
+        assert (
+            hashlib.sha256(client.get_model(version.model_hash)).hexdigest() == version.model_hash
+        )
+        if version.round > 1:
+            assert version.parent_hash == record_hashes[version.cluster_id, version.round - 1]
+    assert sum(cluster.member_count for cluster in client.get_fleet().clusters) == 6
+    assert get_metric(client, "meshfl_roster_size") == 6
+    assert client.is_ready()
+
+
+def test_posted_reading_is_used_idempotent_and_never_read_back(fleet):
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    timestamp = post_next_reading(client, device_id, float(TAG))
+    client.post_readings(device_id, [Reading(timestamp, float(TAG))])
+    conflicting = [Reading(timestamp + timedelta(hours=1), 1.0), Reading(timestamp, 2.0)]
+    conflict = get_error(client.post_readings, device_id, conflicting)
+    assert conflict.status == 409
+    forecast = client.get_forecast(device_id)
+    assert (forecast.origin, forecast.source, len(forecast.load_kw)) == (timestamp, "cluster", 4)
+    assert get_error(client.send_request, "GET", f"/v1/devices/{device_id}/readings").status == 405
+    assert TAG not in f"{conflict} {forecast} {fleet.read_log(0)}"
+
+
+def test_one_of_concurrent_conflicting_posts_succeeds(fleet):
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    timestamp = client.get_forecast(device_id).timestamps[0]
+    with ThreadPoolExecutor(8) as executor:
+        posts = [
+            executor.submit(client.post_readings, device_id, [Reading(timestamp, load_kw)])
+            for load_kw in range(8)
+        ]
+    assert sum(post.exception() is None for post in posts) == 1
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "",
+        '{"load_kw": TAG}',
+        '[{"load_kw": TAG}]',
+        '[{"timestamp": "2024-01-01T00:00:00", "load_kw": TAG}]',
+        '[{"timestamp": "2098-01-01T00:00:00Z", "load_kw": TAG}]',
+        '[{"timestamp": "0001-01-01T00:00:00+05:00", "load_kw": TAG}]',
+        '[{"timestamp": "2024-01-01T00:00:00Z", "load_kw": "TAG"}]',
+        '[{"timestamp": "2024-01-01T00:00:00Z", "load_kw": TAGe300}]',
+        '[{"timestamp": "2024-01-01T00:00:00Z", "load_kw": NaN}]',
+        pytest.param('[{"extra": ' + "[" * 100_000, id="deeply nested"),
+    ],
+)
+def test_invalid_readings_are_refused_without_an_echo(fleet, body):
+    path = f"/v1/devices/{fleet.get_device_id(0)}/readings"
+    encoded_body = body.replace("TAG", TAG).encode()
+    error = get_error(fleet.get_client(0).send_request, "POST", path, encoded_body)
+    assert error.status == 400
+    assert TAG not in str(error) + fleet.read_log(0)
+
+
+@pytest.mark.parametrize(
+    ("path", "status"),
+    [
+        ("/v1/devices/absent/forecast", 404),
+        ("/v1/models/" + "0" * 64, 404),
+        ("/v1/models/not-a-hash", 404),
+        ("/v1/versions?limit=-1", 400),
+    ],
+)
+def test_invalid_paths_are_refused(fleet, path, status):
+    assert get_error(fleet.get_client(0).send_request, "GET", path).status == status
+
+
+def test_malformed_requests_cost_only_their_connection(fleet):
+    head = f"POST /v1/devices/{fleet.get_device_id(0)}/readings HTTP/1.1\r\nHost: localhost\r\n"
+    assert b" 413 " in send_bytes(fleet, f"{head}Content-Length: 999999999\r\n\r\n".encode())
+    assert b" 403 " in send_bytes(fleet, f"{head}Origin: null\r\n\r\n".encode())
+    body = f'[{{"timestamp": "2020-01-01T00:00:00Z", "load_kw": {TAG}}}]'
+    generator = random.Random(0)
+    for _ in range(300):
+        framing = generator.choice([f"Content-Length: {len(body)}", "Transfer-Encoding: chunked"])
+        request = bytearray(f"{head}{framing}\r\n\r\n{body}".encode())
+        request[generator.randrange(len(request))] = generator.randrange(256)
+        length = generator.choice([len(request), generator.randrange(len(request))])
+        with suppress(OSError):
+            assert TAG.encode() not in send_bytes(fleet, request[:length], is_complete=False)
+    assert fleet.get_client(0).is_ready()
+    assert TAG not in fleet.read_log(0)
+
+
+def test_relocated_node_off_loopback_needs_tls_and_the_token(create_fleet, tmp_path):
+    fleet = create_fleet(3, 3)
+    config = read_config(fleet.get_entry(0).config)
+    port = parse_address(config.api_listen).port
+    config_path = shutil.move(fleet.get_directory(0), tmp_path / "node") / "node.toml"
+    write_config(config_path, replace(config, api_listen=f"0.0.0.0:{port}", peers={}))
+    fleet_directory = shutil.move(fleet.directory / "fleet", tmp_path / "fleet")
+    fleet.start_node(0, "--fleet", fleet_directory, config=config_path)
+    url, ca_file = f"https://127.0.0.1:{port}", fleet.state / "ca.crt"
+    client = NodeClient(url, (fleet.state / "api.token").read_text(), ca_file)
+    (device,) = wait_until(client.list_devices)
+    assert (device.epoch, device.cluster_id, device.serving) == (None, None, None)
+    assert client.get_forecast(device.device_id).source == "local"
+    assert get_error(client.get_served_model, device.device_id).status == 503
+    assert not client.is_ready()
+    for token in (None, "wrong"):
+        assert get_error(NodeClient(url, token, ca_file).list_devices).status == 401
+    assert get_error(fleet.get_client(0).list_devices).status is None

@@ -1,0 +1,186 @@
+"""Two transports in one event loop, on real TLS connections."""
+
+import asyncio
+import random
+import ssl
+from contextlib import suppress
+
+import pytest
+import uvloop
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from meshfl.admin.life_cycle import replace_device
+from meshfl.admin.registry import open_operator_state
+from meshfl.node.addresses import open_listener, parse_address
+from meshfl.node.changes import ChangeLog
+from meshfl.node.config import read_config, read_provisioning
+from meshfl.node.credentials import Credentials
+from meshfl.node.transport.connection import FRAMING_VERSION, HEADER, FrameKind, encode_frame
+from meshfl.node.transport.stream import Greeting, Transport
+from meshfl.protocol.frames import MAX_FRAME_BYTES, WIRE_FORMAT_VERSION
+from tests.support.waiting import TIMEOUT_SECONDS
+
+
+async def await_condition(condition):
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while not condition():
+            await asyncio.sleep(0.005)
+
+
+class Endpoint:
+    """A transport and a LinkListener that records its calls."""
+
+    def __init__(self, fleet, node, **overrides):
+        self.config = replace(read_config(fleet.get_entry(node).config), **overrides)
+        self.address = parse_address(self.config.mesh_listen)
+        self.credentials = Credentials(fleet.get_directory(node))
+        self.changes = ChangeLog(self.credentials.verify_signature)
+        self.transport = Transport(self.config, self.credentials, self.changes, self)
+        self.peers, self.frames = {}, []
+        self.task = asyncio.create_task(self.transport.run(open_listener(self.address)))
+
+    def connect_peer(self, certificate):
+        self.peers[certificate.name] = certificate
+
+    def disconnect_peer(self, name):
+        del self.peers[name]
+
+    def receive_frame(self, name, frame):
+        self.frames.append(frame)
+
+    def receive_change(self, signed_change):
+        self.changes.add_change(signed_change)
+
+
+class Proxy:
+    """Forwards connections to `target`, and discards the bytes of `blocked_directions`."""
+
+    def __init__(self, target):
+        self.target, self.blocked_directions = parse_address(target), set()
+
+    async def forward_connection(self, reader, writer):
+        with suppress(OSError, asyncio.CancelledError):
+            target_reader, target_writer = await asyncio.open_connection(*self.target)
+            await asyncio.gather(
+                self.copy_bytes(reader, target_writer, "request"),
+                self.copy_bytes(target_reader, writer, "response"),
+            )
+        writer.close()
+
+    async def copy_bytes(self, reader, writer, direction):
+        while (data := await reader.read(1 << 16)) and not writer.is_closing():
+            if direction not in self.blocked_directions:
+                writer.write(data)
+        writer.close()
+
+
+async def exchange_bytes(address, context, data):
+    """Send `data`, and return what arrives until the node closes the connection."""
+    with suppress(OSError):
+        reader, writer = await asyncio.open_connection(*address, ssl=context)
+        writer.write(data)
+        return await asyncio.wait_for(reader.read(), TIMEOUT_SECONDS)
+    return b""
+
+
+@pytest.mark.parametrize(("proxied_node", "direction"), [(0, "request"), (1, "response")])
+def test_link_follows_a_proxy_in_either_entry(create_fleet, proxied_node, direction):
+    fleet = create_fleet(4, 2)
+
+    async def run_scenario():
+        target = fleet.get_entry(1 - proxied_node)
+        proxy = Proxy(target.mesh_address)
+        server = await asyncio.start_server(proxy.forward_connection, "127.0.0.1", 0)
+        peers = {target.name: f"127.0.0.1:{server.sockets[0].getsockname()[1]}"}
+        sender = Endpoint(fleet, proxied_node, peers=peers, peer_timeout_seconds=0.3)
+        receiver = Endpoint(fleet, 1 - proxied_node, peer_timeout_seconds=0.3)
+        await await_condition(lambda: sender.peers and receiver.peers)
+        proxy.blocked_directions = {direction}
+        await await_condition(lambda: not sender.peers and not receiver.peers)
+        proxy.blocked_directions = set()
+        await await_condition(lambda: sender.peers and receiver.peers)
+        frames = [random.Random(size).randbytes(size) for size in (0, 1, 3_000_000, 70_000)]
+        for frame in frames:
+            sender.transport.send_frame(target.name, frame)
+        await await_condition(lambda: len(receiver.frames) == len(frames))
+        assert receiver.frames == frames
+
+    uvloop.run(run_scenario())
+
+
+def test_link_recovers_from_flapping_and_from_a_send_buffer_overflow(create_fleet):
+    fleet, generator = create_fleet(4, 2), random.Random(0)
+
+    async def run_scenario():
+        first, second = Endpoint(fleet, 0), Endpoint(fleet, 1)
+        for _ in range(100):
+            transport = generator.choice([first, second]).transport
+            transport.block_peers(*generator.sample([["node-0", "node-1"], []], 2))
+            for _ in range(generator.randrange(20)):
+                await asyncio.sleep(0)
+            transport.block_peers([], [])
+        await asyncio.sleep(0)
+        await await_condition(lambda: first.peers and second.peers)
+        assert first.peers["node-1"].devices == range(2, 4)
+        failure_count = first.transport.link_failure_count
+        for _ in range(8):
+            first.transport.send_frame("node-1", bytes(MAX_FRAME_BYTES))
+        await await_condition(lambda: first.transport.link_failure_count > failure_count)
+        await await_condition(lambda: first.peers and second.peers)
+        assert len(second.frames) < 8
+
+    uvloop.run(run_scenario())
+
+
+def test_invalid_peers_cost_only_their_own_connection(create_fleet):
+    fleet, other_fleet = create_fleet(3, 3), create_fleet(3, 3)
+    anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    foreign = Credentials(other_fleet.get_directory(2)).dial_context
+    for context in (anonymous, foreign):
+        context.load_verify_locations(fleet.state / "ca.crt")
+    member = Credentials(fleet.get_directory(2)).dial_context
+    invalid_streams = [
+        b"GET / HTTP/1.1\r\n\r\n",
+        HEADER.pack(FRAMING_VERSION, FrameKind.HOST, MAX_FRAME_BYTES + 1),
+        encode_frame(FrameKind.HOST, b"before the greeting"),
+        encode_frame(FrameKind.GREETING, b"\xc1"),
+        encode_frame(
+            FrameKind.GREETING, msgpack.encode(Greeting(WIRE_FORMAT_VERSION, "x", b"", 0))
+        ),
+        encode_frame(FrameKind.CHANGE, msgpack.encode((b"change", b"signature"))),
+    ]
+
+    async def run_scenario():
+        first, second = (Endpoint(fleet, node, peer_timeout_seconds=0.5) for node in (0, 1))
+        await await_condition(lambda: first.peers and second.peers)
+        fleet_id = first.config.settings.fleet_id.encode()
+        for context in (None, anonymous, foreign):
+            assert fleet_id not in await exchange_bytes(first.address, context, bytes(100))
+        for stream in invalid_streams:
+            await exchange_bytes(first.address, member, stream)
+        truncated_frame = encode_frame(FrameKind.GREETING, bytes(100))[:50]
+        await exchange_bytes(first.address, member, truncated_frame)
+        await await_condition(lambda: first.transport.refusal_count == len(invalid_streams))
+        assert list(first.peers) == ["node-1"]
+        assert (first.frames, first.transport.link_failure_count) == ([], 0)
+
+    uvloop.run(run_scenario())
+
+
+def test_revoked_certificate_and_wrong_address_are_refused(create_fleet, caplog):
+    fleet = create_fleet(3, 3)
+    old_context = Credentials(fleet.get_directory(2)).dial_context
+    with open_operator_state(fleet.state) as state:
+        replace_device(state, read_provisioning(fleet.get_entry(2).config).specs[0].device_id)
+
+    async def run_scenario():
+        first = Endpoint(fleet, 0, peers={})
+        first.changes.add_change(state.registry.changes[0])
+        assert await exchange_bytes(first.address, old_context, b"") == b""
+        await await_condition(lambda: "certificate of node-2 is revoked" in caplog.text)
+        second = Endpoint(fleet, 1, peers={"node-2": str(first.address)})
+        await await_condition(lambda: "node-0 answered at the address of node-2" in caplog.text)
+        assert not first.peers and not second.peers
+
+    uvloop.run(run_scenario())

@@ -1,0 +1,11 @@
+from meshfl.protocol.records import open_model
+from meshfl.rounds.models import MAX_MODEL_COUNT, ModelCache
+
+
+def test_a_full_cache_keeps_witnessed_models():
+    witnessed = open_model(b"witnessed")
+    cache = ModelCache(None, None, frozenset({witnessed}))
+    for number in range(2 * MAX_MODEL_COUNT):
+        cache.add_model(b"%d" % number)
+    assert len(cache.models) == MAX_MODEL_COUNT
+    assert cache.get_model(witnessed.hash) == b"witnessed"
