@@ -12,7 +12,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import describe_rounds, format_bytes
 from experiments import tree_model
-from meshfl.protocol.messages import Answer
+from meshfl.protocol.answers import Answer
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions

@@ -14,7 +14,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks import busiest_device
 from meshfl.mesh.waves import MAX_LOAD, MIN_CHILDREN, RECORD_LOAD, Waves
-from meshfl.protocol.messages import Shed
+from meshfl.protocol.mesh_messages import Shed
 
 OVERLOAD = 25
 

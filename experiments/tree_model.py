@@ -19,8 +19,10 @@ from benchmarks.forecast_accuracy import load_workload
 from meshfl.admin.placement import plan_placement
 from meshfl.host.router import ENVELOPE_BYTES
 from meshfl.mesh.waves import MAX_LOAD, MIN_CHILDREN, RECORD_LOAD
+from meshfl.protocol.answers import Answer, ClusterSum
 from meshfl.protocol.frames import encode_message
-from meshfl.protocol.messages import Answer, ClusterSum, ModelTransfer, Reply
+from meshfl.protocol.mesh_messages import Reply
+from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.simulator.fleet_run import choose_node_count
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.radio import Radios

@@ -11,8 +11,8 @@ from meshfl.consensus.acceptor import Acceptor
 from meshfl.consensus.quorum import Tally
 from meshfl.device.device import Device
 from meshfl.device.replica import Replica
-from meshfl.protocol.messages import Propose
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
+from meshfl.protocol.round_messages import Propose
 from meshfl.rounds import trial
 
 

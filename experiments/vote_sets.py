@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.radio import format_bytes
 from experiments import tree_model
 from meshfl.consensus.quorum import count_votes, merge_votes
-from meshfl.protocol.messages import Answer
+from meshfl.protocol.answers import Answer
 
 ABSENT_SHARES = (0.001, 0.0125, 0.05)
 # One uint32 per standing.

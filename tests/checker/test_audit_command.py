@@ -9,7 +9,7 @@ import pytest
 
 from meshfl.device.device import Device
 from meshfl.node.config import read_provisioning
-from meshfl.protocol.messages import ModelTransfer
+from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions

@@ -1,7 +1,7 @@
 from meshfl.host import archive
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
+from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.effects import DurableState
-from meshfl.protocol.messages import SavedHeads
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
 from meshfl.simulator.store import MemoryStore
 

@@ -3,7 +3,8 @@ import pytest
 from meshfl.errors import ProtocolError
 from meshfl.host.router import Router
 from meshfl.protocol.frames import encode_frames
-from meshfl.protocol.messages import LinkDown, LinkUp, Shed
+from meshfl.protocol.mesh_messages import Shed
+from meshfl.protocol.messages import LinkDown, LinkUp
 from meshfl.protocol.settings import DeviceSpec
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from meshfl.device.device import Device
-from meshfl.protocol.messages import ModelRequest, ModelTransfer, Trial
+from meshfl.protocol.round_messages import ModelRequest, ModelTransfer, Trial
 from tests.mesh.test_waves import DEVICE_COUNT, run_to_round, start_simulation
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from meshfl.protocol.messages import TrialResult, Witness
+from meshfl.protocol.answers import TrialResult, Witness
 from meshfl.protocol.records import Version
 from meshfl.rounds.candidates import CandidateSet
 from meshfl.rounds.trial import has_enough_witnesses, select_witnesses

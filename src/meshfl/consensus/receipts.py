@@ -9,7 +9,8 @@ from collections.abc import Sequence
 
 from meshfl.mesh.tree import Tree
 from meshfl.protocol.effects import Port
-from meshfl.protocol.messages import NO_DEVICE, Receipt
+from meshfl.protocol.round_messages import Receipt
+from meshfl.protocol.wire import NO_DEVICE
 
 _MAX_ENTRY_COUNT = 16
 

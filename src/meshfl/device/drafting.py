@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from meshfl.clustering.partition import decode_partition
 from meshfl.consensus.quorum import Tally
 from meshfl.consensus.roster import RosterPlanner
-from meshfl.protocol.messages import Answer, Findings
+from meshfl.protocol.answers import Answer, Findings
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version, compute_hash
 
 # A survey follows once outliers grow by this share of the fleet, or the fleet by this factor.

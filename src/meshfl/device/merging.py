@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from meshfl.clustering.coarsening import merge_summaries
 from meshfl.consensus.quorum import merge_votes
 from meshfl.consensus.receipts import Source
-from meshfl.protocol.messages import MAX_DOMAIN_COUNT, Answer, ClusterSum, Findings
+from meshfl.protocol.answers import Answer, ClusterSum, Findings
+from meshfl.protocol.wire import MAX_DOMAIN_COUNT
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.trial import merge_trial_results
 

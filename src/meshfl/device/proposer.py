@@ -28,21 +28,9 @@ from meshfl.device.drafting import (
 )
 from meshfl.device.pacing import Pacer
 from meshfl.device.wave_runner import WaveRunner
+from meshfl.protocol.answers import Answer, Findings, SavedHeads, TrialResult
 from meshfl.protocol.history import Save
-from meshfl.protocol.messages import (
-    Answer,
-    Census,
-    Collect,
-    Findings,
-    Propose,
-    Receipt,
-    Request,
-    SavedHeads,
-    Trial,
-    TrialResult,
-    TrialScope,
-    WaveHeader,
-)
+from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.records import (
     NO_BALLOT,
     ClusterEntry,
@@ -50,6 +38,15 @@ from meshfl.protocol.records import (
     Version,
     build_epoch,
     open_bundle,
+)
+from meshfl.protocol.round_messages import (
+    Census,
+    Collect,
+    Propose,
+    Receipt,
+    Request,
+    Trial,
+    TrialScope,
 )
 from meshfl.rounds.candidates import CandidateSet, build_candidate_sets
 from meshfl.rounds.trial import choose_domains, has_enough_witnesses

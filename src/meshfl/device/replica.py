@@ -7,10 +7,12 @@ serving and the reported cluster follow `durable`.
 from meshfl.clustering.membership import Membership
 from meshfl.consensus.acceptor import Acceptor
 from meshfl.consensus.quorum import CONFIRMED, EMPTY
+from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.effects import DurableState, Port
 from meshfl.protocol.history import Commit, Serve
-from meshfl.protocol.messages import NO_DEVICE, HeadRequest, HeadTransfer, SavedHeads
 from meshfl.protocol.records import Epoch, Version
+from meshfl.protocol.round_messages import HeadRequest, HeadTransfer
+from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.models import ModelCache
 
 

@@ -1,9 +1,9 @@
 """Describes a device's state to local clients."""
 
 from meshfl.device.device import Device
-from meshfl.protocol.messages import DETACHED
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.status import DeviceStatus, State
+from meshfl.protocol.wire import DETACHED
 
 
 def build_status(device: Device) -> DeviceStatus:

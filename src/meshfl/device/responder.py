@@ -16,19 +16,10 @@ from meshfl.clustering.coarsening import summarize_signature
 from meshfl.consensus.quorum import CONFIRMED, STANDING_NAMES, build_vote
 from meshfl.device.merging import Accumulator
 from meshfl.protocol import history
+from meshfl.protocol.answers import Answer, ClusterSum, Findings, TrialResult, Witness
 from meshfl.protocol.effects import ScoreJob
-from meshfl.protocol.messages import (
-    Answer,
-    ClusterSum,
-    Collect,
-    Findings,
-    Propose,
-    Request,
-    Trial,
-    TrialResult,
-    Witness,
-)
 from meshfl.protocol.records import Epoch, open_bundle
+from meshfl.protocol.round_messages import Collect, Propose, Request, Trial
 from meshfl.rounds.training import TrainingRound
 from meshfl.rounds.trial import route_trial
 

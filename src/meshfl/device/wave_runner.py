@@ -9,8 +9,11 @@ from typing import TYPE_CHECKING
 
 from meshfl.consensus.quorum import count_votes
 from meshfl.mesh.timeouts import WaveTimeouts
+from meshfl.protocol.answers import Answer, SavedHeads
 from meshfl.protocol.history import WaveEnd
-from meshfl.protocol.messages import NO_DEVICE, Answer, Flush, Request, SavedHeads, WaveHeader
+from meshfl.protocol.mesh_messages import Flush, WaveHeader
+from meshfl.protocol.round_messages import Request
+from meshfl.protocol.wire import NO_DEVICE
 
 if TYPE_CHECKING:
     from meshfl.device.device import Device

@@ -21,8 +21,9 @@ from typing import Protocol
 from meshfl.mesh.election import build_tree_id, compute_backoff_seconds
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
-from meshfl.protocol.messages import DETACHED, NO_DEVICE, Beacon, WaveHeader
+from meshfl.protocol.mesh_messages import Beacon, WaveHeader
 from meshfl.protocol.records import Epoch
+from meshfl.protocol.wire import DETACHED, NO_DEVICE
 
 RAISE_LIMIT = 2
 

@@ -11,19 +11,12 @@ from functools import partial
 from itertools import accumulate
 from typing import Protocol
 
+from meshfl.protocol.answers import Answer
 from meshfl.protocol.effects import Port
-from meshfl.protocol.messages import (
-    MAX_DOMAIN_COUNT,
-    NO_DEVICE,
-    Answer,
-    Beacon,
-    Flush,
-    Reply,
-    Request,
-    Shed,
-    Wake,
-)
+from meshfl.protocol.mesh_messages import Beacon, Flush, Reply, Shed, Wake
+from meshfl.protocol.round_messages import Request
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
+from meshfl.protocol.wire import MAX_DOMAIN_COUNT, NO_DEVICE
 
 # A child costs its parent a record and one model per cluster of its subtree. In units of a model,
 # a relay sheds the children beyond MIN_CHILDREN that exceed this load. Less makes the tree deeper.

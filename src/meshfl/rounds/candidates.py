@@ -3,8 +3,9 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from meshfl.protocol.messages import ClusterSum, TrialGroup, TrialResult, TrialScope
+from meshfl.protocol.answers import ClusterSum, TrialResult
 from meshfl.protocol.records import WITNESS_COUNT, Epoch, Version, compute_hash
+from meshfl.protocol.round_messages import TrialGroup, TrialScope
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.models import ModelCache
 

@@ -4,14 +4,9 @@ from collections.abc import Iterable
 
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
-from meshfl.protocol.messages import (
-    MAX_CLUSTER_COUNT,
-    NO_DEVICE,
-    ModelMissing,
-    ModelRequest,
-    ModelTransfer,
-)
 from meshfl.protocol.records import Epoch, Model, open_model
+from meshfl.protocol.round_messages import ModelMissing, ModelRequest, ModelTransfer
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 
 # Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
 MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT

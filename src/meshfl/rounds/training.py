@@ -8,7 +8,8 @@ that is computing answers afterwards; one whose update has entered the sum decli
 from collections.abc import Callable, Sequence
 
 from meshfl.protocol.effects import Port, UpdateJob
-from meshfl.protocol.messages import NO_DEVICE, Gossip
+from meshfl.protocol.round_messages import Gossip
+from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Aggregation
 
 

@@ -9,15 +9,10 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from meshfl.protocol.messages import (
-    Beacon,
-    Reply,
-    Trial,
-    TrialResult,
-    TrialScope,
-    Witness,
-)
+from meshfl.protocol.answers import TrialResult, Witness
+from meshfl.protocol.mesh_messages import Beacon, Reply
 from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.round_messages import Trial, TrialScope
 
 
 def route_trial(

@@ -1,0 +1,23 @@
+"""The base class, limits and field types of all wire messages."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from meshfl.protocol.records import WITNESS_COUNT
+
+MAX_CLUSTER_COUNT = 64
+# Lists of failure domains hold one more than a version needs.
+MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
+NO_DEVICE = -1
+# The depth of a device that has no path to the root.
+DETACHED = 0xFFFF
+
+Count = Annotated[int, Meta(ge=0, lt=1 << 48)]
+Position = Annotated[int, Meta(ge=0, lt=MAX_CLUSTER_COUNT)]
+ClusterMask = Annotated[int, Meta(ge=0)]
+TreeId = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class WireStruct(Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    pass
