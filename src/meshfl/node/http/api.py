@@ -6,15 +6,12 @@ import hmac
 import logging
 import socket
 import sys
-from collections.abc import Iterable
-from datetime import UTC, datetime
 from functools import partial
 from http import HTTPStatus
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from msgspec import Meta, Struct
 
@@ -23,20 +20,23 @@ from meshfl.errors import CorruptStoreError, InputError, ProtocolError, StorageE
 from meshfl.host.archive import read_model
 from meshfl.node.addresses import LISTEN_BACKLOG, parse_address
 from meshfl.node.assembly import Node
-from meshfl.node.forecasting import Forecasting
 from meshfl.node.http import views
-from meshfl.protocol.settings import DeviceSpec
-from meshfl.readings.buffer import ReadingConflictError
+from meshfl.node.http.forecasts import ForecastHandlers
+from meshfl.node.http.readings import ReadingHandlers
+from meshfl.node.http.requests import (
+    DEVICE_PATH,
+    MAX_BODY_BYTES,
+    build_error,
+    build_json,
+    find_device,
+    join_json_arrays,
+    parse_query,
+    read_body,
+)
 
-MAX_BODY_BYTES = 8 << 20
-BODY_TIMEOUT_SECONDS = 30.0
 IDLE_TIMEOUT_SECONDS = 120.0
 SHUTDOWN_TIMEOUT_SECONDS = 1.0
-DEVICE_PATH = "/v1/devices/{id:[^/]+}"
-# In the other states a device may have missed versions.
-CURRENT_STATES = ("training", "insufficient_history")
 
-T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
@@ -105,8 +105,8 @@ class NodeApi:
                 web.get("/v1/summary", self._get_summary),
                 web.get("/v1/devices", self._list_devices),
                 web.get(DEVICE_PATH, self._get_device),
-                web.get(f"{DEVICE_PATH}/forecast", self._get_forecast),
-                web.post(f"{DEVICE_PATH}/readings", self._post_readings),
+                *ForecastHandlers(self._node).build_routes(),
+                *ReadingHandlers(self._node).build_routes(),
                 web.get(f"{DEVICE_PATH}/model", self._get_served_model),
                 web.get("/v1/versions", self._list_versions),
                 web.get("/v1/models/{model_hash:[0-9a-fA-F]{64}}", self._get_model),
@@ -125,23 +125,20 @@ class NodeApi:
             self._authorize_request(request)
             return await handler(request)
         except web.HTTPException as error:
-            response = _build_error(error.status, error.text or error.reason)
+            response = build_error(error.status, error.text or error.reason)
             for header in ("Allow", "WWW-Authenticate"):
                 if header in error.headers:
                     response.headers[header] = error.headers[header]
             return response
-        except ReadingConflictError:
-            cause = "a timestamp already has another load_kw; nothing was stored"
-            return _build_error(HTTPStatus.CONFLICT, cause)
         except (InputError, ProtocolError) as error:
-            return _build_error(HTTPStatus.BAD_REQUEST, str(error))
+            return build_error(HTTPStatus.BAD_REQUEST, str(error))
         except StorageError as error:
             if isinstance(error, CorruptStoreError):
                 self._node.request_stop(error)
-            return _build_error(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
+            return build_error(HTTPStatus.SERVICE_UNAVAILABLE, str(error))
         except Exception:
             logger.exception("%s %r failed", request.method, request.path)
-            return _build_error(HTTPStatus.INTERNAL_SERVER_ERROR, "see the node's log")
+            return build_error(HTTPStatus.INTERNAL_SERVER_ERROR, "see the node's log")
 
     def _authorize_request(self, request: web.Request) -> None:
         # Any web page can make a browser send a POST to loopback, but not without this header.
@@ -156,64 +153,26 @@ class NodeApi:
                     headers={"WWW-Authenticate": "Bearer"},
                 )
 
-    def _find_device(self, request: web.Request) -> DeviceSpec:
-        device_id = request.match_info["id"]
-        if device_id not in self._node.device_indexes:
-            raise web.HTTPNotFound(text=f"{self._node.config.name} has no device {device_id!r}")
-        return self._host.specs[self._node.device_indexes[device_id]]
-
-    def _get_forecasting(self) -> Forecasting:
-        if self._node.forecasting is None:
-            raise web.HTTPNotImplemented(text="this node runs a workload without readings")
-        return self._node.forecasting
-
     async def _get_fleet(self, request: web.Request) -> web.Response:
         fleet_id = self._node.config.settings.fleet_id
-        return _build_json(views.build_fleet_info(self._host.newest_epoch, fleet_id))
+        return build_json(views.build_fleet_info(self._host.newest_epoch, fleet_id))
 
     async def _get_summary(self, request: web.Request) -> web.Response:
-        query = _parse_query(request, SummaryQuery)
-        return _build_json(await views.build_summary(self._node, query.devices))
+        query = parse_query(request, SummaryQuery)
+        return build_json(await views.build_summary(self._node, query.devices))
 
     async def _list_devices(self, request: web.Request) -> web.Response:
         pages = [
             msgspec.json.encode([views.build_device_info(self._node, spec) for spec in specs])
             async for specs in views.iterate_device_pages(self._host)
         ]
-        return _join_json_arrays(pages)
+        return join_json_arrays(pages)
 
     async def _get_device(self, request: web.Request) -> web.Response:
-        return _build_json(views.build_device_info(self._node, self._find_device(request)))
-
-    async def _get_forecast(self, request: web.Request) -> web.Response:
-        spec = self._find_device(request)
-        status = self._node.get_status(spec)
-        workload = self._get_forecasting().workload
-        forecast = workload.compute_forecast(spec.index, status.served_model)
-        if forecast is None:
-            raise web.HTTPServiceUnavailable(
-                text=f"device {spec.device_id!r} has too few readings for a forecast"
-            )
-        body = schema.Forecast(
-            origin=datetime.fromtimestamp(forecast.origin, UTC),
-            timestamps=[datetime.fromtimestamp(seconds, UTC) for seconds in forecast.timestamps],
-            load_kw=forecast.load_kw,
-            source=forecast.source,
-            stale=status.state not in CURRENT_STATES,
-            serving=views.build_serving(status.serving),
-        )
-        return _build_json(body)
-
-    async def _post_readings(self, request: web.Request) -> web.Response:
-        spec = self._find_device(request)
-        expected = '[{"timestamp": ISO 8601 with an offset, "load_kw": number or null}]'
-        readings = await _read_body(request, list[schema.Reading], expected)
-        await self._get_forecasting().reading_log.append_readings(spec.index, readings)
-        self._node.driver.schedule_slice()
-        return _build_json(schema.ReadingReceipt(len(readings)))
+        return build_json(views.build_device_info(self._node, find_device(self._node, request)))
 
     async def _get_served_model(self, request: web.Request) -> web.Response:
-        spec = self._find_device(request)
+        spec = find_device(self._node, request)
         status = self._node.get_status(spec)
         if status.served_model is None:
             raise web.HTTPServiceUnavailable(
@@ -222,9 +181,9 @@ class NodeApi:
         return web.Response(body=status.served_model)
 
     async def _list_versions(self, request: web.Request) -> web.Response:
-        query = _parse_query(request, VersionQuery)
+        query = parse_query(request, VersionQuery)
         pages = views.iterate_version_pages(self._node.store, query.include_unsaved, query.limit)
-        return _join_json_arrays(reversed([msgspec.json.encode(page) async for page in pages]))
+        return join_json_arrays(reversed([msgspec.json.encode(page) async for page in pages]))
 
     async def _get_model(self, request: web.Request) -> web.Response:
         model_hash = request.match_info["model_hash"]
@@ -234,12 +193,12 @@ class NodeApi:
         return web.Response(body=model)
 
     async def _post_changes(self, request: web.Request) -> web.Response:
-        for signed_change in await _read_body(request, list[bytes], "a list of base64 strings"):
+        for signed_change in await read_body(request, list[bytes], "a list of base64 strings"):
             self._node.receive_change(signed_change)
             await asyncio.sleep(0)
         if not await self._node.store_changes():
             raise StorageError("the changes were not stored: the disk is full or failing")
-        return _build_json(schema.ChangeReceipt(len(self._node.changes.signed_changes)))
+        return build_json(schema.ChangeReceipt(len(self._node.changes.signed_changes)))
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         from meshfl.node.http.metrics import encode_metrics
@@ -249,7 +208,7 @@ class NodeApi:
         return web.Response(body=body, headers=headers)
 
     async def _get_health(self, request: web.Request) -> web.Response:
-        return _build_json(schema.Health("ok"))
+        return build_json(schema.Health("ok"))
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
         summary = await views.build_summary(self._node)
@@ -261,46 +220,9 @@ class NodeApi:
             )
         if self._node.state_writer.is_failing:
             raise StorageError("the devices cannot vote: the disk is full or failing")
-        return _build_json(schema.Health("ok"))
+        return build_json(schema.Health("ok"))
 
     async def _get_openapi_document(self, request: web.Request) -> web.Response:
         from meshfl.client.openapi import build_openapi_document
 
-        return _build_json(build_openapi_document())
-
-
-async def _read_body(request: web.Request, body_type: type[T], expected: str) -> T:
-    if (request.content_length or 0) > MAX_BODY_BYTES:
-        raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, request.content_length or 0)
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-            body = await request.read()
-    except (OSError, HttpProcessingError, web.RequestPayloadError):
-        raise InputError("the request body is incomplete") from None
-    try:
-        return msgspec.json.decode(body, type=body_type)
-    except msgspec.MsgspecError as error:
-        # These messages name types and positions, never values.
-        raise InputError(f"{error}; expected {expected}") from None
-    except (UnicodeDecodeError, RecursionError):
-        raise InputError(f"the body is not valid JSON; expected {expected}") from None
-
-
-def _parse_query(request: web.Request, query_type: type[T]) -> T:
-    try:
-        return msgspec.convert(dict(request.query), query_type, strict=False)
-    except msgspec.ValidationError as error:
-        raise InputError(f"invalid query parameter: {error}") from None
-
-
-def _build_json(body: object, status: int = HTTPStatus.OK) -> web.Response:
-    return web.json_response(body=msgspec.json.encode(body), status=status)
-
-
-def _build_error(status: int, cause: str) -> web.Response:
-    return _build_json(schema.ErrorBody(cause), status)
-
-
-def _join_json_arrays(arrays: Iterable[bytes]) -> web.Response:
-    elements = b",".join(array[1:-1] for array in arrays if array != b"[]")
-    return web.json_response(body=b"[%b]" % elements)
+        return build_json(build_openapi_document())
