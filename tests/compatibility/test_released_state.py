@@ -1,0 +1,97 @@
+"""State that release 0.1.0 wrote resumes on real nodes. write_fixture.py describes the fixture."""
+
+import json
+import re
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from meshfl.client.schema import SavedVersion
+from meshfl.node.addresses import allocate_ports
+from tests.support.commands import run_command
+from tests.support.process_fleet import ProcessFleet
+from tests.support.waiting import wait_until
+
+FIXTURE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+PORT_PATTERN = re.compile(rb"(?<=127\.0\.0\.1:)\d{5}")
+NODES = range(3)
+
+
+class ReleasedFleet(ProcessFleet):
+    def __init__(self, directory):
+        self.directory, self.state, self.processes = directory, directory / "state", {}
+        with tarfile.open(FIXTURE_PATH) as archive:
+            archive.extractall(directory, filter="data")
+        self.expected = json.loads((directory / "expected.json").read_text())
+        replace_ports(self.state)
+
+
+def replace_ports(state):
+    """Substitute free ports of the same length, so that the files keep the released encoding."""
+    old_ports = set(PORT_PATTERN.findall((state / "nodes.json").read_bytes()))
+    ports = dict(zip(old_ports, allocate_ports(len(old_ports)), strict=True))
+    for pattern in ("nodes.json", "operator/registry.msgpack", "*/node.toml"):
+        for path in state.glob(pattern):
+            path.write_bytes(PORT_PATTERN.sub(lambda m: b"%d" % ports[m[0]], path.read_bytes()))
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with closing(ReleasedFleet(tmp_path)) as fleet:
+        yield fleet
+
+
+def check_versions(fleet, node):
+    client = fleet.get_client(node)
+    expected = msgspec.convert(fleet.expected["versions"][f"node-{node}"], list[SavedVersion])
+    # The witnesses of a cluster's head are chosen again after a restart.
+    listed = [replace(version, witnesses=[]) for version in wait_until(client.list_versions)]
+    assert len(expected) >= 3
+    for version in expected:
+        assert replace(version, witnesses=[]) in listed
+        # The client compares the model with its hash.
+        assert client.get_model(version.model_hash)
+
+
+def check_forecasts(fleet, node):
+    client = fleet.get_client(node)
+    device_ids = fleet.expected["devices"][f"node-{node}"]
+    assert [device.device_id for device in client.list_devices()] == device_ids
+    for device_id in device_ids:
+        forecast = client.get_forecast(device_id)
+        assert forecast.source == "cluster"
+        if readings := fleet.expected["readings"].get(device_id):
+            assert forecast.origin.timestamp() == readings[-1][0] // 900 * 900
+
+
+def test_released_state_resumes_and_continues_its_chains(fleet):
+    fleet.start_all()
+    for node in NODES:
+        check_versions(fleet, node)
+        check_forecasts(fleet, node)
+    old_head = fleet.expected["versions"]["node-0"][-1]
+    rounds = {c.cluster_id: c.round for c in fleet.get_client(0).get_fleet().clusters}
+    assert rounds[old_head["cluster_id"]] > old_head["round"]
+    # The second start reads what the first one migrated.
+    fleet.kill_nodes(1)
+    fleet.start_node(1)
+    fleet.wait_for_new_version(*NODES)
+    check_versions(fleet, 1)
+    check_forecasts(fleet, 1)
+    fleet.check_histories()
+
+
+def test_released_versions_are_served_without_a_quorum(fleet):
+    fleet.start_node(2)
+    check_versions(fleet, 2)
+
+
+def test_released_operator_directory_signs_further_changes(fleet):
+    fleet.start_all()
+    options = ["--state", fleet.state, "--node", "node-0", "--neighbors", "d0000000,enrolled"]
+    assert run_command("device", "enroll", "later", *options).exit_code == 0
+    assert wait_until(lambda: fleet.get_client(0).get_device("later").epoch)

@@ -1,0 +1,141 @@
+"""Writes release-0.1.0.tar.xz. Run it with the Python of an installation of meshfl 0.1.0:
+
+    python tests/compatibility/write_fixture.py tests/compatibility/release-0.1.0.tar.xz
+
+The archive holds a fleet directory, a state directory and expected.json. Three nodes trained, took
+posted readings, an enrollment and a revocation. Then two were stopped, and node-2 was killed, so
+that its stores have a write-ahead log. The private keys protect nothing.
+"""
+
+import json
+import math
+import os
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import Reading
+
+# Runs the command line with certificates that are valid for 7,000 years.
+COMMAND_SCRIPT = """
+import runpy
+from meshfl.runtime import authority
+start = authority._start_certificate
+authority._start_certificate = lambda name, key, _, **rest: start(name, key, 7000 * 365, **rest)
+runpy.run_module("meshfl", run_name="__main__")
+"""
+# The step after the generated history: 2025-04-14T00:00:00Z.
+FIRST_TIMESTAMP = 1_744_588_800
+
+
+def run_command(arguments):
+    subprocess.run([sys.executable, "-c", COMMAND_SCRIPT, *arguments.split()], check=True)
+
+
+def wait_for_round(clients, round_number):
+    while True:
+        time.sleep(0.1)
+        with suppress(NodeError):
+            servings = [device.serving for client in clients for device in client.list_devices()]
+            if all(serving and serving.round >= round_number for serving in servings):
+                return
+
+
+def build_requests(offsets_by_request):
+    return [
+        [
+            (FIRST_TIMESTAMP + offset, round(20 + 9 * math.sin(offset / 13751), 3))
+            for offset in offsets
+        ]
+        for offsets in offsets_by_request
+    ]
+
+
+def post_readings(clients):
+    """Return the posted (Unix seconds, load) pairs by device_id."""
+    single_posts = build_requests([900 * step] for step in range(40))
+    # Finer than the step, with fractions of a second, overlapping, and one inside the history.
+    fine_posts = build_requests(
+        [[7.25 * i for i in range(300)], [7.25 * i for i in range(250, 400)], [-86_400]]
+    )
+    backfill = build_requests([range(0, 3 * 86_400, 900)])
+    posted = {}
+    for client in clients:
+        device_ids = [device.device_id for device in client.list_devices()]
+        requests_by_device = {device_ids[0]: single_posts, device_ids[1]: fine_posts}
+        if "enrolled" in device_ids:
+            requests_by_device["enrolled"] = backfill
+        for device_id, requests in requests_by_device.items():
+            for pairs in requests:
+                readings = [Reading(datetime.fromtimestamp(t, UTC), load) for t, load in pairs]
+                client.post_readings(device_id, readings)
+            posted[device_id] = sorted({pair for pairs in requests for pair in pairs})
+    return posted
+
+
+def run_fleet():
+    """Return the content of expected.json."""
+    run_command("generate fleet --devices 12 --days 7 --scenario uniform")
+    run_command("init fleet --state state --nodes 3 --round-interval 1")
+    entries = json.loads(Path("state/nodes.json").read_text())
+    clients = [NodeClient(entry["api_url"], name=entry["name"]) for entry in entries]
+    processes = []
+    for client in clients:
+        arguments = f"state/{client.name}/node.toml --history {client.name}.jsonl".split()
+        processes.append(subprocess.Popen([sys.executable, "-m", "meshfl", "node", *arguments]))
+    try:
+        wait_for_round(clients, 3)
+        neighbors = "d0000000,d0000001,d0000002"
+        run_command(f"device enroll enrolled --state state --node node-1 --neighbors {neighbors}")
+        run_command("device revoke d0000011 --state state")
+        readings = post_readings(clients)
+        wait_for_round(clients, clients[0].get_fleet().clusters[0].round + 3)
+        versions = {client.name: client.list_versions() for client in clients}
+        devices = {c.name: [device.device_id for device in c.list_devices()] for c in clients}
+        processes[2].kill()
+    finally:
+        for process in processes:
+            process.terminate()
+            process.wait()
+    return {"devices": devices, "readings": readings, "versions": versions}
+
+
+def make_paths_relative():
+    def convert_text(text):
+        return text.replace(f"{Path.cwd()}/fleet", "../../fleet").replace(f"{Path.cwd()}/", "")
+
+    for path in (Path("state/nodes.json"), *Path("state").glob("*/node.toml")):
+        path.write_text(convert_text(path.read_text()))
+    registry_path = Path("state/operator/registry.msgpack")
+    registry = msgspec.msgpack.decode(registry_path.read_bytes())
+    for record in registry["nodes"]:
+        for table, key in ((record["config"], "fleet_directory"), (record["entry"], "config")):
+            table[key] = convert_text(table[key])
+    registry_path.write_bytes(msgspec.msgpack.encode(registry))
+
+
+def remove_owner(member):
+    return member.replace(uid=0, gid=0, uname="", gname="", deep=False)
+
+
+def main():
+    output_path = Path(sys.argv[1]).absolute()
+    with tempfile.TemporaryDirectory() as directory:
+        os.chdir(directory)
+        Path("expected.json").write_bytes(msgspec.json.encode(run_fleet()))
+        make_paths_relative()
+        with tarfile.open(output_path, "w:xz") as archive:
+            for name in sorted(os.listdir()):
+                archive.add(name, filter=remove_owner)
+
+
+if __name__ == "__main__":
+    main()
