@@ -1,0 +1,72 @@
+"""Finds readings with outlying dates: a clock that was reset, or a mistyped year.
+
+A device's timestamps are split into runs at long gaps. The longest run with plausible dates is the
+main one. Another run is outlying if its dates are implausible, or if it is very short compared with
+its distance from the main run. Files, imports and a fleet's time range all use this rule.
+"""
+
+import time
+
+import numpy as np
+from numpy.typing import NDArray
+
+DAY_SECONDS = 86_400
+# 2002-01-01. A clock without a battery restarts in 1970, 1980, 2000 or 2001.
+MIN_PLAUSIBLE_TIMESTAMP = 1_009_843_200
+# Covers a sender whose clock missed a change to winter time.
+MAX_CLOCK_SKEW_SECONDS = 3600
+# A longer gap ends a run. It exceeds a device's window, and a mistyped year exceeds it.
+MAX_RUN_GAP_SECONDS = 60 * DAY_SECONDS
+# Keeps a week of readings that lies a year from the rest, and no single day at that distance.
+MAX_DISTANCE_PER_DURATION = 100
+# Implausible dates are a device's own time scale if it has no others, and enough of them to train.
+MIN_IMPLAUSIBLE_DURATION_SECONDS = DAY_SECONDS
+
+
+def find_outliers(
+    timestamps: NDArray[np.int64], *, keeps_current: bool = True, now: float | None = None
+) -> NDArray[np.bool_]:
+    """Return the mask of the outlying `timestamps`, which are Unix seconds in any order.
+
+    With `keeps_current`, a run that ends shortly before `now` is never outlying: the device has
+    resumed after an outage. `now` defaults to this machine's clock.
+    """
+    if not len(timestamps):
+        return np.zeros(0, np.bool_)
+    now = time.time() if now is None else now
+    limit = now + MAX_CLOCK_SKEW_SECONDS if now >= MIN_PLAUSIBLE_TIMESTAMP else np.inf
+    firsts, lasts = _split_runs(np.sort(timestamps, kind="stable"), limit)
+    durations = lasts - firsts
+    is_plausible = (lasts >= MIN_PLAUSIBLE_TIMESTAMP) & (firsts <= limit)
+    if not is_plausible.any():
+        is_plausible = durations >= MIN_IMPLAUSIBLE_DURATION_SECONDS
+    if len(firsts) == 1:
+        return np.full(len(timestamps), not is_plausible[0])
+    main = np.lexsort((durations, is_plausible))[-1]
+    distances = np.maximum(firsts - lasts[main], firsts[main] - lasts)
+    is_kept = distances <= MAX_DISTANCE_PER_DURATION * durations
+    if keeps_current:
+        is_kept |= lasts >= limit - MAX_RUN_GAP_SECONDS
+    runs = np.searchsorted(lasts, timestamps)
+    return np.asarray(~(is_kept & is_plausible)[runs])
+
+
+def describe_outliers(timestamps: NDArray[np.int64], reading_count: int | None = None) -> str:
+    """Return a phrase such as "2 readings with outlying dates (1970-01-01 to 2090-01-01)"."""
+    count = len(timestamps) if reading_count is None else reading_count
+    days = np.unique([timestamps.min() // DAY_SECONDS, timestamps.max() // DAY_SECONDS])
+    dates = " to ".join(map(str, days.astype("datetime64[D]")))
+    if count == 1:
+        return f"1 reading with an outlying date ({dates})"
+    return f"{count:,} readings with outlying dates ({dates})"
+
+
+def _split_runs(
+    ordered: NDArray[np.int64], limit: float
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return each run's first and last timestamp. A jump past `limit` also ends a run."""
+    gaps = np.diff(ordered)
+    (ends,) = (gaps > DAY_SECONDS).nonzero()
+    is_jump = (ordered[ends] <= limit) & (ordered[ends + 1] > limit)
+    ends = ends[is_jump | (gaps[ends] > MAX_RUN_GAP_SECONDS)]
+    return ordered[np.append(0, ends + 1)], ordered[np.append(ends, -1)]
