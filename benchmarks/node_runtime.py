@@ -20,8 +20,8 @@ import psutil
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import Reading
 from meshfl.faults.actions import NodeConditions
+from meshfl.launcher.fault_commands import ApplyConditions, encode_command
 from meshfl.node.config import read_node_list
-from meshfl.node.fault_commands import ApplyConditions, encode_command
 from meshfl.synthetic.generator import generate_fleet
 
 MESHFL = [sys.executable, "-m", "meshfl"]

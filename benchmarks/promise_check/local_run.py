@@ -18,7 +18,7 @@ from benchmarks.promise_check.availability import SETTLING_SECONDS
 from benchmarks.promise_check.check import check_record
 from benchmarks.promise_check.fault_log import log_event, prepare_node, read_events
 from benchmarks.promise_check.record import read_record
-from meshfl.node.fault_commands import BlockPeers, encode_command
+from meshfl.launcher.fault_commands import BlockPeers, encode_command
 
 NODE_NAMES = [f"node-{index}" for index in range(9)]
 # Two of nine disks may be old or empty at once within the fault model.

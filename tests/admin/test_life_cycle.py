@@ -12,9 +12,9 @@ from meshfl.admin.registry import open_operator_state
 from meshfl.client.node import NodeError
 from meshfl.client.schema import Reading
 from meshfl.errors import InputError
+from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.credentials import Credentials
-from meshfl.node.fault_commands import BlockPeers
 from meshfl.node.options import ExitCode
 from tests.support.commands import run_command
 from tests.support.running_fleet import get_metric

@@ -16,14 +16,14 @@ from meshfl.client.node import NodeError
 from meshfl.faults.actions import NodeConditions
 from meshfl.faults.links import LinkConditions
 from meshfl.launcher.disk_faults import corrupt_store
-from meshfl.node.config import read_config, read_provisioning, write_config
-from meshfl.node.fault_commands import (
+from meshfl.launcher.fault_commands import (
     ApplyConditions,
     BlockPeers,
     LosePower,
     StartDevices,
     StopDevices,
 )
+from meshfl.node.config import read_config, read_provisioning, write_config
 from meshfl.node.files import write_file
 from meshfl.node.options import ExitCode
 from meshfl.node.storage.data_directory import read_identity
@@ -194,6 +194,7 @@ def test_node_runs_another_workload_with_churn_and_a_capture(create_fleet, tmp_p
         from pathlib import Path
         from meshfl.readings.buffer import load_buffer
         from meshfl.learning.workload import ForecastWorkload
+        from meshfl.launcher.fault_control import install_faults
         from meshfl.node.process import NodeOptions, run_node
 
         config, fleet, capture = map(Path, sys.argv[1:])
@@ -203,8 +204,8 @@ def test_node_runs_another_workload_with_churn_and_a_capture(create_fleet, tmp_p
             options = {"train_fraction": 1, "step_seconds": 900, "time_zone": "UTC"}
             return ForecastWorkload(settings, load_buffer(fleet, devices, **options))
 
-        options = NodeOptions(config, capture_directory=capture, churn_per_hour=0.2)
-        sys.exit(run_node(options, create_workload))
+        options = NodeOptions(config, capture_directory=capture)
+        sys.exit(run_node(options, create_workload, lambda node: install_faults(node, 0.2)))
     """
     arguments = [fleet.get_entry(0).config, fleet.directory / "fleet", tmp_path]
     fleet.start_process(0, [sys.executable, "-c", script, *arguments])

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from meshfl.checker.verify import verify_histories
 from meshfl.client.node import NodeClient
+from meshfl.launcher.fault_commands import encode_command
 from meshfl.node.config import read_node_list
-from meshfl.node.fault_commands import encode_command
 from meshfl.synthetic.generator import generate_fleet
 from tests.support.commands import run_command
 from tests.support.running_fleet import wait_for_new_version

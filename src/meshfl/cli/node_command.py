@@ -4,6 +4,7 @@ import gc
 import logging
 import signal
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -49,7 +50,12 @@ def run_node(
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     from meshfl.node import process
 
-    options = process.NodeOptions(
-        config, data_directory, fleet, history, capture, churn, replay, fault_control
-    )
-    raise typer.Exit(process.run_node(options))
+    prepare_node = None
+    if churn or replay or fault_control:
+        from meshfl.launcher.fault_control import install_faults
+
+        prepare_node = partial(
+            install_faults, churn_per_hour=churn, replay_steps=replay, fault_control=fault_control
+        )
+    options = process.NodeOptions(config, data_directory, fleet, history, capture)
+    raise typer.Exit(process.run_node(options, prepare_node=prepare_node))

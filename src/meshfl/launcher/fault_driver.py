@@ -13,9 +13,9 @@ from meshfl.faults.injector import FaultInjector
 from meshfl.faults.observation import report_action
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher import disk_faults
+from meshfl.launcher import fault_commands as commands
 from meshfl.launcher.device_replacement import DeviceReplacer
 from meshfl.launcher.local_fleet import LocalFleet
-from meshfl.node import fault_commands as commands
 from meshfl.node.config import NodeEntry, read_config, read_provisioning
 from meshfl.readings.fleet import Fleet
 

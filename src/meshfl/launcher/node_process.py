@@ -14,8 +14,8 @@ from pathlib import Path
 
 import psutil
 
+from meshfl.launcher.fault_commands import FaultCommand, encode_command
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry
-from meshfl.node.fault_commands import FaultCommand, encode_command
 
 # In the node directory, and outside the data directory so that they outlast a replaced disk.
 HISTORY_FILE = "history.jsonl"

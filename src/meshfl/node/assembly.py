@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from meshfl.checker.capture import CaptureWriter
 from meshfl.errors import InputError, ProtocolError
-from meshfl.faults.replay import Replay
 from meshfl.host.host import Host
 from meshfl.node.changes import (
     CHANGE_KEY_PREFIX,
@@ -60,18 +59,14 @@ class Node:
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
         self.transport = Transport(config, self.credentials, self.changes, self)
         self.forecasting: Forecasting | None = None
-        replay = None
         if workload_factory:
             workload = workload_factory(config.settings, specs)
         else:
             self.forecasting = self._load_readings(options, specs)
             workload = self.forecasting.workload
-            replay = Replay(self.forecasting.buffer.reveal_steps, options.replay_steps)
         self.host = self._create_host(options, specs, workload)
         flush_functions = [recorder.flush for recorder in self._recorders]
-        self.driver = HostDriver(
-            self.host, self.state_writer, flush_functions, options.churn_per_hour, replay
-        )
+        self.driver = HostDriver(self.host, self.state_writer, flush_functions)
         if self.forecasting:
             self.driver.is_pacing = self.forecasting.workload.is_pacing
         self.host.start(self.driver.get_time())

@@ -2,13 +2,9 @@
 
 import asyncio
 import gc
-import secrets
 import time
 from collections.abc import Callable, Sequence
 
-from meshfl.faults.churn import Churn
-from meshfl.faults.clock import SkewedClock
-from meshfl.faults.replay import Replay
 from meshfl.host.host import SLICE_EVENT_COUNT, Host
 from meshfl.node.storage.store_writer import StoreWriter
 
@@ -21,29 +17,44 @@ IDLE_ITERATION_SECONDS = 0.0001
 MIN_IO_BUDGET_SECONDS = 0.02
 
 
+class DriverHooks:
+    """Lets the caller of `run_node` skew the host's clock and act after each slice.
+
+    This base class uses the monotonic clock and does nothing.
+    """
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    def get_delay_seconds(self, deadline: float) -> float:
+        """Return the real time until `get_time` reaches `deadline`."""
+        return deadline - time.monotonic()
+
+    def get_next_deadline(self) -> float | None:
+        """Return the time by which `finish_slice` must be called again."""
+        return None
+
+    def finish_slice(self, now: float) -> None:
+        """May change the host. Its frames and writes are taken afterwards."""
+
+
 class HostDriver:
     def __init__(
-        self,
-        host: Host,
-        writer: StoreWriter,
-        flush_functions: Sequence[Callable[[], None]],
-        churn_per_hour: float,
-        replay: Replay | None,
+        self, host: Host, writer: StoreWriter, flush_functions: Sequence[Callable[[], None]]
     ) -> None:
         """`flush_functions` write out the records of a slice before its frames are sent."""
         self.host = host
-        self.clock = SkewedClock()
-        self.churn = Churn(host, churn_per_hour, secrets.randbits(64), self.get_time())
+        self.hooks = DriverHooks()
         self.busy_seconds = 0.0
         # While this is true, slices are short, for the latency of forecasts.
         self.is_pacing: Callable[[], bool] = lambda: False
-        self._writer, self._flush_functions, self._replay = writer, flush_functions, replay
+        self._writer, self._flush_functions = writer, flush_functions
         self._wakeup = asyncio.Event()
         self._write_result: asyncio.Future[bool] | None = None
         self._epoch_number: int | None = None
 
     def get_time(self) -> float:
-        return self.clock.get_local_time(time.monotonic())
+        return self.hooks.get_time()
 
     def schedule_slice(self) -> None:
         """Call after any call that changed the host."""
@@ -72,12 +83,10 @@ class HostDriver:
             host.complete_write(self._write_result.result(), now)
             self._write_result = None
         host.advance(now, PACED_EVENT_COUNT if self.is_pacing() else SLICE_EVENT_COUNT)
-        self.churn.advance(now)
+        self.hooks.finish_slice(now)
         if host.newest_epoch.number != self._epoch_number:
             self._epoch_number = host.newest_epoch.number
             host.record_traffic()
-            if self._replay:
-                self._replay.advance(host.newest_epoch)
         for flush_records in self._flush_functions:
             flush_records()
         for peer, frame in host.take_frames():
@@ -87,12 +96,12 @@ class HostDriver:
             self._write_result.add_done_callback(lambda _: self.schedule_slice())
 
     async def _wait_for_work(self) -> None:
-        deadlines = {self.host.next_deadline, self.churn.next_deadline}
+        deadlines = {self.host.next_deadline, self.hooks.get_next_deadline()}
         deadline = min((value for value in deadlines if value is not None), default=None)
         timer = None
         if deadline is not None:
             # Timers have a resolution of 1 ms; a shorter delay would become a busy loop.
-            delay_seconds = max(self.clock.get_reference_time(deadline) - time.monotonic(), 0.001)
+            delay_seconds = max(self.hooks.get_delay_seconds(deadline), 0.001)
             timer = asyncio.get_running_loop().call_later(delay_seconds, self.schedule_slice)
         await self._wakeup.wait()
         if timer:

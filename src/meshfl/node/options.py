@@ -21,11 +21,6 @@ class NodeOptions:
     fleet_directory: Path | None = None
     history_path: Path | None = None
     capture_directory: Path | None = None
-    # These three switches let tests and benchmarks cause faults and drift on real processes. They
-    # are off because they disturb a fleet on purpose; see journal/runtime.md.
-    churn_per_hour: float = 0.0
-    replay_steps: int = 0
-    fault_control: bool = False
 
 
 class ExitCode(IntEnum):

@@ -6,6 +6,7 @@ import logging
 import signal
 import socket
 import sys
+from collections.abc import Callable
 from contextlib import closing
 
 import uvloop
@@ -14,7 +15,6 @@ from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.assembly import Node
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
-from meshfl.node.fault_control import FaultControl
 from meshfl.node.http.api import serve_api
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
@@ -36,10 +36,15 @@ EXIT_CODES = (
 logger = logging.getLogger(__name__)
 
 
-def run_node(options: NodeOptions, workload_factory: WorkloadFactory | None = None) -> ExitCode:
+def run_node(
+    options: NodeOptions,
+    workload_factory: WorkloadFactory | None = None,
+    prepare_node: Callable[[Node], None] | None = None,
+) -> ExitCode:
     """Run a node in this process's main thread until SIGTERM or SIGINT.
 
     With `workload_factory`, the node trains that workload, and offers no forecasts.
+    `prepare_node` runs in the event loop before the node connects to a peer or serves a request.
     """
     sys.setswitchinterval(GIL_SWITCH_SECONDS)
     gc.disable()
@@ -53,7 +58,11 @@ def run_node(options: NodeOptions, workload_factory: WorkloadFactory | None = No
             open_listener(parse_address(config.mesh_listen)) as mesh_socket,
             open_listener(parse_address(config.api_listen)) as api_socket,
         ):
-            uvloop.run(_serve(options, config, stores, mesh_socket, api_socket, workload_factory))
+            uvloop.run(
+                _serve(
+                    options, config, stores, mesh_socket, api_socket, workload_factory, prepare_node
+                )
+            )
     except (InputError, StorageError, RevokedError) as error:
         print(f"error: {error}", file=sys.stderr)
         return next(code for error_type, code in EXIT_CODES if isinstance(error, error_type))
@@ -85,11 +94,12 @@ async def _serve(
     mesh_socket: socket.socket,
     api_socket: socket.socket,
     workload_factory: WorkloadFactory | None,
+    prepare_node: Callable[[Node], None] | None,
 ) -> None:
     with closing(Node(options, config, stores, workload_factory)) as node:
         _install_signal_handlers(node)
-        if options.fault_control:
-            FaultControl(node, options.churn_per_hour).read_commands(sys.stdin.fileno())
+        if prepare_node:
+            prepare_node(node)
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
         gc.enable()

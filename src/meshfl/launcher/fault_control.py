@@ -1,4 +1,8 @@
-"""Applies the commands of --fault-control to a running node."""
+"""Applies --churn, --replay and the commands of --fault-control inside a node process.
+
+These switches let tests and benchmarks cause faults and drift on real processes. They are off by
+default because they disturb a fleet on purpose; see journal/runtime.md.
+"""
 
 import asyncio
 import logging
@@ -6,6 +10,7 @@ import os
 import secrets
 import select
 import signal
+import sys
 import threading
 import time
 from collections.abc import Iterable
@@ -15,10 +20,12 @@ from msgspec import MsgspecError, json
 
 from meshfl.errors import StorageError
 from meshfl.faults.actions import NodeConditions
+from meshfl.faults.churn import Churn
+from meshfl.faults.clock import SkewedClock
 from meshfl.faults.links import FaultyLinks
+from meshfl.faults.replay import Replay
 from meshfl.host.store import Store, WriteBatch
-from meshfl.node.assembly import Node
-from meshfl.node.fault_commands import (
+from meshfl.launcher.fault_commands import (
     ApplyConditions,
     BlockPeers,
     FaultCommand,
@@ -26,10 +33,49 @@ from meshfl.node.fault_commands import (
     StartDevices,
     StopDevices,
 )
+from meshfl.node.assembly import Node
+from meshfl.node.driver import DriverHooks
 
 READ_SIZE_BYTES = 1 << 16
 
 logger = logging.getLogger(__name__)
+
+
+def install_faults(
+    node: Node, churn_per_hour: float = 0.0, replay_steps: int = 0, fault_control: bool = False
+) -> None:
+    """Serves as `prepare_node` of `run_node`. With `fault_control`, follow standard input."""
+    node.driver.hooks = hooks = FaultHooks(node, churn_per_hour, replay_steps)
+    if fault_control:
+        FaultControl(node, hooks).read_commands(sys.stdin.fileno())
+
+
+class FaultHooks(DriverHooks):
+    def __init__(self, node: Node, churn_per_hour: float, replay_steps: int) -> None:
+        self._host, self._base_churn_per_hour = node.host, churn_per_hour
+        self._clock = SkewedClock()
+        self._churn = Churn(node.host, churn_per_hour, secrets.randbits(64), self.get_time())
+        self._replay = None
+        if node.forecasting:
+            self._replay = Replay(node.forecasting.buffer.reveal_steps, replay_steps)
+
+    def get_time(self) -> float:
+        return self._clock.get_local_time(time.monotonic())
+
+    def get_delay_seconds(self, deadline: float) -> float:
+        return self._clock.get_reference_time(deadline) - time.monotonic()
+
+    def get_next_deadline(self) -> float | None:
+        return self._churn.next_deadline
+
+    def finish_slice(self, now: float) -> None:
+        self._churn.advance(now)
+        if self._replay:
+            self._replay.advance(self._host.newest_epoch)
+
+    def apply_conditions(self, conditions: NodeConditions) -> None:
+        self._clock.set_skew(conditions, time.monotonic())
+        self._churn.set_rate(self._base_churn_per_hour + conditions.churn_per_hour, self.get_time())
 
 
 class FaultyStore:
@@ -54,8 +100,8 @@ class FaultyStore:
 
 
 class FaultControl:
-    def __init__(self, node: Node, base_churn_per_hour: float) -> None:
-        self._node, self._base_churn_per_hour = node, base_churn_per_hour
+    def __init__(self, node: Node, hooks: FaultHooks) -> None:
+        self._node, self._hooks = node, hooks
         self._partial_line = b""
         self._stores = []
         for writer in (node.state_writer, node.readings_writer):
@@ -114,6 +160,4 @@ class FaultControl:
         )
         for store in self._stores:
             store.conditions = conditions
-        driver.clock.set_skew(conditions, time.monotonic())
-        churn_per_hour = self._base_churn_per_hour + conditions.churn_per_hour
-        driver.churn.set_rate(churn_per_hour, driver.get_time())
+        self._hooks.apply_conditions(conditions)
