@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 import uvloop
-from msgspec import msgpack
+from msgspec import msgpack, to_builtins
 from msgspec.structs import replace
 
 from meshfl.admin.life_cycle import replace_device
@@ -164,6 +164,20 @@ def test_invalid_peers_cost_only_their_own_connection(create_fleet):
         await await_condition(lambda: first.transport.refusal_count == len(invalid_streams))
         assert list(first.peers) == ["node-1"]
         assert (first.frames, first.transport.link_failure_count) == ([], 0)
+
+    uvloop.run(run_scenario())
+
+
+def test_another_wire_format_is_named_whatever_else_its_greeting_holds(create_fleet, caplog):
+    fleet = create_fleet(4, 2)
+    greeting = to_builtins(Greeting(WIRE_FORMAT_VERSION + 1, "x", b"", 0), builtin_types=[bytes])
+    frame = encode_frame(FrameKind.GREETING, msgpack.encode(greeting | {"new_field": 1}))
+
+    async def run_scenario():
+        context = Credentials(fleet.get_directory(1)).dial_context
+        await exchange_bytes(Endpoint(fleet, 0).address, context, frame)
+        expected = f"node-1: it uses wire format {WIRE_FORMAT_VERSION + 1}, not"
+        await await_condition(lambda: expected in caplog.text)
 
     uvloop.run(run_scenario())
 

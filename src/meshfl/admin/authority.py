@@ -1,6 +1,5 @@
 """The fleet's certificate authority. Only the operator's commands import this module."""
 
-import ipaddress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 
@@ -8,15 +7,27 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
-from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from cryptography.x509.oid import NameOID
 
 from meshfl.errors import InputError
+from meshfl.node.addresses import parse_ip_address
 from meshfl.node.credentials import format_device_grant
 
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 DEFAULT_VALIDITY_DAYS = 5 * 365
 # A sensor without a battery-backed clock must be able to connect after a power loss.
 VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
+AUTHORITY_KEY_USAGE = x509.KeyUsage(
+    digital_signature=True,
+    content_commitment=False,
+    key_encipherment=False,
+    data_encipherment=False,
+    key_agreement=False,
+    key_cert_sign=True,
+    crl_sign=False,
+    encipher_only=False,
+    decipher_only=False,
+)
 
 
 @dataclass(frozen=True)
@@ -40,20 +51,21 @@ class Authority:
         host: str,
         validity_days: float = DEFAULT_VALIDITY_DAYS,
     ) -> bytes:
-        """Return a PEM certificate that lets a node speak for `devices` and serve as `host`."""
+        """Return a PEM certificate that lets a node speak for `devices` and serve as `host`.
+
+        It has only the extensions that strict verifiers require: each handshake sends it by radio.
+        """
         key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), public_key)
         alternative_names = [
             x509.UniformResourceIdentifier(format_device_grant(devices)),
-            *map(_build_host_name, dict.fromkeys([host, "localhost", "127.0.0.1"])),
+            *map(_build_host_name, dict.fromkeys([host, "localhost", "127.0.0.1", "::1"])),
         ]
-        usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         issuer_key_id = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
         return (
-            _start_certificate(node_name, key, validity_days, is_authority=False)
+            _start_certificate(node_name, key, validity_days)
             .issuer_name(self.certificate.subject)
             .serial_number(serial)
             .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
-            .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(issuer_key_id, critical=False)
             .sign(self.key, hashes.SHA256())
             .public_bytes(Encoding.PEM)
@@ -78,9 +90,12 @@ def create_authority(fleet_id: str) -> Authority:
     key = generate_key()
     name = f"meshfl authority {fleet_id}"[:64]
     certificate = (
-        _start_certificate(name, key.public_key(), AUTHORITY_VALIDITY_DAYS, is_authority=True)
+        _start_certificate(name, key.public_key(), AUTHORITY_VALIDITY_DAYS)
         .issuer_name(_build_subject(name))
         .serial_number(x509.random_serial_number())
+        .add_extension(x509.BasicConstraints(ca=True, path_length=None), critical=True)
+        .add_extension(AUTHORITY_KEY_USAGE, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )
     return Authority(key, certificate)
@@ -99,33 +114,17 @@ def _build_subject(common_name: str) -> x509.Name:
 
 
 def _build_host_name(host: str) -> x509.GeneralName:
-    try:
-        return x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)
+    ip_address = parse_ip_address(host)
+    return x509.DNSName(host) if ip_address is None else x509.IPAddress(ip_address)
 
 
 def _start_certificate(
-    common_name: str, key: ec.EllipticCurvePublicKey, validity_days: float, *, is_authority: bool
+    common_name: str, key: ec.EllipticCurvePublicKey, validity_days: float
 ) -> x509.CertificateBuilder:
-    usage = x509.KeyUsage(
-        digital_signature=True,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        key_cert_sign=is_authority,
-        crl_sign=False,
-        encipher_only=False,
-        decipher_only=False,
-    )
     return (
         x509.CertificateBuilder()
         .subject_name(_build_subject(common_name))
         .public_key(key)
         .not_valid_before(VALID_FROM)
         .not_valid_after(datetime.now(UTC) + timedelta(days=validity_days))
-        .add_extension(x509.BasicConstraints(is_authority, None), critical=True)
-        .add_extension(usage, critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )

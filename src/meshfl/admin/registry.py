@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import Raw, Struct, msgpack, toml
+from msgspec.structs import replace
 
 from meshfl.admin.authority import (
     DEFAULT_VALIDITY_DAYS,
@@ -18,6 +19,7 @@ from meshfl.admin.authority import (
 )
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
+from meshfl.node.agreed_settings import select_fixed_settings
 from meshfl.node.changes import ChangeLog
 from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, decode_file
 from meshfl.node.files import (
@@ -84,6 +86,8 @@ class OperatorState:
         self, directory: Path, record: NodeRecord, provisioning: Provisioning
     ) -> None:
         """Write a node's configuration and a new, certified key. The caller syncs them."""
+        fixed_settings = select_fixed_settings(record.config.settings)
+        provisioning = replace(provisioning, fixed_settings=fixed_settings)
         key = generate_key()
         record.public_key = encode_public_key(key)
         directory.mkdir(exist_ok=True)

@@ -2,11 +2,18 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from ipaddress import IPv6Address
 from pathlib import Path
 from typing import NamedTuple
 
 from meshfl.errors import InputError
-from meshfl.node.addresses import LOOPBACK_HOST, Address, allocate_ports, parse_address
+from meshfl.node.addresses import (
+    LOOPBACK_HOST,
+    Address,
+    allocate_ports,
+    parse_address,
+    parse_ip_address,
+)
 
 
 class Site(NamedTuple):
@@ -32,6 +39,17 @@ def parse_hosts(text: str) -> list[str]:
     return text.replace(",", " ").split()
 
 
+def _parse_mesh_address(text: str) -> Address:
+    address = parse_address(text)
+    ip_address = parse_ip_address(address.host)
+    if isinstance(ip_address, IPv6Address) and ip_address.is_link_local and not ip_address.scope_id:
+        raise InputError(
+            f"the link-local address {text} needs the name of the interface through which its "
+            f"neighbors reach it, as in [{address.host}%wpan0]:{address.port}"
+        )
+    return address
+
+
 def plan_sites(
     node_count: int | None,
     hosts: Sequence[str] | None,
@@ -40,7 +58,7 @@ def plan_sites(
 ) -> list[Site]:
     """Choose addresses. The nodes of one host share a failure domain and differ in API port."""
     if hosts and node_count is None:
-        addresses = [parse_address(host) for host in hosts]
+        addresses = [_parse_mesh_address(host) for host in hosts]
         domain_keys: Sequence[object] = [address.host for address in addresses]
     elif hosts is None and node_count is not None and node_count > 0:
         addresses = [Address(LOOPBACK_HOST, port) for port in allocate_ports(node_count)]

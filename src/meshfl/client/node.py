@@ -65,6 +65,19 @@ def load_tls_context(ca_file: Path | None) -> ssl.SSLContext:
         raise InputError(f"cannot load the CA certificate {ca_file}: {error}") from error
 
 
+class TlsConnection(HTTPSConnection):
+    """Verifies a link-local address without its zone, which no certificate can hold."""
+
+    def __init__(self, address: str, timeout_seconds: float, context: ssl.SSLContext) -> None:
+        super().__init__(address, timeout=timeout_seconds, context=context)
+        self._tls_context = context
+
+    def connect(self) -> None:
+        HTTPConnection.connect(self)
+        host = self.host.partition("%")[0]
+        self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=host)
+
+
 def build_device_path(device_id: str) -> str:
     return f"/v1/devices/{quote(device_id, safe='')}"
 
@@ -161,10 +174,11 @@ class NodeClient:
         raise NodeError(self.url, f"{cause} (HTTP {response.status})", response.status)
 
     def _create_connection(self) -> HTTPConnection:
-        address, timeout = self._parts.netloc, self.timeout_seconds
+        # RFC 6874 spells the % before the zone of a link-local address as %25.
+        address, timeout = self._parts.netloc.replace("%25", "%"), self.timeout_seconds
         if self._tls_context is None:
             return HTTPConnection(address, timeout=timeout)
-        return HTTPSConnection(address, timeout=timeout, context=self._tls_context)
+        return TlsConnection(address, timeout, self._tls_context)
 
     def _get_json(self, path: str, body_type: type[Body]) -> Body:
         try:

@@ -6,6 +6,8 @@ import secrets
 import socket
 import tempfile
 from collections.abc import Container
+from contextlib import ExitStack
+from ipaddress import IPv4Address, IPv6Address, ip_address
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -15,6 +17,9 @@ from meshfl.errors import InputError
 from meshfl.node.files import PRIVATE_FILE_MODE
 
 LOOPBACK_HOST = "127.0.0.1"
+ANY_IPV4_HOST = "0.0.0.0"
+# All IPv6 and IPv4 addresses of the machine.
+ANY_HOST = "::"
 LISTEN_BACKLOG = 1024
 # Below the ephemeral ranges of Linux (from 32768) and macOS (from 49152).
 DEFAULT_PORTS = range(12000, 32000)
@@ -36,10 +41,19 @@ class Address(NamedTuple):
         return is_loopback(self.host)
 
     def get_listen_address(self) -> "Address":
-        """Return the address to bind. A host's public name need not resolve to an interface."""
+        """Return the address to bind. A host name may resolve to either IP version, or to a NAT."""
         if self.is_loopback:
             return self
-        return Address("::" if self.is_ipv6 else "0.0.0.0", self.port)
+        is_ipv4 = isinstance(parse_ip_address(self.host), IPv4Address)
+        return Address(ANY_IPV4_HOST if is_ipv4 else ANY_HOST, self.port)
+
+
+def parse_ip_address(host: str) -> IPv4Address | IPv6Address | None:
+    """Return None for a host name."""
+    try:
+        return ip_address(host)
+    except ValueError:
+        return None
 
 
 def parse_address(text: str) -> Address:
@@ -52,10 +66,24 @@ def parse_address(text: str) -> Address:
     raise InputError(f"invalid address {text!r}; use HOST:PORT with a port from 1 to 65535")
 
 
-def open_listener(address: Address) -> socket.socket:
-    family = socket.AF_INET6 if address.is_ipv6 else socket.AF_INET
+def open_listener(address: Address, kind: socket.SocketKind = socket.SOCK_STREAM) -> socket.socket:
+    host = address.host
+    if host == ANY_HOST and not socket.has_dualstack_ipv6():
+        host = ANY_IPV4_HOST
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        return socket.create_server(tuple(address), family=family, backlog=LISTEN_BACKLOG)
+        with ExitStack() as cleanup:
+            listener = cleanup.enter_context(socket.socket(family, kind))
+            if host == ANY_HOST:
+                listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, False)
+            # On UDP, this option would let two processes share the port.
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, kind == socket.SOCK_STREAM)
+            # getaddrinfo turns the zone of a link-local address into an interface index.
+            listener.bind(socket.getaddrinfo(host, address.port, family, kind)[0][4])
+            if kind == socket.SOCK_STREAM:
+                listener.listen(LISTEN_BACKLOG)
+            cleanup.pop_all()
+            return listener
     except OSError as error:
         raise InputError(
             f"cannot listen on {address}: {error.strerror}; "

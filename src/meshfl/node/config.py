@@ -3,7 +3,7 @@
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -59,6 +59,8 @@ class Provisioning(Struct, frozen=True, kw_only=True):
     specs: list[DeviceSpec]
     # Signed changes that were issued before the node was provisioned.
     changes: list[bytes] = []
+    # The values of agreed_settings.FIXED_SETTINGS; empty in a directory of release 0.1.
+    fixed_settings: dict[str, Any] = {}
 
 
 class NodeEntry(Struct, frozen=True):

@@ -13,6 +13,7 @@ import uvloop
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.node.addresses import open_listener, parse_address
+from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
 from meshfl.node.http.api import serve_api
@@ -58,6 +59,7 @@ def run_node(
             open_listener(parse_address(config.mesh_listen)) as mesh_socket,
             open_listener(parse_address(config.api_listen)) as api_socket,
         ):
+            check_fixed_settings(options.config_path, config.settings, stores.state)
             uvloop.run(
                 _serve(
                     options, config, stores, mesh_socket, api_socket, workload_factory, prepare_node

@@ -21,15 +21,17 @@ import ssl
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Annotated, Protocol
+from typing import Annotated, Any, Protocol
 
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.node.addresses import parse_address
+from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.changes import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.protocol.frames import WIRE_FORMAT_VERSION
 
@@ -50,11 +52,13 @@ MAX_LOGGED_REFUSALS = 100
 logger = logging.getLogger(__name__)
 
 
-class Greeting(Struct, frozen=True, forbid_unknown_fields=True):
+class Greeting(Struct, frozen=True, omit_defaults=True):
     wire_format_version: int
     fleet_id: Annotated[str, Meta(max_length=256)]
     connection_id: Annotated[bytes, Meta(max_length=16)]
     change_count: Annotated[int, Meta(ge=0)]
+    # Only the dialer sends them, so that a dialer of any release can read the acceptor's version.
+    settings: dict[str, Any] = {}
 
 
 class LinkListener(Protocol):
@@ -221,6 +225,7 @@ class Transport:
             self._config.settings.fleet_id,
             connection.connection_id,
             len(self._changes.signed_changes),
+            select_shared_settings(self._config.settings) if connection.dialed_name else {},
         )
         connection.send_frame(FrameKind.GREETING, msgpack.encode(greeting))
 
@@ -229,12 +234,8 @@ class Transport:
             greeting = msgpack.decode(payload, type=Greeting)
         except (MsgspecError, UnicodeDecodeError):
             raise ProtocolError("malformed greeting") from None
-        if greeting.wire_format_version != WIRE_FORMAT_VERSION:
-            raise ProtocolError(
-                f"it uses wire format {greeting.wire_format_version}, not {WIRE_FORMAT_VERSION}"
-            )
-        if greeting.fleet_id != self._config.settings.fleet_id:
-            raise ProtocolError(f"it belongs to the fleet generation {greeting.fleet_id!r}")
+        peer_settings = greeting.settings | {"fleet_id": greeting.fleet_id}
+        check_compatibility(self._config.settings, greeting.wire_format_version, peer_settings)
         return greeting
 
     def _attach_connection(self, link: Link, connection: Connection, greeting: Greeting) -> None:
