@@ -2,12 +2,14 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import shortest_path
+from scipy.sparse.csgraph import connected_components, shortest_path
 from scipy.spatial import KDTree
 
 from meshfl.admin.placement import plan_placement
 from meshfl.errors import InputError
+from meshfl.protocol.settings import DeviceSpec
 
 
 def build_topology(device_count, *, has_positions=True):
@@ -75,3 +77,27 @@ def test_disconnected_mesh_is_centered_on_its_largest_component(links, center):
 def test_node_count_must_fit_the_fleet(node_count):
     with pytest.raises(InputError, match="between 1 and 30 nodes"):
         plan_placement(build_topology(30), range(node_count))
+
+
+def test_uplinks_are_acyclic_and_the_first_ones_form_a_shallow_balanced_tree():
+    placement = plan_placement(build_topology(3_000), range(4))
+    specs = [spec for node in range(4) for spec in placement.build_specs(node)]
+    assert [spec.election_rank for spec in specs if not spec.uplinks] == [0]
+    assert all(set(spec.uplinks) <= set(spec.neighbors) for spec in specs)
+
+    def build_graph(get_targets):
+        pairs = np.array([(target, spec.index) for spec in specs for target in get_targets(spec)])
+        return csr_array((np.ones(len(pairs)), pairs.T.astype(np.int32)), shape=(3_000, 3_000))
+
+    uplink_graph = build_graph(lambda spec: spec.uplinks)
+    assert connected_components(uplink_graph, connection="strong")[0] == 3_000
+    center = placement.election_ranks.argmin()
+    hops = shortest_path(build_graph(lambda spec: spec.neighbors), indices=center)
+    depths = shortest_path(build_graph(lambda spec: spec.uplinks[:1]), indices=center)
+    assert depths.max() <= 1.3 * hops.max()
+    assert np.percentile(np.bincount([s.uplinks[0] for s in specs if s.uplinks]), 99.9) <= 6
+
+
+def test_a_spec_without_uplinks_decodes():
+    spec = msgpack.decode(msgpack.encode([3, "d3", [1, 2], 7]), type=DeviceSpec)
+    assert spec == DeviceSpec(3, "d3", (1, 2), 7, uplinks=None)

@@ -1,4 +1,4 @@
-"""Provisioning plan from a topology: device indexes, each node's region and election ranks."""
+"""Provisioning plan from a topology: indexes, each node's region, election ranks and uplinks."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -8,6 +8,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.admin.uplinks import NO_UPLINK, plan_uplinks
 from meshfl.errors import InputError
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
@@ -48,14 +49,19 @@ class Placement:
     # The neighbors of index i are neighbor_indexes[neighbor_offsets[i] : neighbor_offsets[i + 1]].
     neighbor_offsets: Integers
     neighbor_indexes: Integers
+    # One row per device; see plan_uplinks.
+    uplinks: Integers
 
     def get_neighbors(self, index: int) -> tuple[int, ...]:
         return tuple(self._get_link_targets(range(index, index + 1)).tolist())
 
     def build_specs(self, node: int) -> list[DeviceSpec]:
+        indexes = self.node_ranges[node]
+        ranks, rows = self.election_ranks[indexes].tolist(), self.uplinks[indexes]
+        counts = (rows != NO_UPLINK).sum(axis=1).tolist()
         return [
-            DeviceSpec(i, self.device_ids[i], self.get_neighbors(i), int(self.election_ranks[i]))
-            for i in self.node_ranges[node]
+            DeviceSpec(i, self.device_ids[i], self.get_neighbors(i), rank, tuple(row[:count]))
+            for i, rank, row, count in zip(indexes, ranks, rows.tolist(), counts, strict=True)
         ]
 
     def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
@@ -103,15 +109,18 @@ def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement
     region_nodes = rows if node_count == device_count else np.arange(node_count)
     regions = [range(start, stop) for start, stop in pairwise(boundaries)]
     device_nodes = np.repeat(region_nodes, np.diff(boundaries))
+    election_ranks = _rank_candidates(graph, np.take(failure_domains, device_nodes))
+    center = int(election_ranks.argmin())
     return Placement(
         rows=rows,
         device_ids=[device_ids[row] for row in rows.tolist()],
         device_nodes=device_nodes,
         node_ranges=[regions[region] for region in np.argsort(region_nodes)],
         failure_domains=tuple(failure_domains),
-        election_ranks=_rank_candidates(graph, np.take(failure_domains, device_nodes)),
+        election_ranks=election_ranks,
         neighbor_offsets=graph.indptr,
         neighbor_indexes=graph.indices,
+        uplinks=plan_uplinks(graph.indptr, graph.indices, center, device_nodes),
     )
 
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from msgspec import Meta, MsgspecError, Struct, msgpack
+from msgspec.structs import replace
 
 from meshfl.errors import ProtocolError
 from meshfl.node.credentials import NodeCertificate
@@ -160,7 +161,5 @@ class ChangeLog:
         for index, spec in specs.items():
             if index in added_neighbors or not revoked.isdisjoint(spec.neighbors):
                 neighbors = {*spec.neighbors, *added_neighbors.get(index, ())} - revoked
-                specs[index] = DeviceSpec(
-                    index, spec.device_id, tuple(sorted(neighbors)), spec.election_rank
-                )
+                specs[index] = replace(spec, neighbors=tuple(sorted(neighbors)))
         return [spec for index, spec in specs.items() if index not in revoked]

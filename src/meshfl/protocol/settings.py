@@ -45,3 +45,6 @@ class DeviceSpec(Struct, frozen=True, array_like=True):
     # Devices stand for election in ascending rank. Low ranks are central and spread over
     # failure domains. The rank affects speed only: any device can become the proposer.
     election_rank: int
+    # The neighbors to prefer as parent, best first. They lead to the device of rank 0 without a
+    # cycle, and affect speed only. None stands for the neighbors with a lower index.
+    uplinks: tuple[int, ...] | None = None
