@@ -9,7 +9,7 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.readings.series import MAX_TIMESTAMP
-from meshfl.readings.tables import TableFile
+from meshfl.readings.tables import FORMULA_TEXT, TableFile
 
 NULL_WORDS = ("", "null", "na", "n/a", "#n/a", "nan", "none", "-", "--", "?", "\\n")
 # Stands for an empty timestamp cell.
@@ -19,8 +19,11 @@ _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 
 
 def parse_text(column: pa.Array) -> pa.Array:
-    """Return cells as text without padding; a null becomes the empty string."""
-    return compute.utf8_trim_whitespace(column.cast(pa.string())).fill_null("")
+    """Return cells as text without padding or formula quotes; a null becomes the empty string."""
+    text = compute.utf8_trim_whitespace(column.cast(pa.string())).fill_null("")
+    if compute.starts_with(text, "=").true_count:
+        return compute.replace_substring_regex(text, FORMULA_TEXT.pattern, r"\1")
+    return text
 
 
 def encode_text(column: pa.Array) -> tuple[list[str], NDArray[np.int32]]:

@@ -1,6 +1,7 @@
 """Reads CSV and Parquet files in chunks of bounded size. Importing this module loads PyArrow."""
 
 import csv
+import io
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -22,12 +23,19 @@ MAX_SEARCHED_LINES = 1_000_000
 CSV_BLOCK_BYTES = 2 << 20
 MAX_LINE_BYTES = 16 << 20
 PARQUET_BATCH_ROWS = 1 << 17
+PARQUET_SUFFIXES = (".parquet", ".pq")
+# Exports write ="007" so that a spreadsheet keeps the cell as text.
+FORMULA_TEXT = re.compile('^="(.*)"$')
 
 # Otherwise each read_csv call starts a signal thread, which costs more than a small block.
 pa.enable_signal_handlers(False)
 
 # Receives the cells of a line and of the next line that is not blank.
 HeaderPredicate = Callable[[list[str], list[str]], bool]
+
+
+class MissingHeaderError(InputError):
+    """No line at the start of a CSV file is the expected header."""
 
 
 def normalize_name(name: str) -> str:
@@ -40,6 +48,8 @@ class TableFile:
     """A table on disk. Columns are addressed by index; CSV cells are read as text."""
 
     path: Path
+    # Names the table in errors. It differs from `path` for an extracted sheet or archive member.
+    display_name: str
     names: list[str]
     # None for Parquet.
     delimiter: str | None = None
@@ -49,18 +59,22 @@ class TableFile:
     end_offset: int = 0
     # The Parquet footer, parsed once.
     metadata: Any = None
+    # Whether a CSV row may omit its last cells, which are then empty.
+    allows_short_rows: bool = False
 
     def find_column(self, name: str) -> int | None:
         key = normalize_name(name)
         matches = [i for i, other in enumerate(self.names) if normalize_name(other) == key]
         if len(matches) > 1:
-            raise InputError(f"{self.path}: {len(matches)} columns are named {name!r}; rename one")
+            raise InputError(
+                f"{self.display_name}: {len(matches)} columns are named {name!r}; rename one"
+            )
         return matches[0] if matches else None
 
     def require_column(self, name: str) -> int:
         index = self.find_column(name)
         if index is None:
-            raise InputError(f"{self.path}: no column {name!r} among {self.names[:12]}")
+            raise InputError(f"{self.display_name}: no column {name!r} among {self.names[:12]}")
         return index
 
     def read_chunks(self, columns: Sequence[int]) -> Iterator[list[pa.Array]]:
@@ -100,7 +114,7 @@ class TableFile:
                         for name in names
                     ]
         except (pa.ArrowException, OSError) as error:
-            raise InputError(f"{self.path}: unreadable Parquet data: {error}") from None
+            raise InputError(f"{self.display_name}: unreadable Parquet data: {error}") from None
 
     def read_blocks(self, offset: int) -> Iterator[bytes]:
         """Yield whole CSV lines from byte `offset`. An unterminated last line is its own block."""
@@ -112,64 +126,92 @@ class TableFile:
                 length = (data.rfind(b"\n") + 1) or (data.rfind(b"\r") + 1)
                 remainder = data[length:]
                 if len(remainder) > MAX_LINE_BYTES:
-                    raise InputError(f"{self.path}: a line exceeds {MAX_LINE_BYTES} bytes")
+                    raise InputError(f"{self.display_name}: a line exceeds {MAX_LINE_BYTES} bytes")
                 if length:
                     yield data[:length]
             if remainder:
                 yield remainder
 
     def parse_block(self, block: bytes, columns: Sequence[int]) -> list[pa.Array]:
-        names = [str(index) for index in columns]
         try:
-            table = arrow_csv.read_csv(
-                pa.BufferReader(block or b"\n"),
-                arrow_csv.ReadOptions(
-                    column_names=[str(index) for index in range(len(self.names))],
-                    use_threads=False,
-                    block_size=len(block) + 2,
-                ),
-                arrow_csv.ParseOptions(
-                    delimiter=self.delimiter, invalid_row_handler=_handle_invalid_row
-                ),
-                arrow_csv.ConvertOptions(
-                    include_columns=names, column_types=dict.fromkeys(names, pa.string())
-                ),
-            )
-        except pa.ArrowInvalid as error:
+            try:
+                return self._parse_rows(block, columns)
+            except pa.ArrowInvalid:
+                return self._parse_rows(self._fit_row_lengths(block), columns)
+        except UnicodeDecodeError:
+            raise _build_encoding_error(self.display_name) from None
+        except (pa.ArrowInvalid, csv.Error) as error:
             raise ContentError(
-                str(self.path),
+                self.display_name,
                 f"a row ({error})",
-                "is malformed; every row needs the header's columns, in UTF-8",
+                "is malformed; every row needs the header's columns",
             ) from None
+
+    def _parse_rows(self, block: bytes, columns: Sequence[int]) -> list[pa.Array]:
+        names = [str(index) for index in columns]
+        table = arrow_csv.read_csv(
+            pa.BufferReader(block or b"\n"),
+            arrow_csv.ReadOptions(
+                column_names=[str(index) for index in range(len(self.names))],
+                use_threads=False,
+                block_size=len(block) + 2,
+            ),
+            arrow_csv.ParseOptions(
+                delimiter=self.delimiter, invalid_row_handler=_handle_invalid_row
+            ),
+            arrow_csv.ConvertOptions(
+                include_columns=names, column_types=dict.fromkeys(names, pa.string())
+            ),
+        )
         return [column.combine_chunks() for column in table.columns]
+
+    def _fit_row_lengths(self, block: bytes) -> bytes:
+        """Add or remove empty cells at the end of each row, to match the header's length."""
+        assert self.delimiter is not None
+        column_count = len(self.names)
+        named_count = max((index + 1 for index, name in enumerate(self.names) if name), default=0)
+        min_length = 1 if self.allows_short_rows else named_count
+        output = io.StringIO()
+        writer = csv.writer(output, delimiter=self.delimiter)
+        lines = io.StringIO(block.decode(), newline="")
+        for cells in csv.reader(lines, delimiter=self.delimiter, strict=True):
+            if len(cells) >= min_length and not "".join(cells[column_count:]).strip():
+                cells = cells[:column_count] + [""] * (column_count - len(cells))
+            writer.writerow(cells)
+        return output.getvalue().encode()
 
     def build_value_error(self, value: object, problem: str) -> InputError:
         """Return an error that names the first line that has `value` as a cell."""
-        location = str(self.path)
+        location = self.display_name
         if self.delimiter is not None and value:
             with self.path.open(encoding="utf-8", errors="replace") as file:
                 for number, line in enumerate(islice(file, MAX_SEARCHED_LINES), 1):
-                    if str(value) in line and value in _split_line(line, self.delimiter):
+                    if str(value) in line and value in split_line(line, self.delimiter):
                         location += f", line {number}"
                         break
         return ContentError(location, repr(str(value)[:80]), problem)
 
 
-def open_table(path: Path, is_header: HeaderPredicate, expected: str) -> TableFile:
+def open_table(
+    path: Path, is_header: HeaderPredicate, expected: str, display_name: str | None = None
+) -> TableFile:
     """Open `path`, skipping title lines. `expected` describes the header in the error message."""
+    name = display_name or str(path)
     if not path.is_file():
-        raise InputError(f"{path} does not exist or is not a file")
+        raise InputError(f"{name} does not exist or is not a file")
     try:
-        if path.suffix.lower() in (".parquet", ".pq"):
+        if path.suffix.lower() in PARQUET_SUFFIXES:
             with parquet.ParquetFile(path) as file:
-                return TableFile(path, file.schema_arrow.names, metadata=file.metadata)
-        table = _find_csv_header(path, is_header)
+                return TableFile(path, name, file.schema_arrow.names, metadata=file.metadata)
+        table = _find_csv_header(path, name, is_header)
     except UnicodeDecodeError:
-        raise InputError(f"{path} is not UTF-8 text; save it as CSV in UTF-8") from None
+        raise _build_encoding_error(name) from None
     except (pa.ArrowException, csv.Error) as error:
-        raise InputError(f"{path} is not a readable table: {error}") from None
+        raise InputError(f"{name} is not a readable table: {error}") from None
     if table is None:
-        raise InputError(f"{path}: the first {MAX_HEADER_LINE} lines have no header {expected}")
+        raise MissingHeaderError(
+            f"{name}: the first {MAX_HEADER_LINE} lines have no header {expected}"
+        )
     return table
 
 
@@ -197,11 +239,15 @@ def write_csv(path: Path, columns: dict[str, Any]) -> None:
             arrow_csv.write_csv(table, file, _build_write_options("needed"))
 
 
+def _build_encoding_error(name: str) -> InputError:
+    return InputError(f"{name} is not UTF-8 text; save it as CSV in UTF-8")
+
+
 def _build_write_options(quoting_style: str) -> arrow_csv.WriteOptions:
     return arrow_csv.WriteOptions(include_header=False, quoting_style=quoting_style)
 
 
-def _find_csv_header(path: Path, is_header: HeaderPredicate) -> TableFile | None:
+def _find_csv_header(path: Path, name: str, is_header: HeaderPredicate) -> TableFile | None:
     previous, previous_end, offset = "", 0, 0
     with path.open(encoding="utf-8", newline="") as file:
         lines = iter(lambda: file.readline(MAX_LINE_BYTES), None)
@@ -210,16 +256,18 @@ def _find_csv_header(path: Path, is_header: HeaderPredicate) -> TableFile | None
             if line and _is_blank(line):
                 continue
             for delimiter in sorted(DELIMITERS, key=previous.count, reverse=True):
-                cells = _split_line(previous, delimiter)
-                if cells and is_header(cells, _split_line(line, delimiter)):
-                    return TableFile(path, cells, delimiter, previous_end, path.stat().st_size)
+                cells = split_line(previous, delimiter)
+                if cells and is_header(cells, split_line(line, delimiter)):
+                    return TableFile(
+                        path, name, cells, delimiter, previous_end, path.stat().st_size
+                    )
             previous, previous_end = line.removeprefix("\ufeff"), offset
     return None
 
 
-def _split_line(line: str, delimiter: str) -> list[str]:
+def split_line(line: str, delimiter: str) -> list[str]:
     cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-    return [cell.strip() for cell in cells]
+    return [FORMULA_TEXT.sub(r"\1", cell.strip()) for cell in cells]
 
 
 def _is_blank(line: str) -> bool:
