@@ -211,3 +211,11 @@ def test_command_exit_codes(tmp_path, entries, exit_code, expected_text):
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == exit_code
     assert expected_text in result.stdout
+
+
+def test_identifier_that_was_enrolled_again_counts_once_as_a_witness():
+    successor = change_events(build_boot(5, -1), events.Provision, device_ids=("d1",))
+    for entries in (build_history() + successor, successor + build_history()):
+        assert verify_entries(entries, assume_complete=True).passed
+    one_identifier = change_events(build_history(), events.Provision, device_ids=("d1",))
+    assert get_rules(verify_entries(one_identifier, assume_complete=True)) == {"too_few_witnesses"}

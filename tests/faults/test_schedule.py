@@ -84,3 +84,9 @@ def test_random_schedules_stay_within_the_fault_model(node_count):
         share = (1 if isinstance(outage, RollingRestart) else len(outage.targets)) / node_count
         assert share * (1 if outage.disk == "old" else 0.5) < 0.25
         assert outage.after_recovery
+
+
+def test_upper_case_suffix_and_byte_order_mark_are_accepted(tmp_path):
+    path = tmp_path / "FAULTS.JSON"
+    path.write_text("{}", "utf-8-sig")
+    assert load_schedule(path).faults == ()

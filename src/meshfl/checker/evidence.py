@@ -47,7 +47,8 @@ class Evidence:
     def __init__(self, assume_complete: bool) -> None:
         self.assume_complete = assume_complete
         self.node_devices: dict[str, BitMap] = defaultdict(BitMap)
-        self.device_indexes: dict[str, int] = {}
+        # An identifier that was revoked and enrolled again has several indexes.
+        self.device_indexes: dict[str, tuple[int, ...]] = {}
         self.start_epochs: set[int] = {0}
         self.gaps: list[Gap] = []
         self.proposals: EventIndex[Propose] = EventIndex()

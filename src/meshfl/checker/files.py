@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from fnmatch import fnmatchcase
 from io import BytesIO
 from itertools import zip_longest
 from pathlib import Path
@@ -25,7 +26,11 @@ def find_files(paths: Iterable[Path | str], *patterns: str) -> list[Path]:
     for path in map(Path, paths):
         if not path.exists():
             raise InputError(f"{path} does not exist; pass an existing file or directory")
-        matches = (file for pattern in patterns for file in path.rglob(pattern))
+        matches = (
+            file
+            for file in path.rglob("*")
+            if any(fnmatchcase(file.name.lower(), pattern) for pattern in patterns)
+        )
         for file in sorted(matches) if path.is_dir() else [path]:
             if file.is_file():
                 files.setdefault(file.resolve(), file)

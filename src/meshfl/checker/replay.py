@@ -88,7 +88,10 @@ class NodeReplay:
         self._confirmed.clear()
 
     def _apply_provision(self, entry: Entry, event: history.Provision) -> None:
-        self._evidence.device_indexes.update(zip(event.device_ids, entry.devices, strict=False))
+        device_indexes = self._evidence.device_indexes
+        for device_id, index in zip(event.device_ids, entry.devices, strict=False):
+            if index not in (indexes := device_indexes.get(device_id, ())):
+                device_indexes[device_id] = (*indexes, index)
 
     def _apply_start(self, entry: Entry, event: history.Start) -> None:
         devices = BitMap(entry.devices)

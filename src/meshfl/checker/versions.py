@@ -1,6 +1,7 @@
 """Rules on model versions: a single chain per cluster, and three witnesses per saved version."""
 
 from collections import defaultdict
+from itertools import chain
 
 from pyroaring import BitMap
 
@@ -87,8 +88,8 @@ def check_witnesses(evidence: Evidence, log: EpochLog, findings: Findings) -> No
     for commit, devices in evidence.commits.devices.items():
         memberships[commit.cluster_id].append((commit.epoch, devices))
     for save in evidence.saves.devices:
-        indexes = [evidence.device_indexes.get(device_id) for device_id in set(save.witnesses)]
-        named = BitMap(index for index in indexes if index is not None)
+        indexes = [evidence.device_indexes.get(device_id, ()) for device_id in set(save.witnesses)]
+        named = BitMap(chain.from_iterable(indexes))
         # Witnesses store the candidate under the epoch that precedes the version.
         proven = BitMap(
             device
@@ -98,16 +99,23 @@ def check_witnesses(evidence: Evidence, log: EpochLog, findings: Findings) -> No
                 for epoch, members in reversed(memberships[save.cluster_id])
             )
         )
-        if len(proven) >= REQUIRED_WITNESS_COUNT:
+        proven_count = count_witnesses(indexes, proven)
+        if proven_count >= REQUIRED_WITNESS_COUNT:
             continue
-        possible_count = len(proven | evidence.find_unrecorded_devices(named, save.version))
+        possible = proven | evidence.find_unrecorded_devices(named, save.version)
+        possible_count = count_witnesses(indexes, possible)
         if not evidence.assume_complete:
-            possible_count += indexes.count(None)
+            possible_count += indexes.count(())
         if possible_count >= REQUIRED_WITNESS_COUNT:
             findings.unverified_counts["witness sets"] += 1
             continue
         message = (
-            f"{save.cluster_id} version {save.version} was reported saved with {len(proven)} "
+            f"{save.cluster_id} version {save.version} was reported saved with {proven_count} "
             f"members holding it durably, expected at least {REQUIRED_WITNESS_COUNT}"
         )
         findings.add_violation("P1", "too_few_witnesses", message, evidence.saves.get_entry(save))
+
+
+def count_witnesses(witness_indexes: list[tuple[int, ...]], devices: BitMap) -> int:
+    """Count each identifier once, if any of its indexes is in `devices`."""
+    return sum(any(index in devices for index in indexes) for indexes in witness_indexes)

@@ -93,7 +93,7 @@ def filter_versions(
 def plan_paths(versions: list[SavedVersion], output_path: Path) -> dict[Path, SavedVersion]:
     if not versions:
         raise InputError("no version is saved here yet; wait for the first round to finish")
-    if output_path.suffix != MODEL_SUFFIX:
+    if output_path.suffix.lower() != MODEL_SUFFIX:
         return {
             output_path / f"{quote(saved.cluster_id, '')}-v{saved.version}{MODEL_SUFFIX}": saved
             for saved in versions

@@ -150,7 +150,7 @@ def encode_results(
 
 
 def is_results_archive(path: Path) -> bool:
-    return path.suffix == RESULTS_SUFFIX
+    return path.suffix.lower() == RESULTS_SUFFIX
 
 
 def read_results(path: Path) -> NodeResults:

@@ -172,9 +172,9 @@ def get_target_groups(fault: Fault) -> tuple[Targets, ...]:
 
 def load_schedule(path: Path) -> FaultSchedule:
     """Read a schedule: JSON if the name of `path` ends in .json, else TOML."""
-    decode = msgspec.json.decode if path.suffix == ".json" else msgspec.toml.decode
+    decode = msgspec.json.decode if path.suffix.lower() == ".json" else msgspec.toml.decode
     try:
-        return decode(path.read_bytes(), type=FaultSchedule)
+        return decode(path.read_text("utf-8-sig"), type=FaultSchedule)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InputError(
             f"cannot read the fault schedule {path}: {error}. It must be TOML, or JSON in a "
