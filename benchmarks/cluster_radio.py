@@ -10,7 +10,7 @@ from meshfl.simulator.radio import Radios
 
 def create_link(profile):
     """Return a function that sends one message on idle radios and returns its arrival time."""
-    radios = Radios(profile.radio, profile.hop_seconds, seed=0)
+    radios = Radios(profile.radio, profile.hop_seconds)
     return lambda source, target, size, now: (
         now + radios.get_delays(source, target, int(size), False, now)[0]
     )

@@ -102,7 +102,7 @@ class RadioNetwork:
     def __init__(self, device_count, profile):
         self.time = 0.0
         self.sent_bytes = np.zeros(device_count)
-        self.radios = Radios(profile.radio, profile.hop_seconds, seed=0)
+        self.radios = Radios(profile.radio, profile.hop_seconds)
         self._events = []
         self._event_ids = count()
 

@@ -1,24 +1,41 @@
+from collections import Counter
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.simulator.medium import Medium
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.radio import Radios
 
-FULL_PAYLOAD_BYTES = 1496
-FRAME_SECONDS = 1576 * 8 / 150_000
+PROFILE = LINK_PROFILES["wisun-150"].radio
+BYTE_SECONDS = 8 / 150_000
+FRAME_SECONDS = (PROFILE.payload_bytes + PROFILE.header_bytes) * BYTE_SECONDS
 
 
-def create_radios(name="wisun-150"):
-    return Radios(LINK_PROFILES[name].radio, LINK_PROFILES[name].hop_seconds, seed=0)
+def create_radios():
+    return Radios(PROFILE, 0.065)
 
 
-def get_delay(radios, source, target, size_bytes=FULL_PAYLOAD_BYTES):
+def create_medium(name):
+    """Return a medium for a triangle of devices, and the bytes that it charges to each."""
+    medium, sent_bytes = Medium(LINK_PROFILES[name].radio, 0.065, seed=0), Counter()
+    medium.host = SimpleNamespace(
+        specs={i: DeviceSpec(i, str(i), tuple({0, 1, 2} - {i}), i) for i in range(3)},
+        add_wire_bytes=lambda index, byte_count: sent_bytes.update({index: byte_count}),
+    )
+    return medium, sent_bytes
+
+
+def get_delay(radios, source, target, size_bytes=PROFILE.payload_bytes):
     [delay] = radios.get_delays(source, target, size_bytes, False, 0.0)
     return delay
 
 
 def test_each_frame_has_a_header():
-    delay = get_delay(create_radios(), 0, 1, FULL_PAYLOAD_BYTES + 1)
-    assert delay == pytest.approx(0.065 + FRAME_SECONDS + 81 * 8 / 150_000)
+    delay = get_delay(create_radios(), 0, 1, PROFILE.payload_bytes + 1)
+    assert delay == pytest.approx(0.065 + FRAME_SECONDS + (1 + PROFILE.header_bytes) * BYTE_SECONDS)
 
 
 @pytest.mark.parametrize(("link", "frame_count"), [((0, 2), 2), ((2, 1), 2), ((2, 3), 1)])
@@ -30,10 +47,11 @@ def test_links_share_the_radios_of_both_ends(link, frame_count):
 
 
 def test_reception_from_another_node_occupies_the_radio():
-    sender, receiver = create_radios(), create_radios()
-    assert sender.get_delays(0, 1, FULL_PAYLOAD_BYTES, True, 0.0) == pytest.approx([FRAME_SECONDS])
-    receiver.charge_airtimes(sender.remote_airtimes, 0.0)
-    assert get_delay(receiver, 1, 2) == pytest.approx(0.065 + 2 * FRAME_SECONDS)
+    sender, (receiver, _) = create_radios(), create_medium("wisun-150")
+    delays = sender.get_delays(9, 1, PROFILE.payload_bytes, True, 0.0)
+    assert delays == pytest.approx([FRAME_SECONDS])
+    receiver.apply_charges(sender.remote_charges, 0.0)
+    assert get_delay(receiver.radios, 1, 2) == pytest.approx(0.065 + 2 * FRAME_SECONDS)
 
 
 def test_computation_delays_only_its_device():
@@ -42,9 +60,26 @@ def test_computation_delays_only_its_device():
     assert get_delay(radios, 0, 1) - get_delay(radios, 2, 3) == pytest.approx(2.0)
 
 
-def test_lost_frames_are_retried_in_order():
-    radios = create_radios("wisun-50")
-    delays = [get_delay(radios, 0, 1) for _ in range(10_000)]
-    assert delays == sorted(delays)
-    expected_seconds = (3 * FRAME_SECONDS + 0.1 * 0.02) / 0.9
-    assert delays[-1] / len(delays) == pytest.approx(expected_seconds, rel=0.01)
+def test_frames_are_lost_at_the_profile_rate_and_in_bursts():
+    medium, _ = create_medium("wisun-50")
+    is_lost = np.array([not medium.get_delays(0, 1, 50, False, i / 20) for i in range(40_000)])
+    assert is_lost.mean() == pytest.approx(0.1, abs=0.01)
+    assert is_lost[1:][is_lost[:-1]].mean() > 0.4
+
+
+def test_a_handshake_delays_the_first_frame_and_is_charged_once_to_both_ends():
+    medium, sent_bytes = create_medium("wisun-150")
+    for _ in range(2):
+        medium.open_session(0, 1, 0.0)
+    flights = [size + PROFILE.header_bytes for size in PROFILE.handshake_flight_bytes]
+    assert sent_bytes == {0: sum(flights[::2]), 1: sum(flights[1::2])}
+    expected_seconds = sum(flights) * BYTE_SECONDS + FRAME_SECONDS + (len(flights) + 1) * 0.065
+    assert get_delay(medium, 0, 1) == pytest.approx(expected_seconds)
+
+
+def test_interference_occupies_the_radio_of_a_third_device():
+    medium, _ = create_medium("wisun-150-interference")
+    for _ in range(5000):
+        medium.get_delays(0, 1, PROFILE.payload_bytes, False, 0.0)
+    expected_seconds = 5000 * 0.1 * FRAME_SECONDS / 0.75
+    assert medium.radios.charge_airtime(2, 0.0, 0.0) == pytest.approx(expected_seconds, rel=0.1)

@@ -20,7 +20,8 @@ def run_simulate(
     fleet_path: options.FleetArgument,
     seed: options.SeedOption = 0,
     link_profile: Annotated[
-        str, typer.Option(metavar="NAME", help="lan, wisun-150 or wisun-50.")
+        str,
+        typer.Option(metavar="NAME", help="lan, wisun-150, wisun-50 or wisun-150-interference."),
     ] = "lan",
     nodes: Annotated[
         int | None,

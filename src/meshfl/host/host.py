@@ -2,10 +2,12 @@
 
 import heapq
 import logging
+import math
 import random
 from collections import deque
 from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -13,12 +15,14 @@ import msgspec
 from meshfl.consensus.acceptor import ConflictError
 from meshfl.device.device import Device, Platform
 from meshfl.device.reporting import build_status
+from meshfl.host.field_router import FieldRouter
 from meshfl.host.group_commit import GroupCommit, Write, group_devices
 from meshfl.host.jobs import Callback, JobQueue
-from meshfl.host.port import DevicePort, HostQueues
+from meshfl.host.packet_exchange import FieldLinkOptions, LinkModel
+from meshfl.host.port import CaptureCallback, DevicePort, HostQueues
 from meshfl.host.recorder import RecordCallback, Recorder
-from meshfl.host.router import CaptureCallback, LinkModel, Router
 from meshfl.host.store import Store, WriteBatch
+from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
 from meshfl.protocol import history
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import Epoch
@@ -55,6 +59,7 @@ class Host:
         workload: Workload,
         seed: int,
         hop_seconds: float = 0.002,
+        field_links: FieldLinkOptions | None = None,
         record: RecordCallback | None = None,
         capture: CaptureCallback | None = None,
     ) -> None:
@@ -62,16 +67,27 @@ class Host:
 
         `seed` determines the boot nonces, so it must differ between any two boots of any nodes.
         `hop_seconds` is a low estimate of one hop's latency. `capture` receives the source, target
-        and encoding of every message.
+        and encoding of every message. With `field_links`, frames are datagrams that may be lost.
         """
         self._platform = Platform(settings, workload.aggregation, failure_domain, hop_seconds)
         self._workload = workload
-        self._random = random.Random(seed)
-        self._router = Router(devices, capture)
+        self._draw_nonce = partial(random.Random(seed).getrandbits, _BOOT_NONCE_BITS)
+        router_type = FieldRouter if field_links else StreamRouter
+        self._router = router_type(
+            devices, field_links or STREAM_LINK_OPTIONS, self._draw_nonce, self.add_wire_bytes
+        )
+        self._packets = self._router.packets
         self._storage = GroupCommit(store)
         self._jobs = JobQueue(workload)
         self._recorder = Recorder(record)
-        self._queues = HostQueues(self._router, self._storage, self._jobs, self._recorder)
+        self._queues = HostQueues(
+            self._router,
+            self._storage,
+            self._jobs,
+            self._recorder,
+            capture,
+            field_links is not None,
+        )
         self._devices: dict[int, Device] = {}
         # The port of each device's newest boot, running or not.
         self._ports: dict[int, DevicePort] = {}
@@ -90,11 +106,11 @@ class Host:
 
     @property
     def link_model(self) -> LinkModel | None:
-        return self._router.link_model
+        return self._packets.link_model
 
     @link_model.setter
     def link_model(self, link_model: LinkModel | None) -> None:
-        self._router.link_model = link_model
+        self._packets.link_model = link_model
 
     @property
     def newest_epoch(self) -> Epoch:
@@ -108,20 +124,25 @@ class Host:
             self._commit_count,
             self._failure_count,
             self._jobs.update_count,
-            self._invalid_count,
+            self._invalid_count + self._packets.invalid_count,
         )
 
     @property
     def has_work(self) -> bool:
-        return bool(self._router.inbox or self._completions or self._jobs.batches)
+        return bool(
+            self._router.inbox
+            or self._completions
+            or self._jobs.batches
+            or self._packets.changed_links
+        )
 
     @property
     def next_deadline(self) -> float | None:
         timers = self._queues.timers
         deadline = timers[0][0] if timers else None
-        release_time = self._router.get_release_time()
-        if release_time is not None and (deadline is None or release_time < deadline):
-            deadline = release_time
+        packet_time = self._packets.get_deadline()
+        if packet_time < (math.inf if deadline is None else deadline):
+            deadline = packet_time
         retry_time = self._storage.retry_time
         if retry_time is not None and retry_time > self._queues.now:
             return retry_time if deadline is None else min(deadline, retry_time)
@@ -139,6 +160,12 @@ class Host:
     def get_sent_bytes(self, index: int) -> int:
         port = self._ports.get(index)
         return 0 if port is None else port.sent_bytes
+
+    def add_wire_bytes(self, index: int, byte_count: int) -> None:
+        """Count bytes that the link layer or the transport sent for device `index`."""
+        self._queues.byte_count += byte_count
+        if port := self._ports.get(index):
+            port.sent_bytes += byte_count
 
     def start(self, now: float) -> None:
         self._queues.now = now
@@ -207,7 +234,7 @@ class Host:
     def receive_frame(self, peer: str, frame: bytes, now: float) -> None:
         """Queue the messages of `frame`. On ProtocolError, the driver closes the connection."""
         self._queues.now = now
-        self._router.receive_frame(peer, frame)
+        self._router.receive_frame(peer, frame, now)
 
     def take_frames(self) -> list[tuple[str, bytes]]:
         return self._router.take_frames()
@@ -237,7 +264,7 @@ class Host:
     def advance(self, now: float, event_count: int = SLICE_EVENT_COUNT) -> None:
         """Run one slice. Messages go before timeouts, and both before computations."""
         self._queues.now = now
-        self._router.release_delayed(now)
+        self._packets.release_delayed(now)
         for index in self._workload.take_changed_devices():
             if device := self._devices.get(index):
                 device.refresh_signature()
@@ -249,6 +276,7 @@ class Host:
                 for index, callback, result in self._jobs.run_batch()
             )
         self._deliver_messages(self._deliver_completions(budget))
+        self._packets.send_packets(now)
         self._recorder.flush_entries()
 
     def _deliver_messages(self, budget: int) -> int:
@@ -308,7 +336,7 @@ class Host:
             self._record_durable(state, group)
         for index, routes in self._router.start_devices(indexes).items():
             port = DevicePort(index, routes, self._queues, self.get_sent_bytes(index))
-            boot_nonce = self._random.getrandbits(_BOOT_NONCE_BITS)
+            boot_nonce = self._draw_nonce()
             device = Device(self.specs[index], self._platform, port, states[index], boot_nonce)
             self._ports[index], self._devices[index] = port, device
             self._halt_reasons.pop(index, None)

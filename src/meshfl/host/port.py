@@ -13,6 +13,9 @@ from meshfl.protocol.frames import encode_message
 from meshfl.protocol.history import Event
 from meshfl.protocol.messages import Message
 
+# Receives the source, the target and the encoding of a message.
+CaptureCallback = Callable[[int, int, bytes], None]
+
 
 @dataclass(slots=True)
 class HostQueues:
@@ -22,6 +25,8 @@ class HostQueues:
     storage: GroupCommit
     jobs: JobQueue
     recorder: Recorder
+    capture: CaptureCallback | None
+    has_field_links: bool
     now: float = 0.0
     # A heap by due time, then by order of creation.
     timers: list[tuple[float, int, "DevicePort", Callable[[], None]]] = field(default_factory=list)
@@ -33,10 +38,11 @@ class HostQueues:
 class DevicePort:
     """Belongs to one boot of one device."""
 
-    __slots__ = ("_queues", "_routes", "index", "sent_bytes")
+    __slots__ = ("_queues", "_routes", "has_field_links", "index", "sent_bytes")
 
     def __init__(self, index: int, routes: Routes, queues: HostQueues, sent_bytes: int) -> None:
         self.index = index
+        self.has_field_links = queues.has_field_links
         self.sent_bytes = sent_bytes
         self._routes = routes
         self._queues = queues
@@ -49,21 +55,29 @@ class DevicePort:
 
     def multicast(self, targets: Iterable[int], message: Message) -> None:
         queues, routes, source = self._queues, self._routes, self.index
-        router = queues.router
-        is_direct = router.link_model is None and router.capture is None
         encoded = encode_message(message)
+        packets = queues.router.packets
+        if self.has_field_links or packets.link_model or source in packets.links or queues.capture:
+            targets = self._send_indirectly(targets, encoded)
         count = 0
         for target in targets:
             if target in routes:
                 count += 1
-                if is_direct:
-                    routes[target].append((source, target, message))
-                else:
-                    router.send_observed(routes, (source, target, message), encoded, queues.now)
+                routes[target].append((source, target, message))
         byte_count = count * (len(encoded) + ENVELOPE_BYTES)
         self.sent_bytes += byte_count
         queues.byte_count += byte_count
         queues.message_count += count
+
+    def watch_link(self, neighbor: int, interval_seconds: float | None) -> None:
+        if self.has_field_links and neighbor in self._routes:
+            links = self._queues.router.packets.change_links(self.index)
+            links.watch_link(neighbor, interval_seconds, self._queues.now)
+
+    def probe_link(self, neighbor: int) -> None:
+        if self.has_field_links and neighbor in self._routes:
+            links = self._queues.router.packets.change_links(self.index)
+            links.probe_link(neighbor, self._queues.now)
 
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         queues = self._queues
@@ -82,3 +96,21 @@ class DevicePort:
 
     def record(self, event: Event) -> None:
         self._queues.recorder.add_event(self.index, event)
+
+    def _send_indirectly(self, targets: Iterable[int], encoded: bytes) -> list[int]:
+        """Capture the message and pass it to the link layer. Return the targets that need none."""
+        queues, source = self._queues, self.index
+        packets = queues.router.packets
+        is_lossy = self.has_field_links or packets.link_model is not None
+        direct_targets = []
+        for target in targets:
+            if target not in self._routes:
+                continue
+            if queues.capture is not None:
+                queues.capture(source, target, encoded)
+            if is_lossy or (source in packets.links and packets.links[source].has_link(target)):
+                queues.message_count += 1
+                packets.change_links(source).send_message(target, encoded, queues.now)
+            else:
+                direct_targets.append(target)
+        return direct_targets

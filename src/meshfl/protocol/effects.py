@@ -49,14 +49,22 @@ class Port(Protocol):
     """One device's only access to the outside."""
 
     index: int
+    # On field links, a neighbor's start or death is silent, and a link's first use is costly.
+    has_field_links: bool
 
     def get_time(self) -> float:
         """Return the monotonic time, in seconds, that the driver supplied for this event."""
 
     def send(self, target: int, message: Message) -> None:
-        """Queue `message` for a neighbor. It is dropped unless the link is up."""
+        """Queue `message` for a neighbor. It arrives once and in order, or the link goes down."""
 
     def multicast(self, targets: Iterable[int], message: Message) -> None: ...
+
+    def watch_link(self, neighbor: int, interval_seconds: float | None) -> None:
+        """Probe a field link after each silence of `interval_seconds`, until it goes down."""
+
+    def probe_link(self, neighbor: int) -> None:
+        """Test a field link once. A LinkUp or LinkDown follows if its state was outdated."""
 
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
 

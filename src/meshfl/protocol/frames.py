@@ -1,23 +1,31 @@
 """Frames: batches of device-to-device messages between two nodes, encoded as MessagePack."""
 
 from collections.abc import Sequence
+from typing import TypeVar
 
 import msgspec
 
 from meshfl.errors import ProtocolError
 from meshfl.protocol.messages import Message
+from meshfl.protocol.packets import Packet
 
-WIRE_FORMAT_VERSION = 1
+WIRE_FORMAT_VERSION = 2
 MAX_FRAME_BYTES = 16 << 20
+# The largest frame on a field link: IPv6's least MTU of 1,280, less 48 for the IPv6 and UDP
+# headers and 42 for the transport's record.
+MAX_DATAGRAM_BYTES = 1190
 
 # Source device index, target device index, message.
 Envelope = tuple[int, int, Message]
+WireEnvelope = tuple[int, int, Message | Packet]
 
 encode_message = msgspec.msgpack.Encoder().encode
-_decoder = msgspec.msgpack.Decoder(list[Envelope])
+_decoder = msgspec.msgpack.Decoder(list[WireEnvelope])
+_message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_T = TypeVar("_T")
 
 
-def encode_frames(envelopes: Sequence[Envelope]) -> list[bytes]:
+def encode_frames(envelopes: Sequence[WireEnvelope]) -> list[bytes]:
     frame = encode_message(envelopes)
     if len(frame) <= MAX_FRAME_BYTES:
         return [frame]
@@ -26,10 +34,18 @@ def encode_frames(envelopes: Sequence[Envelope]) -> list[bytes]:
     return encode_frames(envelopes[:middle]) + encode_frames(envelopes[middle:])
 
 
-def decode_frame(frame: bytes) -> list[Envelope]:
+def decode_frame(frame: bytes) -> list[WireEnvelope]:
+    return _decode_bytes(_decoder, frame)
+
+
+def decode_message(encoded: bytes) -> Message:
+    return _decode_bytes(_message_decoder, encoded)
+
+
+def _decode_bytes(decoder: msgspec.msgpack.Decoder[_T], frame: bytes) -> _T:
     if len(frame) > MAX_FRAME_BYTES:
         raise ProtocolError(f"frame of {len(frame)} bytes exceeds {MAX_FRAME_BYTES} bytes")
     try:
-        return _decoder.decode(frame)
+        return decoder.decode(frame)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"malformed frame: {error}") from error

@@ -1,11 +1,11 @@
 """One node's ends of its connections. Like TCP, each delivers in order or closes."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from random import Random
 
 from meshfl.admin.placement import Placement, format_node_name
-from meshfl.simulator.events import Frame
+from meshfl.simulator.events import Frame, RadioCharges
 from meshfl.simulator.profiles import LinkProfile
 
 
@@ -19,7 +19,6 @@ class Peer:
     last_arrival_time: float = 0.0
     # None unless a cut blocks the way to the peer.
     blocked_frames: list[Frame] | None = None
-    airtimes: list[tuple[int, float]] = field(default_factory=list)
 
 
 class Connections:
@@ -29,7 +28,7 @@ class Connections:
         placement: Placement,
         profile: LinkProfile,
         random: Random,
-        send_event: Callable[[float, int, Frame], None],
+        send_event: Callable[[float, int, Frame | RadioCharges], None],
     ) -> None:
         self.peers = {
             peer: Peer(peer, format_node_name(peer), placement.node_ranges[peer])
@@ -40,24 +39,22 @@ class Connections:
         self._random = random
         self._send_event = send_event
 
-    def add_airtimes(self, airtimes: list[tuple[int, float]]) -> None:
-        """Attach each (device, seconds) to the next frame for the device's node."""
-        for airtime in airtimes:
-            for peer in self.peers.values():
-                if airtime[0] in peer.devices:
-                    peer.airtimes.append(airtime)
-                    break
+    def send_charges(self, charges: list[tuple[int, float, int]], time: float) -> None:
+        """Pass each of `Radios.remote_charges` to its device's node, unless a cut blocks that."""
+        for peer in self.peers.values():
+            own_charges = [charge for charge in charges if charge[0] in peer.devices]
+            if own_charges and peer.blocked_frames is None:
+                arrival_time = time + self._profile.hop_seconds
+                self._send_event(arrival_time, peer.node, RadioCharges(own_charges))
 
     def send_frame(self, peer_name: str, data: bytes, time: float) -> None:
         peer = self._peers_by_name[peer_name]
         if peer.connection_id is None:
             return
-        frame = Frame(peer.connection_id, data, peer.airtimes or None)
-        if peer.airtimes:
-            peer.airtimes = []
+        frame = Frame(peer.connection_id, data)
         if peer.blocked_frames is None:
             self._transmit_frame(peer, frame, time)
-        else:
+        elif self._profile.radio is None:
             peer.blocked_frames.append(frame)
 
     def set_blocked_peers(self, nodes: frozenset[int], time: float) -> None:

@@ -12,8 +12,12 @@ CONTROLLER = -1
 class Frame(Struct, frozen=True, tag=True):
     connection_id: int
     data: bytes
-    # Radio time to charge to devices of the receiving node.
-    airtimes: list[tuple[int, float]] | None = None
+
+
+class RadioCharges(Struct, frozen=True, tag=True):
+    """The (device, airtime in seconds, sent bytes) that devices of the receiving node incurred."""
+
+    charges: list[tuple[int, float, int]]
 
 
 class Connect(Struct, frozen=True, tag=True):
@@ -29,7 +33,7 @@ class Disconnect(Struct, frozen=True, tag=True):
 
 
 class SetBlockedPeers(Struct, frozen=True, tag=True):
-    """Frames to `peers` wait, as for TCP retransmission, and are lost if the connection closes."""
+    """Frames to `peers` are lost on radio. On a connection they wait until it closes."""
 
     peers: frozenset[int]
 
@@ -48,7 +52,9 @@ class WriteDone(Struct, frozen=True, tag=True):
     boot_count: int
 
 
-Event = Frame | Connect | Disconnect | SetBlockedPeers | Enroll | WriteDone | NodeAction
+Event = (
+    Frame | RadioCharges | Connect | Disconnect | SetBlockedPeers | Enroll | WriteDone | NodeAction
+)
 # (time, source, sequence number of the source, target node, event). The first three fields order
 # all envelopes, whichever process created them.
 Envelope = tuple[float, int, int, int, Event]

@@ -101,4 +101,5 @@ class FleetSimulation(Simulation):
         if self.plan.options.profile.radio:
             queue_seconds = max(outcome.longest_queue_seconds for outcome in outcomes)
             fields["longest_radio_queue_seconds"] = queue_seconds
+            fields["handshake_count"] = sum(outcome.handshake_count for outcome in outcomes)
         return fields

@@ -18,6 +18,7 @@ class Network:
     """A connection that stalls in either direction closes after the keepalive timeout.
 
     Each end notices the closure at its own time. A shorter stall only delays frames.
+    Radios have no connections, so nothing tells a node about a cut or another node's end.
     """
 
     def __init__(
@@ -75,6 +76,8 @@ class Network:
         self.next_deadline = min(self._transition_times.values(), default=math.inf)
 
     def _schedule_transitions(self, pairs: Iterable[Pair], time: float) -> None:
+        if self._profile.radio:
+            return
         for pair in pairs:
             is_blocked = pair in self._blocked_pairs or pair[::-1] in self._blocked_pairs
             is_usable = self._responsive_nodes.issuperset(pair) and not is_blocked

@@ -18,6 +18,7 @@ from meshfl.checker.capture import CaptureWriter
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
 from meshfl.host.archive import format_store
 from meshfl.host.host import Host
+from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import Recorder
 from meshfl.protocol import history
 from meshfl.protocol.records import Epoch
@@ -39,6 +40,7 @@ class NodeOutcome(Struct, frozen=True):
     message_count: int
     # Errors that a host attributed to a malformed message. No simulated fault produces one.
     device_error_count: int
+    handshake_count: int
 
 
 class SimulatedNode:
@@ -70,6 +72,7 @@ class SimulatedNode:
             number, plan.placement, plan.options.profile, self._random, self._send_event
         )
         self._boot_count = self._message_count = self._device_error_count = 0
+        self._handshake_count = 0
         self._longest_queue_seconds = 0.0
         format_store(self.disk.store, self._specs, first_epoch)
 
@@ -108,7 +111,11 @@ class SimulatedNode:
         self._stop_process("shutdown")
         images = self.disk.list_images()
         return NodeOutcome(
-            images, self._longest_queue_seconds, self._message_count, self._device_error_count
+            images,
+            self._longest_queue_seconds,
+            self._message_count,
+            self._device_error_count,
+            self._handshake_count,
         )
 
     def _handle_event(self, source: int, event: Event) -> None:
@@ -154,7 +161,9 @@ class SimulatedNode:
             self._time,
         )
 
-    def _create_host(self, seed: int, workload: Workload) -> Host:
+    def _create_host(
+        self, seed: int, workload: Workload, field_links: FieldLinkOptions | None
+    ) -> Host:
         return Host(
             self._plan.settings,
             list(self._specs.values()),
@@ -163,6 +172,7 @@ class SimulatedNode:
             workload=workload,
             seed=seed,
             hop_seconds=self._plan.options.profile.estimated_hop_seconds,
+            field_links=field_links,
             record=self._record_event,
             capture=self._capture.write_message if self._capture else None,
         )
@@ -178,8 +188,9 @@ class SimulatedNode:
             process.sync_write()
         self._message_count += process.host.counters.messages_sent
         self._device_error_count += process.host.counters.invalid_messages
-        if process.radios:
-            queue_seconds = process.radios.longest_queue_seconds
+        if process.medium:
+            self._handshake_count += process.medium.handshake_count
+            queue_seconds = process.medium.radios.longest_queue_seconds
             self._longest_queue_seconds = max(self._longest_queue_seconds, queue_seconds)
 
     def _provision_device(self, enrollment: Enroll) -> None:

@@ -11,20 +11,31 @@ from meshfl.faults.churn import Churn
 from meshfl.faults.clock import SkewedClock
 from meshfl.faults.links import FaultyLinks
 from meshfl.host.host import Host
+from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.store import WriteBatch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.connections import Connections, Peer
 from meshfl.simulator.costs import MESSAGE_SECONDS, SLICE_SECONDS, MeteredWorkload
-from meshfl.simulator.events import Connect, Disconnect, Enroll, Event, Frame, WriteDone
+from meshfl.simulator.events import (
+    Connect,
+    Disconnect,
+    Enroll,
+    Event,
+    Frame,
+    RadioCharges,
+    WriteDone,
+)
+from meshfl.simulator.medium import Medium
 from meshfl.simulator.node_data import NodeData
 from meshfl.simulator.plan import SimulationOptions
-from meshfl.simulator.radio import Radios
 from meshfl.simulator.store import MemoryStore
 
 # Monotonic clocks have no common origin, neither between nodes nor between boots.
 MAX_CLOCK_OFFSET_SECONDS = 10_000.0
 # Exceeds the rounding error of a clock conversion, so that a host never wakes before its deadline.
 TIMER_SLACK_SECONDS = 1e-6
+# Datagrams reach any boot of a node, as if on one connection that never closes.
+RADIO_CONNECTION_ID = 0
 
 
 class SimulatedProcess:
@@ -32,7 +43,7 @@ class SimulatedProcess:
 
     def __init__(
         self,
-        create_host: Callable[[Workload], Host],
+        create_host: Callable[[Workload, FieldLinkOptions | None], Host],
         data: NodeData,
         store: MemoryStore,
         connections: Connections,
@@ -53,12 +64,19 @@ class SimulatedProcess:
         self._write_delay_seconds = 0.0
         self._write_batch: WriteBatch | None = None
         self._has_write_succeeded = False
-        self.radios: Radios | None = None
+        self.medium: Medium | None = None
+        field_links = None
         if profile.radio:
-            self.radios = Radios(profile.radio, profile.hop_seconds, random.getrandbits(64))
-        self.host = create_host(MeteredWorkload(data.workload, self._charge_devices))
-        self.host.link_model = self.radios
+            self.medium = Medium(profile.radio, profile.hop_seconds, random.getrandbits(64))
+            field_links = FieldLinkOptions(
+                profile.radio.header_bytes, open_session=self.medium.open_session
+            )
+        self.host = create_host(MeteredWorkload(data.workload, self._charge_devices), field_links)
         self._now = self._clock.get_local_time(time)
+        if self.medium:
+            self.medium.host, self.host.link_model = self.host, self.medium
+            for peer in connections.peers.values():
+                self._set_connection(peer, RADIO_CONNECTION_ID)
         self.host.start(self._now)
         self._churn = Churn(self.host, options.churn_per_hour, random.getrandbits(64), self._now)
         self._wake_time = time
@@ -80,13 +98,13 @@ class SimulatedProcess:
         host.advance(now)
         self._churn.advance(now)
         self._data.reveal_readings(host.newest_epoch)
-        if self.radios is None:
+        if self.medium is None:
             previous_count, self._message_count = self._message_count, host.counters.messages_sent
             seconds = (self._message_count - previous_count) * MESSAGE_SECONDS
             self._idle_time += seconds * self._profile.processor_slowdown
-        elif self.radios.remote_airtimes:
-            self._connections.add_airtimes(self.radios.remote_airtimes)
-            self.radios.remote_airtimes.clear()
+        elif charges := self.medium.radios.remote_charges:
+            self._connections.send_charges(charges, self._idle_time)
+            charges.clear()
         for peer_name, frame in host.take_frames():
             self._connections.send_frame(peer_name, frame, self._idle_time)
         batch = host.take_write_batch()
@@ -115,18 +133,18 @@ class SimulatedProcess:
 
     def _charge_devices(self, devices: Sequence[int], seconds: float) -> None:
         seconds *= self._profile.processor_slowdown
-        if self.radios is None:
+        if self.medium is None:
             self._idle_time += seconds * len(devices)
         else:
-            self.radios.charge_computation(devices, seconds, self._now)
+            self.medium.radios.charge_computation(devices, seconds, self._now)
 
     def _apply_input(self, source: int, event: Event, time: float) -> None:
         peers = self._connections.peers
         match event:
             case Frame() if event.connection_id == peers[source].connection_id:
-                if event.airtimes and self.radios:
-                    self.radios.charge_airtimes(event.airtimes, self._now)
                 self.host.receive_frame(peers[source].name, event.data, self._now)
+            case RadioCharges() if self.medium:
+                self.medium.apply_charges(event.charges, self._now - self._profile.hop_seconds)
             case WriteDone():
                 self.host.complete_write(self._has_write_succeeded, self._now)
             case Connect():
@@ -152,9 +170,9 @@ class SimulatedProcess:
         self._write_delay_seconds = conditions.write_delay_seconds
         self._clock.set_skew(conditions, time)
         self._churn.set_rate(self._base_churn_per_hour + conditions.churn_per_hour, self._now)
-        self.host.link_model = self.radios
+        self.host.link_model = self.medium
         if conditions.links.is_faulty:
-            get_base_delays = self.radios.get_delays if self.radios else None
+            get_base_delays = self.medium.get_delays if self.medium else None
             seed = self._random.getrandbits(64)
             self.host.link_model = FaultyLinks(conditions.links, seed, get_base_delays)
 

@@ -3,19 +3,25 @@
 from dataclasses import dataclass, replace
 
 from meshfl.errors import InputError
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
 
 
 @dataclass(frozen=True)
 class RadioProfile:
     bits_per_second: float
     frame_loss: float = 0.0
-    frame_bytes: int = 1576
-    # Part of each frame: preamble, MAC and security headers, compressed UDP/IPv6, acknowledgment.
-    header_bytes: int = 80
-    # Acknowledgment timeout and backoff before each link-layer retry.
-    retry_seconds: float = 0.02
-    # Receiving occupies a radio as sending does.
-    is_half_duplex: bool = True
+    # A burst takes all frames in one direction of a link for this long.
+    burst_seconds: float = 0.5
+    payload_bytes: int = MAX_DATAGRAM_BYTES
+    # Added to each frame: 52 for the preamble, the MAC header and its acknowledgment, 28 for
+    # compressed IPv6 and UDP, and 26 for the transport's record.
+    header_bytes: int = 106
+    # The payloads of the transport's handshake, which alternate and start at the dialing end.
+    handshake_flight_bytes: tuple[int, ...] = (194, 894, 624, 49)
+    # The share of the airtime that the broadcast schedule leaves.
+    unicast_share: float = 1.0
+    # The probability that a frame also occupies the radio of each other neighbor of its sender.
+    interference: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -28,7 +34,7 @@ class LinkProfile:
     jitter_seconds: float = 0.0002
     # Mean; each write takes between 0.5 and 1.5 times as long.
     fsync_seconds: float = 0.002
-    # Silence after which a connection between nodes closes.
+    # Silence after which a connection between nodes closes. Radios have no connections.
     keepalive_timeout_seconds: float = 3.0
     # A closed connection reopens within this time once both nodes can communicate.
     redial_seconds: float = 0.25
@@ -44,15 +50,18 @@ _WISUN_150 = LinkProfile(
     estimated_hop_seconds=0.065,
     jitter_seconds=0.0,
     fsync_seconds=0.02,
-    keepalive_timeout_seconds=30.0,
-    redial_seconds=5.0,
     processor_slowdown=50.0,
-    radio=RadioProfile(150_000),
+    radio=RadioProfile(150_000, frame_loss=0.01),
 )
 LINK_PROFILES = {
     "lan": LinkProfile(),
     "wisun-150": _WISUN_150,
     "wisun-50": replace(_WISUN_150, radio=RadioProfile(50_000, frame_loss=0.1)),
+    # With frequency hopping over 10 channels, a neighbor shares the sender's one time in ten.
+    "wisun-150-interference": replace(
+        _WISUN_150,
+        radio=RadioProfile(150_000, frame_loss=0.01, unicast_share=0.75, interference=0.1),
+    ),
 }
 
 

@@ -1,65 +1,59 @@
-"""The link model of field devices: one radio and one processor each."""
+"""The airtime and the processor time of field devices."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
-from random import Random
 
 from meshfl.simulator.profiles import RadioProfile
 
 
 class Radios:
-    """Implements LinkModel for the devices of one node.
+    """A lossless LinkModel for the devices of one node.
 
-    Each radio is a FIFO queue that all of its links share. A message adds its airtime to the
-    queue of its sender and, if half duplex, of its receiver. It arrives one hop latency after
-    both have drained. The radio of a device on another node is charged through `remote_airtimes`.
+    Each radio is a FIFO queue that all of its links share. A frame adds its airtime to the queues
+    of its sender and its receiver, and arrives one hop latency after both have drained.
     """
 
-    def __init__(self, profile: RadioProfile, hop_seconds: float, seed: int) -> None:
-        # (device, seconds) for the driver to pass to `charge_airtimes` on the device's node.
-        self.remote_airtimes: list[tuple[int, float]] = []
+    def __init__(self, profile: RadioProfile, hop_seconds: float) -> None:
+        # (device, seconds, sent bytes) for the driver to charge on the device's own node.
+        self.remote_charges: list[tuple[int, float, int]] = []
         self.longest_queue_seconds = 0.0
         self._profile = profile
         self._hop_seconds = hop_seconds
-        self._payload_bytes = profile.frame_bytes - profile.header_bytes
-        self._byte_seconds = 8 / profile.bits_per_second
-        self._random = Random(seed)
+        self._byte_seconds = 8 / (profile.bits_per_second * profile.unicast_share)
         self._radio_idle_times: dict[int, float] = defaultdict(float)
         self._processor_idle_times: dict[int, float] = defaultdict(float)
+
+    def count_wire_bytes(self, size_bytes: int) -> int:
+        profile = self._profile
+        return size_bytes + math.ceil(size_bytes / profile.payload_bytes) * profile.header_bytes
+
+    def compute_airtime(self, size_bytes: int) -> float:
+        return self.count_wire_bytes(size_bytes) * self._byte_seconds
 
     def get_delays(
         self, source: int, target: int, size_bytes: int, is_remote: bool, now: float
     ) -> tuple[float]:
-        airtime, idle_times = self._draw_airtime(size_bytes), self._radio_idle_times
-        start_time = max(now, idle_times[source], self._processor_idle_times[source])
-        end_time = idle_times[source] = start_time + airtime
-        if self._profile.is_half_duplex:
-            idle_times[target] = max(now, idle_times[target]) + airtime
-            end_time = max(end_time, idle_times[target])
-            if is_remote:
-                self.remote_airtimes.append((target, airtime))
-        queue_seconds = end_time - now
-        if queue_seconds > self.longest_queue_seconds:
-            self.longest_queue_seconds = queue_seconds
-        # Between nodes, the frame that carries the message incurs the hop latency.
-        return (queue_seconds if is_remote else queue_seconds + self._hop_seconds,)
+        airtime, idle_times = self.compute_airtime(size_bytes), self._radio_idle_times
+        ready_time = max(now, self._processor_idle_times[source])
+        idle_times[source] = sent_time = max(ready_time, idle_times[source]) + airtime
+        idle_times[target] = received_time = max(now, idle_times[target]) + airtime
+        end_time = max(sent_time, received_time)
+        if end_time - ready_time > self.longest_queue_seconds:
+            self.longest_queue_seconds = end_time - ready_time
+        if is_remote:
+            self.remote_charges.append((target, airtime, 0))
+            # The event that carries the frame to the other node incurs the hop latency.
+            return (end_time - now,)
+        return (end_time - now + self._hop_seconds,)
 
-    def charge_airtimes(self, airtimes: Iterable[tuple[int, float]], now: float) -> None:
-        for device, airtime in airtimes:
-            self._radio_idle_times[device] = max(now, self._radio_idle_times[device]) + airtime
+    def charge_airtime(self, device: int, seconds: float, now: float) -> float:
+        """Return when the radio of `device` is idle again."""
+        self._radio_idle_times[device] = max(now, self._radio_idle_times[device]) + seconds
+        return self._radio_idle_times[device]
 
     def charge_computation(self, devices: Iterable[int], seconds: float, now: float) -> None:
         """Hold back what each of `devices` sends until it has computed for `seconds`."""
         idle_times = self._processor_idle_times
         for device in devices:
             idle_times[device] = max(now, idle_times[device]) + seconds
-
-    def _draw_airtime(self, size_bytes: int) -> float:
-        profile, airtime = self._profile, 0.0
-        while size_bytes > 0:
-            frame_bytes = min(size_bytes, self._payload_bytes) + profile.header_bytes
-            size_bytes -= self._payload_bytes
-            airtime += frame_bytes * self._byte_seconds
-            while profile.frame_loss and self._random.random() < profile.frame_loss:
-                airtime += profile.retry_seconds + frame_bytes * self._byte_seconds
-        return airtime

@@ -1,0 +1,137 @@
+"""Runs the link layers of a host's devices: their timers, and the delays of a link model."""
+
+import heapq
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Protocol
+
+from meshfl.errors import ProtocolError
+from meshfl.mesh.link import LinkOptions
+from meshfl.mesh.links import LinkEvent, Links
+from meshfl.protocol.frames import Envelope, decode_message, encode_message
+from meshfl.protocol.messages import LinkDown, LinkUp
+from meshfl.protocol.packets import Packet
+
+
+class LinkModel(Protocol):
+    def get_delays(
+        self, source: int, target: int, size_bytes: int, is_remote: bool, now: float
+    ) -> Sequence[float]:
+        """Return how long the sending host holds each copy of a packet; none drops it."""
+
+
+class PacketRouter(Protocol):
+    inbox: deque[Envelope]
+
+    def is_remote(self, index: int) -> bool: ...
+
+    def route_packet(self, source: int, target: int, packet: Packet, now: float) -> None: ...
+
+
+@dataclass(frozen=True)
+class FieldLinkOptions:
+    # What the transport and the layers below it add to each datagram.
+    packet_overhead_bytes: int
+    link: LinkOptions = LinkOptions()  # noqa: RUF009
+    # Gets (source, target, now) before each packet to a neighbor that the device has not heard
+    # since its boot. The simulator charges the transport's handshake there.
+    open_session: Callable[[int, int, float], None] | None = None
+
+
+class PacketExchange:
+    def __init__(
+        self,
+        router: PacketRouter,
+        options: FieldLinkOptions,
+        draw_nonce: Callable[[], int],
+        add_wire_bytes: Callable[[int, int], None],
+    ) -> None:
+        self.link_model: LinkModel | None = None
+        # The link layers of the running devices that have sent or received a packet.
+        self.links: dict[int, Links] = {}
+        # Those that may have packets to send.
+        self.changed_links: dict[int, Links] = {}
+        self.invalid_count = 0
+        self._router = router
+        self._options = options
+        self._draw_nonce = draw_nonce
+        self._add_wire_bytes = add_wire_bytes
+        # Heaps. A deadline is obsolete unless it equals that of the device's Links.
+        self._deadlines: list[tuple[float, int]] = []
+        self._delayed: list[tuple[float, int, int, int, Packet]] = []
+        self._delayed_count = 0
+
+    def get_deadline(self) -> float:
+        deadlines = self._deadlines
+        while deadlines and not self._is_current(*deadlines[0]):
+            heapq.heappop(deadlines)
+        deadline = deadlines[0][0] if deadlines else math.inf
+        return min(deadline, self._delayed[0][0]) if self._delayed else deadline
+
+    def change_links(self, index: int) -> Links:
+        """Return the link layer of device `index`, and include it in the next `send_packets`."""
+        links = self.links.get(index)
+        if links is None:
+            deliver = partial(self._deliver, index)
+            links = self.links[index] = Links(self._options.link, self._draw_nonce(), deliver)
+        self.changed_links[index] = links
+        return links
+
+    def remove_link(self, index: int, neighbor: int) -> bool:
+        """Return False if the link layer has already reported the link down."""
+        return index not in self.links or self.change_links(index).remove_link(neighbor)
+
+    def remove_device(self, index: int) -> None:
+        self.links.pop(index, None)
+        self.changed_links.pop(index, None)
+
+    def release_delayed(self, now: float) -> None:
+        delayed, route_packet = self._delayed, self._router.route_packet
+        while delayed and delayed[0][0] <= now:
+            _, _, source, target, packet = heapq.heappop(delayed)
+            route_packet(source, target, packet, now)
+
+    def send_packets(self, now: float) -> None:
+        deadlines = self._deadlines
+        while deadlines and deadlines[0][0] <= now:
+            deadline, index = heapq.heappop(deadlines)
+            if self._is_current(deadline, index):
+                self.change_links(index)
+        changed, self.changed_links = self.changed_links, {}
+        open_session = self._options.open_session
+        for source, links in changed.items():
+            previous_deadline = links.deadline
+            for target, packet in links.take_packets(now):
+                if open_session is not None and not links.has_heard(target):
+                    open_session(source, target, now)
+                self._send_packet(source, target, packet, now)
+            if links.deadline != previous_deadline and links.deadline < math.inf:
+                heapq.heappush(deadlines, (links.deadline, source))
+
+    def _send_packet(self, source: int, target: int, packet: Packet, now: float) -> None:
+        size_bytes = len(encode_message([(source, target, packet)]))
+        self._add_wire_bytes(source, size_bytes + self._options.packet_overhead_bytes)
+        if self.link_model is None:
+            self._router.route_packet(source, target, packet, now)
+            return
+        is_remote = self._router.is_remote(target)
+        for delay in self.link_model.get_delays(source, target, size_bytes, is_remote, now):
+            self._delayed_count += 1
+            entry = (now + delay, self._delayed_count, source, target, packet)
+            heapq.heappush(self._delayed, entry)
+
+    def _is_current(self, deadline: float, index: int) -> bool:
+        return index in self.links and self.links[index].deadline == deadline
+
+    def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
+        if isinstance(item, LinkEvent):
+            event = LinkUp() if item is LinkEvent.UP else LinkDown()
+            self._router.inbox.append((source, target, event))
+            return
+        try:
+            self._router.inbox.append((source, target, decode_message(item)))
+        except ProtocolError:
+            self.invalid_count += 1

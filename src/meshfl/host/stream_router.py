@@ -1,0 +1,93 @@
+"""Routing over reliable connections, for nodes with many devices.
+
+A link between two nodes comes up when each host has the other's LinkUp for it, and goes down with
+a LinkDown or with the connection. Messages bypass the link layer, except on links that a link model
+has made lossy since they came up.
+"""
+
+from collections.abc import Container, Iterable
+
+from meshfl.host.packet_exchange import FieldLinkOptions
+from meshfl.host.router import Peer, Router, Routes
+from meshfl.mesh.link import LinkOptions
+from meshfl.protocol.frames import WireEnvelope, encode_frames
+from meshfl.protocol.messages import LinkDown, LinkUp
+from meshfl.protocol.packets import Packet
+
+# The connection detects deaths, so the link layer may keep trying for about 15 s.
+STREAM_LINK_OPTIONS = FieldLinkOptions(
+    packet_overhead_bytes=0,
+    link=LinkOptions(
+        packet_bytes=1 << 16,
+        attempt_count=24,
+        ack_delay_seconds=0.005,
+        initial_timeout_seconds=0.05,
+        initial_round_trip_seconds=0.2,
+        backoff_ceiling_seconds=1.0,
+        seconds_per_byte=0.0,
+    ),
+)
+
+
+class StreamRouter(Router):
+    def start_devices(self, indexes: Iterable[int]) -> dict[int, Routes]:
+        started: dict[int, Routes] = {index: {} for index in indexes}
+        self._routes |= started
+        inbox = self.inbox
+        for index, routes in started.items():
+            for neighbor in self.specs[index].neighbors:
+                if neighbor in started:
+                    routes[neighbor] = inbox
+                elif neighbor in self._routes:
+                    routes[neighbor] = inbox
+                    self._raise_link(neighbor, index, inbox)
+                else:
+                    self._send_to_peer((index, neighbor, LinkUp()))
+        return started
+
+    def stop_device(self, index: int) -> None:
+        super().stop_device(index)
+        for neighbor in self.specs[index].neighbors:
+            self._drop_link(neighbor, index)
+            self._send_to_peer((index, neighbor, LinkDown()))
+
+    def add_link(self, local: int, neighbor: int) -> None:
+        super().add_link(local, neighbor)
+        if neighbor not in self._routes.get(local, (neighbor,)):
+            self._send_to_peer((local, neighbor, LinkUp()))
+
+    def connect_peer(self, name: str, devices: Container[int]) -> None:
+        peer = self._peers.setdefault(name, Peer(devices))
+        peer.devices = devices
+        for remote, local_devices in self._boundary.items():
+            is_authorized = remote in devices
+            for local in local_devices:
+                if local in self._routes:
+                    is_up = self._routes[local].get(remote) is peer.outbox
+                    if is_authorized and not is_up:
+                        peer.outbox.append((local, remote, LinkUp()))
+                    elif is_up and not is_authorized:
+                        self._drop_link(local, remote)
+
+    def take_frames(self) -> list[tuple[str, bytes]]:
+        frames = []
+        for name, peer in self._peers.items():
+            if peer.outbox:
+                frames += [(name, frame) for frame in encode_frames(list(peer.outbox))]
+                peer.outbox.clear()
+        return frames
+
+    def _receive_envelope(self, peer: Peer, envelope: WireEnvelope, now: float) -> None:
+        source, target, message = envelope
+        routes = self._routes[target]
+        if type(message) is LinkUp:
+            if source not in routes and target in self._boundary.get(source, ()):
+                peer.outbox.append((target, source, message))
+                self._raise_link(target, source, peer.outbox)
+        elif routes.get(source) is peer.outbox:
+            if isinstance(message, Packet):
+                self.route_packet(source, target, message, now)
+            elif type(message) is LinkDown:
+                self._drop_link(target, source)
+            else:
+                self.inbox.append((source, target, message))

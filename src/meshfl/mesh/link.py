@@ -1,0 +1,244 @@
+"""One end of a reliable link: fragmentation, acknowledgment and retransmission.
+
+Each direction numbers its packets. Acknowledgments are cumulative and selective, and travel with
+data where possible. A packet is sent again when a later one is acknowledged, or after a timeout
+that follows the measured round-trip time (RFC 6298) and the bytes queued ahead of it.
+"""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES
+from meshfl.protocol.packets import NO_INCARNATION, TIMESTAMP_MODULUS, Packet
+
+# Upper bounds on the encoding of a packet's header with its envelope, and of a fragment's length.
+_HEADER_BYTES = 54
+_FRAGMENT_HEADER_BYTES = 3
+# Limits the distance between a link's oldest and newest unacknowledged packets. Three full
+# packets fill the round trip of a hop at 150 kbit/s.
+WINDOW_PACKET_COUNT = 4
+# A longer sample comes from a pause or a clock jump rather than from a queue.
+_MAX_ROUND_TRIP_SECONDS = 8.0
+
+
+@dataclass(frozen=True, slots=True)
+class LinkOptions:
+    """The defaults suit radios of 50 kbit/s or more. They affect speed and cost, never safety."""
+
+    packet_bytes: int = MAX_DATAGRAM_BYTES
+    # At a loss of p in each direction, an exchange fails with probability (2p - p²) ** attempts:
+    # 5e-5 at 10%. Each further attempt delays the detection of a death by up to the ceiling below.
+    attempt_count: int = 6
+    # Time for a reply to carry the acknowledgment, which saves a packet. Every timeout includes it.
+    ack_delay_seconds: float = 0.15
+    # The timeout before the first round trip has been measured; it covers a handshake.
+    initial_timeout_seconds: float = 2.5
+    # The round trip assumed after the first, whose time includes the handshake.
+    initial_round_trip_seconds: float = 0.3
+    # Timeouts grow by half per attempt up to this, so that the attempts outlast a burst of loss.
+    backoff_ceiling_seconds: float = 4.0
+    # Added to a timeout for each unacknowledged byte of the device, since they share one radio.
+    seconds_per_byte: float = 8 / 100_000
+
+
+@dataclass(slots=True)
+class _Segment:
+    fragments: tuple[bytes, ...]
+    is_continued: bool
+    size_bytes: int
+    # The link's transmission count when the segment was last sent.
+    transmission: int = 0
+
+
+class Link:
+    __slots__ = (
+        "_echo_offset",
+        "_lost",
+        "_next_sequence",
+        "_options",
+        "_partial",
+        "_received",
+        "_round_trip_seconds",
+        "_transmission_count",
+        "_variation_seconds",
+        "ack_time",
+        "expected_sequence",
+        "heard_time",
+        "in_flight",
+        "in_flight_bytes",
+        "incarnation",
+        "is_gap_expected",
+        "is_up",
+        "peer_incarnation",
+        "probe_interval_seconds",
+        "queue",
+        "queued_bytes",
+        "retired_incarnation",
+        "retry_time",
+        "timeout_count",
+    )
+
+    def __init__(self, options: LinkOptions, incarnation: int, now: float) -> None:
+        self._options = options
+        self.is_up = True
+        self.incarnation = incarnation
+        self.peer_incarnation = self.retired_incarnation = NO_INCARNATION
+        # A probe is due `probe_interval_seconds` after `heard_time`.
+        self.heard_time = now
+        self.probe_interval_seconds = self.ack_time = math.inf
+        self._round_trip_seconds: float | None = None
+        self._variation_seconds = 0.0
+        self._next_sequence = self._transmission_count = self._echo_offset = 0
+        self.clear_sender()
+        self.clear_receiver()
+
+    def clear_sender(self) -> None:
+        """Drop all messages. The gap in the sequence makes the peer drop its partial message."""
+        # None while empty: a simulation holds millions of idle links.
+        self.queue: deque[bytes | memoryview] | None = None
+        self.in_flight: dict[int, _Segment] = {}
+        self._lost: tuple[int, ...] = ()
+        self.queued_bytes = self.in_flight_bytes = self.timeout_count = 0
+        self.retry_time = math.inf
+        self._next_sequence += 1
+
+    def clear_receiver(self) -> None:
+        self.expected_sequence = 0
+        self.is_gap_expected = True
+        self._received: dict[int, Packet] = {}
+        self._partial = bytearray()
+
+    def queue_message(self, message: bytes) -> None:
+        """An empty message is acknowledged but not delivered."""
+        if self.queue is None:
+            self.queue = deque()
+        self.queue.append(message)
+        self.queued_bytes += len(message)
+
+    def receive_ack(self, packet: Packet, now: float) -> None:
+        expected, in_flight = packet.expected_sequence, self.in_flight
+        if expected > self._next_sequence:
+            return
+        newest_transmission = 0
+        for sequence in tuple(in_flight):
+            if sequence < expected or packet.received_mask >> (sequence - expected) & 1:
+                segment = in_flight.pop(sequence)
+                self.in_flight_bytes -= segment.size_bytes
+                newest_transmission = max(newest_transmission, segment.transmission)
+        if not newest_transmission:
+            return
+        self.timeout_count, self.retry_time = 0, math.inf
+        self._lost = tuple(
+            [key for key, other in in_flight.items() if other.transmission < newest_transmission]
+        )
+        # The offset of 2 ms keeps a rounding error from wrapping around.
+        elapsed_ticks = (int(now * 1000) + 2 - packet.echo_timestamp) % TIMESTAMP_MODULUS
+        self._add_round_trip(min(elapsed_ticks / 1000, _MAX_ROUND_TRIP_SECONDS))
+
+    def receive_data(self, packet: Packet, now: float) -> list[bytes]:
+        """Return the messages that `packet` completes, and schedule the acknowledgment."""
+        self._echo_offset = packet.timestamp - int(now * 1000)
+        if (oldest := packet.sequence - packet.backlog) > self.expected_sequence:
+            self.clear_receiver()
+            self.expected_sequence = oldest
+            self.is_gap_expected = False
+        distance = packet.sequence - self.expected_sequence
+        is_in_order = distance == 0 and not self._received
+        self.ack_time = min(self.ack_time, now + is_in_order * self._options.ack_delay_seconds)
+        if 0 <= distance < WINDOW_PACKET_COUNT:
+            self._received[packet.sequence] = packet
+        messages = []
+        while (next_packet := self._received.pop(self.expected_sequence, None)) is not None:
+            self.expected_sequence += 1
+            complete_count = len(next_packet.fragments) - next_packet.is_continued
+            for index, fragment in enumerate(next_packet.fragments):
+                if index == complete_count:
+                    # An oversized message is truncated, and then fails to decode.
+                    self._partial += fragment[: MAX_FRAME_BYTES - len(self._partial)]
+                elif self._partial:
+                    messages.append(bytes(self._partial + fragment))
+                    self._partial.clear()
+                elif fragment:
+                    messages.append(fragment)
+        return messages
+
+    def handle_timeout(self) -> None:
+        """Mark only the oldest packet as lost: the cause may be a full queue."""
+        self.timeout_count += 1
+        self.retry_time = math.inf
+        self._lost = (next(iter(self.in_flight)),)
+
+    def take_packets(self, now: float, budget_bytes: int) -> list[Packet]:
+        """Return the retransmissions, then new packets until they exceed `budget_bytes`."""
+        packets = [self._build_data_packet(sequence, True, now) for sequence in self._lost]
+        self._lost = ()
+        window_end = next(iter(self.in_flight), self._next_sequence) + WINDOW_PACKET_COUNT
+        while self.queue and budget_bytes > 0 and (sequence := self._next_sequence) < window_end:
+            self._next_sequence += 1
+            segment = self.in_flight[sequence] = self._take_segment(self.queue)
+            self.in_flight_bytes += segment.size_bytes
+            budget_bytes -= segment.size_bytes
+            # While data waits for the window, every second packet asks to advance it.
+            is_blocked = self.queued_bytes > (window_end - sequence - 1) * segment.size_bytes
+            packets.append(self._build_data_packet(sequence, is_blocked and not sequence % 2, now))
+        self.queue = self.queue or None
+        return packets
+
+    def start_retry_timer(self, now: float, device_in_flight_bytes: int) -> None:
+        options = self._options
+        seconds = device_in_flight_bytes * options.seconds_per_byte
+        if self._round_trip_seconds is None:
+            seconds += options.initial_timeout_seconds
+        else:
+            seconds += self._round_trip_seconds + 3 * self._variation_seconds
+            seconds += 1.5 * options.ack_delay_seconds
+        ceiling_seconds = max(options.backoff_ceiling_seconds, seconds)
+        self.retry_time = now + min(seconds * 1.5**self.timeout_count, ceiling_seconds)
+
+    def build_ack(self, now: float) -> Packet:
+        return Packet(*self._take_ack_fields(now))
+
+    def _add_round_trip(self, seconds: float) -> None:
+        mean = self._round_trip_seconds
+        if mean is None:
+            self._round_trip_seconds = min(seconds, self._options.initial_round_trip_seconds)
+            self._variation_seconds = self._round_trip_seconds / 2
+        else:
+            self._variation_seconds += (abs(seconds - mean) - self._variation_seconds) / 4
+            self._round_trip_seconds = mean + (seconds - mean) / 4
+
+    def _take_segment(self, queue: deque[bytes | memoryview]) -> _Segment:
+        free_bytes = self._options.packet_bytes - _HEADER_BYTES
+        fragments = []
+        is_continued = False
+        while queue and free_bytes > _FRAGMENT_HEADER_BYTES:
+            free_bytes -= _FRAGMENT_HEADER_BYTES
+            message = queue.popleft()
+            if is_continued := len(message) > free_bytes:
+                queue.appendleft(memoryview(message)[free_bytes:])
+            fragments.append(fragment := bytes(message[:free_bytes]))
+            free_bytes -= len(fragment)
+            self.queued_bytes -= len(fragment)
+        return _Segment(tuple(fragments), is_continued, self._options.packet_bytes - free_bytes)
+
+    def _take_ack_fields(self, now: float) -> tuple[int, int, int, int, int]:
+        self.ack_time = math.inf
+        mask = 0
+        for sequence in self._received:
+            mask |= 1 << (sequence - self.expected_sequence)
+        echo_timestamp = (int(now * 1000) + self._echo_offset) % TIMESTAMP_MODULUS
+        return self.incarnation, self.peer_incarnation, self.expected_sequence, mask, echo_timestamp
+
+    def _build_data_packet(self, sequence: int, needs_immediate_ack: bool, now: float) -> Packet:
+        segment = self.in_flight[sequence]
+        segment.transmission = self._transmission_count = self._transmission_count + 1
+        return Packet(
+            *self._take_ack_fields(now),
+            needs_immediate_ack,
+            sequence,
+            sequence - next(iter(self.in_flight)),
+            int(now * 1000) % TIMESTAMP_MODULUS,
+            segment.fragments,
+            segment.is_continued,
+        )

@@ -1,0 +1,202 @@
+"""The link layer of one device: liveness, restarts and the order in which its links send.
+
+A link delivers each message once and in order, or goes down. An idle link is silent, so a link is
+presumed up until a packet stays unacknowledged for all attempts:
+
+    state  event                                          next state  the device sees
+    up     the last attempt times out                     down        DOWN
+    up     the peer's incarnation changes                 up          DOWN, then UP
+    down   a packet names this end's current incarnation  up          UP
+
+Each end draws a new incarnation when it boots or goes down, and ignores data that is addressed to
+an older one. So both ends learn of every loss, and a one-way link stays down.
+
+Acknowledgments leave first, then short messages. Long ones leave in the order in which their links
+were first used since they were idle, a few packets at a time, which keeps the radio's queue short.
+"""
+
+import math
+from collections.abc import Callable
+from enum import Enum
+
+from meshfl.mesh.link import Link, LinkOptions
+from meshfl.protocol.frames import MAX_FRAME_BYTES
+from meshfl.protocol.packets import NO_INCARNATION, Packet
+
+# Unacknowledged full packets on all links: 1.2 s of airtime at 50 kbit/s, which is then the
+# longest wait for an acknowledgment. Fewer leave a 150 kbit/s radio idle between acknowledgments.
+DEVICE_WINDOW_PACKET_COUNT = 6
+# A link with at most this much to send ignores the device's window.
+SHORT_QUEUE_BYTES = 256
+# A link that is down is probed at intervals that double between these multiples of the backoff
+# ceiling: 16 to 512 s on radio. The upper limit bounds the time to notice a healed cut.
+MIN_PROBE_TIMEOUT_COUNT = 4
+MAX_PROBE_TIMEOUT_COUNT = 128
+
+_INCARNATION_MODULUS = (1 << 32) - 1
+
+
+class LinkEvent(Enum):
+    UP = "up"
+    DOWN = "down"
+
+
+# Receives the neighbor, and an encoded message or a change of the link.
+Deliver = Callable[[int, bytes | LinkEvent], None]
+
+
+class Links:
+    """Call `take_packets` after any other method, and at `deadline`."""
+
+    __slots__ = ("_control", "_deliver", "_links", "_nonce", "_options", "deadline")
+
+    def __init__(self, options: LinkOptions, boot_nonce: int, deliver: Deliver) -> None:
+        self._options = options
+        self._nonce = boot_nonce
+        self._deliver = deliver
+        # Only links that have been used, in the order in which they may send.
+        self._links: dict[int, Link] = {}
+        self._control: list[tuple[int, Packet]] = []
+        self.deadline = math.inf
+
+    def has_link(self, neighbor: int) -> bool:
+        return neighbor in self._links
+
+    def has_heard(self, neighbor: int) -> bool:
+        link = self._links.get(neighbor)
+        return link is not None and link.peer_incarnation != NO_INCARNATION
+
+    def remove_link(self, neighbor: int) -> bool:
+        """Forget `neighbor`, and return whether its link was up."""
+        link = self._links.pop(neighbor, None)
+        return link is None or link.is_up
+
+    def send_message(self, neighbor: int, message: bytes, now: float) -> None:
+        link = self._get_link(neighbor, now)
+        if link.is_up:
+            if link.queue is None:
+                self._links[neighbor] = self._links.pop(neighbor)
+            link.queue_message(message)
+
+    def probe_link(self, neighbor: int, now: float) -> None:
+        link = self._get_link(neighbor, now)
+        if not link.is_up:
+            probe = Packet(link.incarnation, link.peer_incarnation, needs_immediate_ack=True)
+            self._control.append((neighbor, probe))
+        elif not link.in_flight and link.queue is None:
+            link.queue_message(b"")
+
+    def watch_link(self, neighbor: int, interval_seconds: float | None, now: float) -> None:
+        """Probe `neighbor` after each silence of `interval_seconds`, until the link goes down."""
+        if interval_seconds is None and neighbor not in self._links:
+            return
+        link = self._get_link(neighbor, now)
+        if link.is_up:
+            if link.probe_interval_seconds == math.inf:
+                link.heard_time = now
+            link.probe_interval_seconds = interval_seconds or math.inf
+
+    def receive_packet(self, neighbor: int, packet: Packet, now: float) -> None:
+        link = self._get_link(neighbor, now)
+        if packet.incarnation == link.retired_incarnation:
+            return
+        is_first_contact = packet.peer_incarnation == NO_INCARNATION and link.is_up
+        if packet.peer_incarnation != link.incarnation and not is_first_contact:
+            if packet.sequence or packet.needs_immediate_ack:
+                self._control.append((neighbor, Packet(link.incarnation, packet.incarnation)))
+            return
+        if packet.incarnation != link.peer_incarnation:
+            self._adopt_incarnation(neighbor, link, packet.incarnation, now)
+        if not link.is_up:
+            link.is_up, link.probe_interval_seconds = True, math.inf
+            self._deliver(neighbor, LinkEvent.UP)
+        link.heard_time = now
+        if link.in_flight:
+            link.receive_ack(packet, now)
+        if packet.sequence:
+            is_gap = packet.sequence - packet.backlog > link.expected_sequence
+            if is_gap and not link.is_gap_expected:
+                # The earlier messages were meant for a previous boot of this device.
+                link.probe_interval_seconds = math.inf
+                self._deliver(neighbor, LinkEvent.DOWN)
+                self._deliver(neighbor, LinkEvent.UP)
+            for message in link.receive_data(packet, now):
+                self._deliver(neighbor, message)
+        if packet.needs_immediate_ack:
+            link.ack_time = now
+
+    def take_packets(self, now: float) -> list[tuple[int, Packet]]:
+        """Handle the timeouts up to `now`, and return each packet to send with its neighbor."""
+        window_bytes = DEVICE_WINDOW_PACKET_COUNT * self._options.packet_bytes
+        in_flight_bytes = 0
+        for neighbor, link in self._links.items():
+            if link.in_flight:
+                if link.retry_time <= now:
+                    link.handle_timeout()
+                if not link.timeout_count:
+                    # A neighbor that may be dead does not hold up the others.
+                    in_flight_bytes += link.in_flight_bytes
+            elif link.heard_time + link.probe_interval_seconds <= now:
+                self._send_due_probe(neighbor, link, now)
+            is_exhausted = link.timeout_count == self._options.attempt_count
+            if is_exhausted or link.queued_bytes > MAX_FRAME_BYTES:
+                self._close_link(neighbor, link, now)
+        urgent, self._control = self._control, []
+        bulk: list[tuple[int, Packet]] = []
+        deadline = math.inf
+        for neighbor, link in self._links.items():
+            if link.queue or link.in_flight:
+                is_short = link.queued_bytes <= SHORT_QUEUE_BYTES
+                budget_bytes = window_bytes - (0 if is_short else in_flight_bytes)
+                in_flight_bytes -= link.in_flight_bytes
+                for packet in link.take_packets(now, 0 if link.timeout_count else budget_bytes):
+                    (urgent if is_short else bulk).append((neighbor, packet))
+                in_flight_bytes += link.in_flight_bytes
+                if link.in_flight and link.retry_time == math.inf:
+                    link.start_retry_timer(now, max(in_flight_bytes, link.in_flight_bytes))
+                due_time = link.retry_time
+            else:
+                due_time = link.heard_time + link.probe_interval_seconds
+            if link.ack_time <= now:
+                urgent.insert(0, (neighbor, link.build_ack(now)))
+            deadline = min(deadline, due_time, link.ack_time)
+        self.deadline = deadline
+        return urgent + bulk
+
+    def _get_link(self, neighbor: int, now: float) -> Link:
+        link = self._links.get(neighbor)
+        if link is None:
+            link = self._links[neighbor] = Link(self._options, self._draw_incarnation(), now)
+        return link
+
+    def _draw_incarnation(self) -> int:
+        self._nonce += 1
+        return self._nonce % _INCARNATION_MODULUS + 1
+
+    def _adopt_incarnation(self, neighbor: int, link: Link, incarnation: int, now: float) -> None:
+        link.retired_incarnation, link.peer_incarnation = link.peer_incarnation, incarnation
+        # The peer may be down, and comes up once it hears its new incarnation.
+        link.ack_time = now + self._options.ack_delay_seconds
+        if link.retired_incarnation != NO_INCARNATION:
+            link.clear_sender()
+            link.clear_receiver()
+            if link.is_up:
+                link.is_up = False
+                self._deliver(neighbor, LinkEvent.DOWN)
+
+    def _close_link(self, neighbor: int, link: Link, now: float) -> None:
+        """The receiver's state stays, so that no message is delivered a second time."""
+        link.clear_sender()
+        link.is_up, link.incarnation = False, self._draw_incarnation()
+        link.retired_incarnation, link.is_gap_expected = NO_INCARNATION, True
+        link.heard_time, link.ack_time = now, math.inf
+        timeout_seconds = self._options.backoff_ceiling_seconds
+        link.probe_interval_seconds = MIN_PROBE_TIMEOUT_COUNT * timeout_seconds
+        self._deliver(neighbor, LinkEvent.DOWN)
+
+    def _send_due_probe(self, neighbor: int, link: Link, now: float) -> None:
+        self.probe_link(neighbor, now)
+        link.heard_time = now
+        if not link.is_up:
+            max_seconds = MAX_PROBE_TIMEOUT_COUNT * self._options.backoff_ceiling_seconds
+            link.probe_interval_seconds = min(2 * link.probe_interval_seconds, max_seconds)

@@ -1,0 +1,170 @@
+import heapq
+import math
+from itertools import count
+from random import Random
+
+import pytest
+
+from meshfl.mesh.link import LinkOptions
+from meshfl.mesh.links import LinkEvent, Links
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, encode_message
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
+
+UP, DOWN = LinkEvent.UP, LinkEvent.DOWN
+
+
+class LinkedPair:
+    """Devices 0 and 1 on one link that loses, duplicates and reorders packets."""
+
+    def __init__(self, seed=0, loss=0.0, duplication=0.0, jitter_seconds=0.0):
+        self.random = Random(seed)
+        self.loss, self.duplication, self.jitter_seconds = loss, duplication, jitter_seconds
+        self.blocked_senders = set()
+        self.now = 0.0
+        self.packet_count = 0
+        self.received, self.links = [[], []], [None, None]
+        self._in_flight, self._serials = [], count()
+        self.restart_device(0)
+        self.restart_device(1)
+
+    def restart_device(self, index):
+        items = self.received[index] = []
+        nonce = self.random.getrandbits(62)
+        self.links[index] = Links(LinkOptions(), nonce, lambda _, item: items.append(item))
+
+    def send_message(self, index, message):
+        self.links[index].send_message(1 - index, message, self.now)
+
+    def run_for(self, seconds):
+        end_time = self.now + seconds
+        while self.now < end_time:
+            while self._in_flight and self._in_flight[0][0] <= self.now:
+                _, _, target, packet = heapq.heappop(self._in_flight)
+                self.links[target].receive_packet(1 - target, packet, self.now)
+            for links in self.links:
+                for target, packet in links.take_packets(self.now):
+                    self._transmit_packet(target, packet)
+            arrival_time = self._in_flight[0][0] if self._in_flight else math.inf
+            self.now = min(end_time, arrival_time, *(links.deadline for links in self.links))
+
+    def _transmit_packet(self, target, packet):
+        envelope = (MAX_DEVICE_COUNT, MAX_DEVICE_COUNT, packet)
+        assert len(encode_message([envelope])) <= MAX_DATAGRAM_BYTES
+        self.packet_count += 1
+        draw = self.random.random
+        if 1 - target not in self.blocked_senders and draw() >= self.loss:
+            for _ in range(1 + (draw() < self.duplication)):
+                time = self.now + 0.065 + self.jitter_seconds * draw()
+                heapq.heappush(self._in_flight, (time, next(self._serials), target, packet))
+
+
+def create_used_pair():
+    pair = LinkedPair()
+    pair.send_message(0, b"first")
+    pair.run_for(1)
+    pair.received[1].clear()
+    return pair
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_messages_arrive_once_and_in_order_on_a_faulty_link(seed):
+    pair = LinkedPair(seed, loss=0.1, duplication=0.2, jitter_seconds=0.3)
+    expected = [[], []]
+    for _ in range(100):
+        sender = pair.random.randrange(2)
+        message = pair.random.randbytes(pair.random.choice([1, 40, 1133, 1134, 9000]))
+        expected[1 - sender].append(message)
+        pair.send_message(sender, message)
+        pair.run_for(pair.random.choice([0, 0.1, 3]))
+    pair.run_for(300)
+    assert pair.received == expected
+    assert [links.deadline for links in pair.links] == [math.inf, math.inf]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_under_cuts_and_restarts_a_gap_always_follows_a_link_event(seed):
+    pair = LinkedPair(seed, loss=0.2, duplication=0.2, jitter_seconds=1.0)
+    numbers, logs = [count(), count()], list(pair.received)
+    for _ in range(300):
+        index, draw = pair.random.randrange(2), pair.random.random()
+        if draw < 0.03:
+            pair.restart_device(index)
+            logs.append(pair.received[index])
+        elif draw < 0.13:
+            pair.blocked_senders = pair.random.choice([set(), set(), {0}, {1}, {0, 1}])
+        else:
+            pair.send_message(index, next(numbers[index]).to_bytes(2) * 900)
+        pair.run_for(pair.random.choice([0, 0.2, 8]))
+    pair.blocked_senders, pair.loss = set(), 0
+    for _ in range(2):
+        pair.run_for(600)
+        last_messages = [next(numbers[index]).to_bytes(2) * 900 for index in (0, 1)]
+        for index in (0, 1):
+            pair.send_message(index, last_messages[index])
+    pair.run_for(60)
+    assert [items[-1] for items in pair.received] == last_messages[::-1]
+    for items in logs:
+        previous, may_skip, is_up = -1, True, True
+        for item in items:
+            if isinstance(item, LinkEvent):
+                assert is_up == (item is DOWN)
+                may_skip, is_up = True, item is UP
+                continue
+            number = int.from_bytes(item[:2])
+            assert is_up and item == item[:2] * 900
+            assert number > previous if may_skip else number == previous + 1
+            previous, may_skip = number, False
+
+
+def test_an_idle_link_is_silent_and_a_reply_carries_the_acknowledgment():
+    pair = LinkedPair()
+    pair.send_message(0, b"request")
+    pair.send_message(0, b"second request")
+    pair.run_for(0.1)
+    pair.send_message(1, b"reply")
+    pair.run_for(3600)
+    assert pair.packet_count == 3
+
+
+def test_a_dead_neighbor_goes_down_after_six_attempts_and_is_probed_rarely():
+    pair = create_used_pair()
+    pair.blocked_senders, pair.packet_count = {0, 1}, 0
+    pair.send_message(0, b"lost")
+    pair.run_for(20)
+    assert (pair.received[0], pair.packet_count) == ([DOWN], 6)
+    pair.run_for(3600)
+    assert pair.packet_count <= 6 + 11
+    pair.blocked_senders = set()
+    pair.run_for(513)
+    assert pair.received == [[DOWN, UP], [DOWN, UP]]
+
+
+@pytest.mark.parametrize("blocked_sender", [0, 1])
+def test_a_one_way_link_stays_down(blocked_sender):
+    pair = create_used_pair()
+    pair.blocked_senders = {blocked_sender}
+    pair.send_message(0, b"message")
+    pair.run_for(3600)
+    assert pair.received[0] == [DOWN]
+
+
+def test_a_watched_link_reveals_a_restart_and_a_death():
+    pair = create_used_pair()
+    pair.links[0].watch_link(1, 30, pair.now)
+    pair.run_for(100)
+    assert pair.received == [[], []]
+    pair.restart_device(1)
+    pair.run_for(31)
+    assert pair.received[0] == [DOWN, UP]
+    pair.links[0].watch_link(1, 30, pair.now)
+    pair.blocked_senders = {1}
+    pair.run_for(50)
+    assert pair.received[0] == [DOWN, UP, DOWN]
+
+
+def test_short_messages_overtake_long_ones_on_other_links():
+    links = Links(LinkOptions(), 0, lambda *_: None)
+    for neighbor in (1, 2, 3):
+        links.send_message(neighbor, bytes(20_000), 0.0)
+    links.send_message(4, b"short", 0.0)
+    assert [neighbor for neighbor, _ in links.take_packets(0.0)] == [4, 1, 1, 1, 1, 2, 2]
