@@ -7,7 +7,10 @@ The seeded bugs show that the checker can fail (tests/checker/test_seeded_bugs.p
 from contextlib import contextmanager
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from meshfl.consensus.acceptor import Acceptor
+from meshfl.consensus.events import Accept, Persisted, ReceiptVerified
 from meshfl.consensus.quorum import Tally
 from meshfl.device.device import Device
 from meshfl.device.replica import Replica
@@ -17,13 +20,15 @@ from meshfl.rounds import trial
 
 
 def vote_before_fsync():
-    persist_state = Replica.persist_state
+    step = Acceptor.step
 
-    def persist_without_waiting(replica):
-        persist_state(replica)
-        replica.is_durable = replica.acceptor.accepted is not None
+    def step_without_waiting(acceptor, event):
+        ready = step(acceptor, event)
+        if isinstance(event, Accept) and ready.state is not None:
+            return replace(ready, vote=step(acceptor, Persisted(ready.state)).vote)
+        return ready
 
-    return patch.object(Replica, "persist_state", persist_without_waiting)
+    return patch.object(Acceptor, "step", step_without_waiting)
 
 
 def shorten_quorum():
@@ -39,18 +44,19 @@ def require_two_witnesses():
 
 def remove_boot_nonce():
     """Any committed partition confirms a restarted device, however old the record is."""
-    confirm_boot = Acceptor.confirm_boot
+    step = Acceptor.step
 
-    def confirm_without_receipt(acceptor):
-        if acceptor.head.partition:
-            acceptor.add_receipt(acceptor.head.hash)
-        return confirm_boot(acceptor)
+    def confirm_without_receipt(replica):
+        if replica.head.partition:
+            replica._apply_ready(step(replica._acceptor, ReceiptVerified(replica.head.hash)))
+        confirm_boot(replica)
 
-    return patch.object(Acceptor, "confirm_boot", confirm_without_receipt)
+    confirm_boot = Replica.confirm_boot
+    return patch.object(Replica, "confirm_boot", confirm_without_receipt)
 
 
 def remove_version_floor():
-    return patch.object(Replica, "raise_version_floor", lambda replica: None)
+    return patch.object(Replica, "_raise_version_floor", lambda replica: None)
 
 
 def train_before_commit():
@@ -58,8 +64,9 @@ def train_before_commit():
 
     def train_on_accept(device, source, message):
         receive_message(device, source, message)
-        accepted, cluster_id = device.replica.acceptor.accepted, device.replica.durable.cluster_id
-        if isinstance(message, Propose) and accepted and cluster_id in accepted.positions:
+        accepted = device.replica._acceptor.state.accepted
+        cluster_id = device.replica.durable.cluster_id
+        if isinstance(message, Propose) and accepted and cluster_id in accepted.cluster_indexes:
             device.responder.start_training(accepted, cluster_id)
 
     return patch.object(Device, "receive_message", train_on_accept)

@@ -14,8 +14,9 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import format_bytes
 from experiments import tree_model
-from meshfl.consensus.quorum import count_votes, merge_votes
+from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
 from meshfl.protocol.answers import Answer
+from meshfl.protocol.votes import Votes
 
 ABSENT_SHARES = (0.001, 0.0125, 0.05)
 # One uint32 per standing.
@@ -57,7 +58,9 @@ def run_minority_schedule(build_vote, merge, *, loses_serials):
 
 def compare_safety():
     vote_set = run_minority_schedule(
-        lambda device: merge_votes((), device), merge_votes, loses_serials=True
+        lambda device: encode_vote(device, VoterStatus.CONFIRMED),
+        merge_vote_sets,
+        loses_serials=True,
     )
     voter_counts = {
         "counts, serials in memory": run_minority_schedule(lambda _: 1, sum, loses_serials=True),
@@ -79,8 +82,10 @@ def measure_vote_replies(tree, is_present):
             votes.add(device)
         votes.run_optimize()
         encoded = votes.serialize()
-        roaring_sizes[device] = tree_model.measure_reply_bytes(Answer(votes=encoded))
-        product_sizes[device] = tree_model.measure_reply_bytes(Answer(votes=merge_votes([encoded])))
+        roaring_sizes[device] = tree_model.measure_reply_bytes(Answer(votes=Votes(encoded)))
+        product_sizes[device] = tree_model.measure_reply_bytes(
+            Answer(votes=Votes(merge_vote_sets([encoded, encoded])))
+        )
         subtree_votes[parent] |= votes
     return roaring_sizes, product_sizes
 
@@ -100,7 +105,7 @@ def describe_wave(mesh, tree, sizes, *, needs_fsync=False):
 
 def compare_costs(mesh):
     tree = tree_model.TreeBuilder(mesh).build_tree(mesh.center)
-    reply_bytes = tree_model.measure_reply_bytes(Answer(votes=bytes(COUNT_BYTES)))
+    reply_bytes = tree_model.measure_reply_bytes(Answer(votes=Votes(bytes(COUNT_BYTES))))
     sizes = dict.fromkeys(tree.parents, reply_bytes)
     print("Simulated on a static tree: one convergecast of votes")
     print(f"  counts, serials in memory: {describe_wave(mesh, tree, sizes)}")

@@ -5,18 +5,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyroaring import BitMap
 
-from meshfl.consensus.quorum import (
-    CONFIRMED,
-    EMPTY,
-    UNCONFIRMED,
-    build_vote,
-    count_votes,
-    merge_votes,
-)
+from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
+
+CONFIRMED, UNCONFIRMED, EMPTY = VoterStatus
 
 
-def encode_votes(standings):
-    return merge_votes(merge_votes([], build_vote(i, standing)) for i, standing in standings)
+def encode_votes(statuses):
+    return merge_vote_sets([encode_vote(index, status) for index, status in statuses])
 
 
 @pytest.mark.parametrize(
@@ -33,8 +28,8 @@ def encode_votes(standings):
     ],
 )
 def test_quorum_in_a_roster_of_twelve(confirmed, unconfirmed, empty, expected):
-    standings = [CONFIRMED] * confirmed + [UNCONFIRMED] * unconfirmed + [EMPTY] * empty
-    tally = count_votes(encode_votes(enumerate(standings)), BitMap(range(12)))
+    statuses = [CONFIRMED] * confirmed + [UNCONFIRMED] * unconfirmed + [EMPTY] * empty
+    tally = count_votes(encode_votes(enumerate(statuses)), BitMap(range(12)))
     assert tally.has_quorum() is expected
     if not expected:
         present_count, required_count = tally.get_shortfall()
@@ -49,16 +44,16 @@ def test_devices_outside_the_roster_are_present_but_do_not_vote():
 def test_a_large_vote_set_is_exact_and_under_two_bytes_per_absent_device():
     roster = BitMap(range(100_000))
     present = roster - BitMap(Random(0).sample(range(100_000), 2000))
-    encoded = merge_votes([present.serialize()], build_vote(100_005, EMPTY))
+    encoded = merge_vote_sets([present.serialize(), encode_vote(100_005, EMPTY)])
     assert len(encoded) < 4000
     assert count_votes(encoded, roster).present == present | BitMap([100_005])
 
 
 @settings(derandomize=True, max_examples=50, deadline=None)
 @given(st.lists(st.tuples(st.integers(0, 9), st.sampled_from([CONFIRMED, UNCONFIRMED, EMPTY]))))
-def test_a_device_counts_once_at_its_lowest_standing(votes):
+def test_a_device_counts_once_at_its_weakest_status(votes):
     encoded = encode_votes(votes)
-    tally = count_votes(merge_votes([encoded, encoded]), BitMap(range(10)))
+    tally = count_votes(merge_vote_sets([encoded, encoded]), BitMap(range(10)))
     lowest = list(dict(sorted(votes)).values())
     expected = tuple(map(lowest.count, (CONFIRMED, UNCONFIRMED, EMPTY)))
     assert (tally.confirmed_count, tally.unconfirmed_count, tally.empty_count) == expected

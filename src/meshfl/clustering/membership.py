@@ -10,12 +10,13 @@ class Membership:
         "_edges",
         "_neighbor_signatures",
         "cluster_id",
+        "cluster_index",
         "cluster_mask",
-        "former_position",
+        "has_joined",
         "is_outlier",
         "is_refreshed",
         "is_signature_known",
-        "position",
+        "own_cluster_id",
         "signature",
     )
 
@@ -26,10 +27,12 @@ class Membership:
         self.is_refreshed = False
         # Provisional until the device is confirmed; it then changes only with the epoch.
         self.cluster_id = cluster_id
-        self.position = 0
+        # The cluster that the signature last selected.
+        self.own_cluster_id: str | None = None
+        self.cluster_index = 0
         self.cluster_mask = 0
-        # Position of the cluster that the device left in this epoch, under an unchanged partition.
-        self.former_position: int | None = None
+        # The device came from another cluster in this epoch, and not through a repartition.
+        self.has_joined = False
         self.is_outlier = False
         self._assigned_partition: bytes | None = NO_EPOCH.record.partition_hash
         self._neighbor_signatures: dict[int, bytes] = {}
@@ -47,12 +50,12 @@ class Membership:
 
     def apply_rule(self, epoch: Epoch) -> bool:
         """Choose the device's cluster in `epoch`. Return whether it changed."""
-        self.former_position = None
+        self.has_joined = False
         if epoch.record.partition_hash == self._assigned_partition or not epoch.partition:
             return False
         self._assigned_partition = epoch.record.partition_hash
         self._edges = None
-        former = self.cluster_id if self.cluster_id in epoch.positions else None
+        former = self.cluster_id if self.cluster_id in epoch.cluster_indexes else None
         is_new_partition = epoch.record.clusters[0].answered_count is None
         if self.signature is None:
             largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
@@ -61,11 +64,11 @@ class Membership:
             # A partition's member counts assume the rule without hysteresis.
             current = None if is_new_partition else former
             cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, current)
+            self.own_cluster_id = cluster_id
         self.cluster_id = cluster_id
-        self.position = epoch.positions[cluster_id]
-        self.cluster_mask = 1 << self.position
-        if former is not None and former != cluster_id and not is_new_partition:
-            self.former_position = epoch.positions[former]
+        self.cluster_index = epoch.cluster_indexes[cluster_id]
+        self.cluster_mask = 1 << self.cluster_index
+        self.has_joined = former not in (None, cluster_id) and not is_new_partition
         return former != cluster_id
 
     def get_edges(self, epoch: Epoch) -> tuple[float, float, list[int]]:

@@ -1,43 +1,100 @@
-"""History events that describe epoch records."""
+"""The inputs of Acceptor.step and Proposer.step."""
 
-import numpy as np
+from msgspec import Struct
 from pyroaring import AbstractBitMap
 
-from meshfl.protocol.history import Decide, HeadSummary, Propose
-from meshfl.protocol.records import Ballot, Epoch
+from meshfl.protocol.records import Ballot, Bundle, ClusterEntry, Epoch
+from meshfl.protocol.votes import Votes
 
 
-def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
-    record = epoch.record
-    heads = tuple(
-        HeadSummary(
-            entry.head.cluster_id,
-            entry.member_count,
-            entry.head.version,
-            entry.head.round,
-            entry.head.record_hash.hex(),
-            entry.head.parent_hash.hex(),
-            entry.head.model_hash.hex(),
-        )
-        for entry in record.clusters
-    )
-    return Propose(
-        epoch.number,
-        epoch.hex_hash,
-        record.parent_hash.hex(),
-        _list_ranges(epoch.roster),
-        record.partition_hash.hex(),
-        heads,
-        epoch.number - previous.number - 1,
-    )
+class Event(Struct, frozen=True, gc=False):
+    pass
 
 
-def describe_decision(epoch: Epoch, previous: Epoch, ballot: Ballot) -> Decide:
-    return Decide(epoch.number, epoch.hex_hash, _list_ranges(previous.roster), ballot)
+class AcceptorState(Struct, frozen=True, gc=False):
+    """What an acceptor keeps across a restart."""
+
+    head: Epoch
+    # The disk was blank at some boot, and the device has not been confirmed since.
+    is_empty: bool
+    promised: Ballot
+    accepted_ballot: Ballot
+    accepted: Epoch | None
 
 
-def _list_ranges(roster: AbstractBitMap) -> tuple[tuple[int, int], ...]:
-    indexes = np.asarray(roster.to_array(), dtype=np.int64)
-    starts = indexes[np.diff(indexes, prepend=-2) != 1]
-    ends = indexes[np.diff(indexes, append=-2) != 1] + 1
-    return tuple(zip(starts.tolist(), ends.tolist(), strict=True))
+class Poll(Event, frozen=True):
+    """Asks who could vote on the epoch after `head_number`. It changes no state."""
+
+    head_number: int
+
+
+class Prepare(Event, frozen=True):
+    """Paxos phase 1a for the epoch after `head_number`."""
+
+    head_number: int
+    ballot: Ballot
+
+
+class Accept(Event, frozen=True):
+    """Paxos phase 2a. `bundle` omits the parts that it shares with epoch `head_number`."""
+
+    head_number: int
+    ballot: Ballot
+    bundle: Bundle
+
+
+class Learn(Event, frozen=True):
+    """`epoch` is committed."""
+
+    epoch: Epoch
+
+
+class LearnHash(Event, frozen=True):
+    """The record `epoch_hash` is committed as epoch `number`."""
+
+    number: int
+    epoch_hash: bytes
+
+
+class ReceiptVerified(Event, frozen=True):
+    """The record `epoch_hash` was created after this boot."""
+
+    epoch_hash: bytes
+
+
+class Persisted(Event, frozen=True):
+    """`state` is durable. Writes complete in order, but any except the newest may be skipped."""
+
+    state: AcceptorState
+
+
+class StartPoll(Event, frozen=True):
+    head: Epoch
+
+
+class StartPrepare(Event, frozen=True):
+    head: Epoch
+    # The local acceptor's promise, which saves a refused phase 1.
+    promised: Ballot
+    # Unique across devices, boots and events.
+    nonce: int
+
+
+class VotesReceived(Event, frozen=True):
+    """The merge of all votes on `request`. It ends that request's phase."""
+
+    request: Poll | Prepare | Accept
+    votes: Votes
+
+
+class ProposeRecord(Event, frozen=True):
+    """The contents of a new record, after a Ready with `next_number`."""
+
+    roster: AbstractBitMap
+    partition: bytes = b""
+    clusters: tuple[ClusterEntry, ...] = ()
+
+
+Request = Poll | Prepare | Accept
+AcceptorEvent = Request | Learn | LearnHash | ReceiptVerified | Persisted
+ProposerEvent = StartPoll | StartPrepare | VotesReceived | ProposeRecord

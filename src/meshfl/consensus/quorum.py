@@ -1,6 +1,6 @@
 """Vote sets and the quorum rule.
 
-A vote set holds `standing * MAX_DEVICE_COUNT + device_index` for each voter. Sets merge by union,
+A vote set holds `status * MAX_DEVICE_COUNT + device_index` for each voter. Sets merge by union,
 so retries and parent changes cannot count a device twice. A small set is a serialized roaring
 bitmap. A large one is a zero byte and then, deflated, the lengths of its gaps and of its runs as
 little-endian uint32, transposed so that equal byte positions are adjacent.
@@ -8,34 +8,53 @@ little-endian uint32, transposed so that equal byte positions are adjacent.
 
 import zlib
 from array import array
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 
 import numpy as np
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
-CONFIRMED, UNCONFIRMED, EMPTY = range(3)
-STANDING_NAMES = ("confirmed", "unconfirmed", "empty")
+
+class VoterStatus(IntEnum):
+    # The device has committed a record that was created after its boot.
+    CONFIRMED = 0
+    # Its disk may be old.
+    UNCONFIRMED = 1
+    # Its disk was blank.
+    EMPTY = 2
+
+
+STATUS_NAMES = tuple(status.name.lower() for status in VoterStatus)
+# Deflating costs about 50 us, and saves too few bytes below this size. See journal/vote-sets.md.
 MAX_ROARING_BYTES = 400
-_VOTE_LIMIT = len(STANDING_NAMES) * MAX_DEVICE_COUNT
+_VOTE_LIMIT = len(VoterStatus) * MAX_DEVICE_COUNT
+_ALL_INDEXES = BitMap(range(MAX_DEVICE_COUNT))
 
 
-def build_vote(device_index: int, standing: int) -> int:
-    return standing * MAX_DEVICE_COUNT + device_index
+def encode_vote(device_index: int, status: VoterStatus) -> bytes:
+    """Return the vote set of one device."""
+    return BitMap((status * MAX_DEVICE_COUNT + device_index,)).serialize()
 
 
-def merge_votes(vote_sets: Iterable[bytes], own_vote: int | None = None) -> bytes:
-    decoded = map(_decode_votes, vote_sets)
-    votes = next(decoded, None) or BitMap()
-    for other in decoded:
-        votes |= other
-    if own_vote is not None:
-        votes.add(own_vote)
+def merge_vote_sets(vote_sets: Sequence[bytes]) -> bytes:
+    """Return the union of one or more vote sets."""
+    if len(vote_sets) == 1:
+        return vote_sets[0]
+    votes = BitMap()
+    for vote_set in vote_sets:
+        votes |= BitMap.deserialize(vote_set) if vote_set[0] else _decode_runs(vote_set)
     votes.run_optimize()
     encoded = votes.serialize()
     return encoded if len(encoded) <= MAX_ROARING_BYTES else _encode_runs(votes)
+
+
+def decode_vote_set(vote_set: bytes | None) -> BitMap:
+    if not vote_set:
+        return BitMap()
+    return BitMap.deserialize(vote_set) if vote_set[0] else _decode_runs(vote_set)
 
 
 def _encode_runs(votes: BitMap) -> bytes:
@@ -46,9 +65,7 @@ def _encode_runs(votes: BitMap) -> bytes:
     return b"\0" + compressor.compress(planes.tobytes()) + compressor.flush()
 
 
-def _decode_votes(vote_set: bytes) -> BitMap:
-    if vote_set[0]:
-        return BitMap.deserialize(vote_set)
+def _decode_runs(vote_set: bytes) -> BitMap:
     try:
         planes = zlib.decompressobj().decompress(vote_set[1:], 4 * _VOTE_LIMIT)
     except zlib.error as error:
@@ -64,7 +81,7 @@ def _decode_votes(vote_set: bytes) -> BitMap:
 @dataclass(frozen=True)
 class Tally:
     roster_size: int
-    # Voters in the roster, by standing.
+    # Voters in the roster, by status.
     confirmed_count: int
     unconfirmed_count: int
     empty_count: int
@@ -95,12 +112,10 @@ class Tally:
 
 
 def count_votes(vote_set: bytes | None, roster: AbstractBitMap) -> Tally:
-    """Count a vote set. A device that restarted and voted twice counts at its lower standing."""
-    votes = _decode_votes(vote_set) if vote_set else BitMap()
-    indexes = BitMap(range(MAX_DEVICE_COUNT))
+    """Count a vote set. A device that restarted and voted twice counts at its weaker status."""
+    votes = decode_vote_set(vote_set)
     confirmed, unconfirmed, empty = (
-        votes.shift(-build_vote(0, standing)) & indexes
-        for standing in (CONFIRMED, UNCONFIRMED, EMPTY)
+        votes.shift(-status * MAX_DEVICE_COUNT) & _ALL_INDEXES for status in VoterStatus
     )
     unconfirmed -= empty
     confirmed -= unconfirmed | empty

@@ -4,18 +4,21 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
 from meshfl.clustering.membership import Membership
-from meshfl.consensus.quorum import CONFIRMED
-from meshfl.consensus.receipts import Receipts
-from meshfl.device.proposer import Proposer
+from meshfl.consensus.confirmation import ReceiptRouter
+from meshfl.device.epoch_builder import EpochBuilder
+from meshfl.device.pacing import Pacer
+from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.device.responder import Responder
+from meshfl.device.validation import ValidationDriver
+from meshfl.device.wave_runner import WaveRunner
 from meshfl.mesh.timeouts import compute_initial_timeout
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol import messages
 from meshfl.protocol.effects import DurableState, Port, SignatureJob
 from meshfl.protocol.messages import NO_DEVICE
-from meshfl.protocol.records import Bundle, Epoch, open_bundle
+from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.models import ModelCache
@@ -61,11 +64,13 @@ class Device:
         self.responder = Responder(self)
         self.waves = Waves(port, self.responder, platform.hop_seconds)
         self.tree = Tree(port, self.waves, self, spec.election_rank, boot_nonce)
-        self.receipts = Receipts(port, self.tree, spec.neighbors, boot_nonce)
+        self.receipts = ReceiptRouter(spec.neighbors, boot_nonce)
         self.membership = Membership(state.cluster_id)
         self.models = ModelCache(port, self.waves, state.models)
-        self.replica = Replica(port, state, self.membership, self.models)
-        self.proposer: Proposer | None = None
+        self.replica = Replica(
+            port, state, self.membership, self.models, self.receipts, self.responder.resume
+        )
+        self.proposer: EpochDriver | None = None
 
     def start(self, neighbors: Iterable[int]) -> None:
         """Start with the links to `neighbors` up."""
@@ -80,23 +85,12 @@ class Device:
 
     def handle_durable(self, state: DurableState) -> None:
         self.replica.handle_durable(state)
-        self.responder.resume()
 
     def handle_storage_failure(self) -> None:
         self.responder.resume()
 
     def refresh_signature(self) -> None:
         self.port.compute(SignatureJob(), self._handle_own_signature)
-
-    def commit_bundle(self, bundle: Bundle) -> None:
-        epoch = open_bundle(bundle, self.get_head())
-        if epoch is not None:
-            self.replica.commit_epoch(epoch)
-
-    def handle_receipt(self, receipt: messages.Receipt) -> None:
-        if self.receipts.route_receipt(receipt):
-            self.replica.acceptor.add_receipt(receipt.epoch_hash)
-            self.replica.confirm_boot()
 
     def get_gossip_peers(self) -> list[int]:
         if self._is_busy_relay():
@@ -105,7 +99,7 @@ class Device:
         return [peer for peer in self.membership.get_edges(self.get_head())[2] if peer in links]
 
     def get_head(self) -> Epoch:
-        return self.replica.acceptor.head
+        return self.replica.head
 
     def get_build_lease_seconds(self) -> float:
         device_count = max(len(self.get_head().roster), self.port.index)
@@ -113,7 +107,7 @@ class Device:
         return 2 * timeout_seconds + self.settings.round_interval_seconds / 8
 
     def start_proposing(self) -> None:
-        self.proposer = self.proposer or Proposer(self)
+        self.proposer = self.proposer or self._build_proposer()
         self.proposer.await_tree()
 
     def stop_proposing(self) -> bool:
@@ -123,6 +117,33 @@ class Device:
         self.proposer.runner.cancel_steps()
         self.proposer = None
         return True
+
+    def _build_proposer(self) -> EpochDriver:
+        port, settings, waves = self.port, self.settings, self.waves
+        pacer = Pacer(settings.round_interval_seconds)
+        runner = WaveRunner(self, pacer.max_idle_seconds)
+        validation = ValidationDriver(
+            port,
+            waves,
+            runner,
+            self.models,
+            self.aggregation,
+            settings.exchange_interval_rounds,
+            self.get_head,
+        )
+        builder = EpochBuilder(settings.eviction_timeout_seconds, port.get_time)
+        return EpochDriver(
+            port,
+            self.replica,
+            self.tree,
+            waves,
+            runner,
+            pacer,
+            validation,
+            builder,
+            self.receipts.draw_nonce,
+            self.responder.get_shortfall(),
+        )
 
     def _is_busy_relay(self) -> bool:
         return self.waves.measure_subtree()[2].bit_count() > MAX_GOSSIP_RELAY_CLUSTERS
@@ -134,7 +155,7 @@ class Device:
         membership.set_signature(signature)
         if signature is not None:
             self.port.multicast(self.tree.neighbor_depths, messages.Signature(signature))
-        if self.replica.acceptor.standing != CONFIRMED:
+        if not self.replica.is_confirmed:
             membership.apply_rule(self.get_head())
             self.replica.confirm_boot()
         self.responder.resume()
@@ -154,23 +175,21 @@ class Device:
     def _handle_beacon(self, source: int, beacon: messages.Beacon) -> None:
         self.tree.handle_beacon(source, beacon)
         replica = self.replica
-        if beacon.head_epoch > replica.acceptor.head.number and replica.head_source == NO_DEVICE:
+        if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)
 
     def _handle_head_transfer(self, source: int, transfer: messages.HeadTransfer) -> None:
-        self.replica.head_source = NO_DEVICE
-        self.commit_bundle(transfer.bundle)
+        self.replica.handle_head_transfer(transfer)
         if source != self.waves.parent and (model_hash := self.replica.get_missing_model_hash()):
             # The parent, if there is one, may be as far behind as this device was.
             self.port.send(source, messages.ModelRequest(model_hash))
-        self.responder.resume()
         self.responder.continue_catch_up()
 
     def _handle_model_transfer(self, _: int, transfer: messages.ModelTransfer) -> None:
         was_requested = bool(self.models.requests)
         self.models.handle_transfer(transfer)
         if self.replica.serve_head():
-            self.replica.persist_models()
+            self.replica.persist_state()
         if was_requested:
             self.responder.resume()
 
@@ -203,7 +222,9 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     messages.Propose: _handle_request,
     messages.Flush: lambda device, source, flush: device.waves.handle_flush(source, flush),
     messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
-    messages.Receipt: lambda device, _, receipt: device.handle_receipt(receipt),
+    messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
+        receipt, device.tree.neighbor_depths
+    ),
     messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
         source, request
     ),

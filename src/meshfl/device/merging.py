@@ -3,9 +3,8 @@
 from collections.abc import Sequence
 
 from meshfl.clustering.coarsening import merge_summaries
-from meshfl.consensus.quorum import merge_votes
-from meshfl.consensus.receipts import Source
 from meshfl.protocol.answers import Answer, ClusterSum, Findings
+from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import MAX_DOMAIN_COUNT
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.trial import merge_trial_results
@@ -14,27 +13,24 @@ from meshfl.rounds.trial import merge_trial_results
 class Accumulator:
     """The answers that a device has received and not yet passed on."""
 
-    __slots__ = ("domains", "findings", "own_vote", "sources", "sums", "vote_count", "vote_sets")
+    __slots__ = ("domains", "findings", "own_vote", "sums", "vote_count", "vote_parts")
 
     def __init__(self) -> None:
         self.sums: dict[int, list[ClusterSum]] = {}
-        self.vote_sets: tuple[bytes, ...] = ()
+        self.vote_parts: tuple[tuple[int, Votes], ...] = ()
         self.vote_count = 0
-        self.own_vote: int | None = None
+        self.own_vote: Votes | None = None
         self.domains: tuple[int, ...] = ()
-        self.sources: tuple[Source, ...] = ()
         self.findings: tuple[Findings, ...] = ()
 
     def add_answer(self, child: int, answer: Answer) -> None:
         for cluster_sum in answer.sums:
             self.add_sum(cluster_sum)
-        if answer.votes:
-            self.vote_sets += (answer.votes,)
-            self.vote_count += answer.vote_count
+        if answer.votes is not None:
+            self.vote_parts += ((child, answer.votes),)
+            self.vote_count += answer.votes.count
         if answer.domains:
             self.add_domains(answer.domains)
-        if answer.nonces:
-            self.sources += ((child, answer.nonces),)
         if answer.findings is not None:
             self.findings += (answer.findings,)
 
@@ -51,18 +47,12 @@ class Accumulator:
         sums = self.sums.pop(position)
         return sums[0] if len(sums) == 1 else merge_sums(sums, aggregation)
 
-    def build_votes(self) -> bytes | None:
-        if self.own_vote is None and len(self.vote_sets) < 2:
-            return next(iter(self.vote_sets), None)
-        return merge_votes(self.vote_sets, self.own_vote)
-
-    def build_answer(self, aggregation: Aggregation, nonces: tuple[int, ...]) -> Answer:
+    def build_answer(self, aggregation: Aggregation, votes: Votes | None) -> Answer:
         sums: tuple[ClusterSum, ...] = ()
         while self.sums:
             sums += (self.take_sum(min(self.sums), aggregation),)
         findings = merge_findings(self.findings) if self.findings else None
-        vote_count = self.vote_count + (self.own_vote is not None)
-        return Answer(sums, self.build_votes(), self.domains, nonces, findings, vote_count)
+        return Answer(sums, votes, self.domains, findings)
 
 
 def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterSum:
@@ -86,7 +76,6 @@ def merge_findings(parts: Sequence[Findings]) -> Findings:
     if len(parts) == 1:
         return parts[0]
     first = parts[0]
-    promised, accepted, newer = first.promised, first.accepted, first.newer
     outlier_count = refreshed_count = 0
     totals: dict[int, tuple[int, float, float]] = {}
     summaries = []
@@ -103,19 +92,10 @@ def merge_findings(parts: Sequence[Findings]) -> Findings:
                 )
         if part.summary:
             summaries.append(part.summary)
-        if part.promised > promised:
-            promised = part.promised
-        if part.accepted and (accepted is None or part.accepted[0] > accepted[0]):
-            accepted = part.accepted
-        if part.newer and (newer is None or part.newer[0] > newer[0]):
-            newer = part.newer
     return Findings(
         outlier_count,
         refreshed_count,
         totals or None,
         merge_summaries(summaries) if len(summaries) > 1 else next(iter(summaries), None),
         merge_trial_results(trials) if trials else (),
-        promised,
-        accepted,
-        newer,
     )

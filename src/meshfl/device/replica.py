@@ -1,50 +1,89 @@
-"""A device's copy of the epoch log: what it has committed, made durable and serves.
+"""A device's copy of the epoch log: runs its acceptor, and tracks what is durable and served.
 
 The head advances in memory at once, so that relaying never waits for the disk. Votes, training,
 serving and the reported cluster follow `durable`.
 """
 
+from collections.abc import Callable, Collection, Sequence
+
 from meshfl.clustering.membership import Membership
-from meshfl.consensus.acceptor import Acceptor
-from meshfl.consensus.quorum import CONFIRMED, EMPTY
+from meshfl.consensus.acceptor import MAX_RECEIPT_COUNT, Acceptor, Ready
+from meshfl.consensus.confirmation import ReceiptRouter
+from meshfl.consensus.events import (
+    Accept,
+    AcceptorState,
+    Learn,
+    LearnHash,
+    Persisted,
+    Poll,
+    Prepare,
+    ReceiptVerified,
+)
+from meshfl.consensus.promises import merge_votes
+from meshfl.consensus.quorum import STATUS_NAMES
+from meshfl.protocol import history
 from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.effects import DurableState, Port
-from meshfl.protocol.history import Commit, Serve
-from meshfl.protocol.records import Epoch, Version
-from meshfl.protocol.round_messages import HeadRequest, HeadTransfer
+from meshfl.protocol.records import Ballot, Bundle, Epoch, Version, open_bundle
+from meshfl.protocol.round_messages import HeadRequest, HeadTransfer, Receipt
+from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.models import ModelCache
 
 
 class Replica:
     __slots__ = (
+        "_acceptor",
+        "_early_receipts",
         "_head_requests",
         "_membership",
         "_models",
+        "_on_change",
         "_port",
+        "_receipts",
+        "_saved",
         "_submitted",
-        "acceptor",
+        "_vote_event",
         "durable",
+        "head",
         "head_source",
+        "is_confirmed",
         "is_durable",
-        "saved",
         "served_model",
         "serving",
         "version_floor",
+        "vote",
     )
 
     def __init__(
-        self, port: Port, state: DurableState, membership: Membership, models: ModelCache
+        self,
+        port: Port,
+        state: DurableState,
+        membership: Membership,
+        models: ModelCache,
+        receipts: ReceiptRouter,
+        on_change: Callable[[], None],
     ) -> None:
+        """`on_change` is called after each completed write and each transfer of a head."""
         self._port = port
         self._membership = membership
         self._models = models
-        self.acceptor = Acceptor(state)
+        self._receipts = receipts
+        self._on_change = on_change
+        self._acceptor = Acceptor(port.index, AcceptorState(*state[:5]))
+        self.head = state.head
+        self.is_confirmed = False
+        # Verified before the signature was known, without which the device cannot choose a cluster.
+        self._early_receipts: tuple[bytes, ...] = ()
+        # The answer to the newest poll, prepare or accept, once it may be sent.
+        self.vote: Votes | None = None
+        self._vote_event: history.Vote | None = None
         self.durable = self._submitted = (
             state._replace(cluster_id=None) if state.cluster_id else state
         )
+        # No write is outstanding.
         self.is_durable = True
-        self.saved: SavedHeads | None = None
+        self._saved: SavedHeads | None = None
         self.serving: Version | None = None
         self.served_model: bytes | None = None
         # The epoch of the last move or confirmation. Before it, the device may have served any
@@ -54,62 +93,104 @@ class Replica:
         self.head_source = NO_DEVICE
         self._head_requests: dict[int, HeadRequest] = {}
 
-    def commit_epoch(self, epoch: Epoch) -> None:
-        if not self.acceptor.learn_epoch(epoch):
-            return
-        self.saved = None
-        self.head_source = NO_DEVICE
-        if self._head_requests:
-            requests, self._head_requests = self._head_requests, {}
-            for neighbor, request in requests.items():
-                self.handle_head_request(neighbor, request)
-        self._models.retain_heads(epoch)
-        if self._membership.apply_rule(epoch):
-            self.raise_version_floor()
-        if self.acceptor.standing == CONFIRMED or not self.confirm_boot():
+    def follow_head(self, number: int, epoch_hash: bytes, source: int) -> None:
+        """Commit the epoch that a request from `source` names, or start to fetch it."""
+        if epoch_hash != self.head.hash:
+            self._apply_ready(self._acceptor.step(LearnHash(number, epoch_hash)))
+            if self.head.number < number:
+                self.request_head(source)
+        elif self.serving is None or self.serving.version != number:
+            self.request_head_model()
+
+    def poll(self, head_number: int) -> None:
+        self._vote_event = None
+        self.vote = self._acceptor.step(Poll(head_number)).vote
+
+    def prepare(self, head_number: int, ballot: Ballot) -> None:
+        ready = self._acceptor.step(Prepare(head_number, ballot))
+        self.vote, self._vote_event = ready.vote, None
+        if ready.state is not None:
             self.persist_state()
-        self.request_head_model()
 
-    def confirm_boot(self) -> bool:
-        """Become a member if a receipt allows it. The cluster is then fixed for this epoch."""
-        if not (self._membership.is_signature_known and self.acceptor.confirm_boot()):
-            return False
-        self._membership.apply_rule(self.acceptor.head)
-        self.version_floor = self.acceptor.head.number
+    def accept(self, head_number: int, ballot: Ballot, bundle: Bundle) -> None:
+        acceptor = self._acceptor
+        ready = acceptor.step(Accept(head_number, ballot, bundle))
+        self.vote = self._vote_event = None
+        epoch = acceptor.state.accepted
+        if epoch is not None and (ready.vote is None or ready.vote.is_granted):
+            self._models.push_new_heads(epoch, self.head)
+            status_name = STATUS_NAMES[acceptor.status]
+            self._vote_event = history.Vote(epoch.number, epoch.hex_hash, status_name, ballot)
+        self._apply_ready(ready)
+
+    def merge_votes(
+        self, parts: Sequence[tuple[int, Votes]], own: Votes | None, is_collect: bool
+    ) -> Votes | None:
+        """Return the votes of one reply: the merge of `own` and of `parts`, by child."""
+        needs_receipt = is_collect and not self.is_confirmed
+        if not parts and not needs_receipt:
+            return own
+        all_votes, sources = [] if own is None else [own], []
+        for child, votes in parts:
+            all_votes.append(votes)
+            if votes.nonces:
+                sources.append((child, votes.nonces))
+        nonces = self._receipts.issue_nonces(sources) if sources or needs_receipt else ()
+        return merge_votes(all_votes, nonces)
+
+    def get_promise(self) -> Ballot:
+        return self._acceptor.state.promised
+
+    def commit_epoch(self, epoch: Epoch) -> None:
+        self._apply_ready(self._acceptor.step(Learn(epoch)))
+
+    def handle_receipt(self, receipt: Receipt, links: Collection[int]) -> None:
+        """Verify `receipt`, and pass it on over `links`."""
+        routed = self._receipts.route_receipt(receipt, links)
+        for targets, message in routed.messages:
+            self._port.multicast(targets, message)
+        if routed.is_verified and not self.is_confirmed:
+            self._early_receipts = (*self._early_receipts, receipt.epoch_hash)[-MAX_RECEIPT_COUNT:]
+            self.confirm_boot()
+
+    def confirm_boot(self) -> None:
+        """Become a member if a receipt allows it and the signature is known."""
+        if self._membership.is_signature_known:
+            epoch_hashes, self._early_receipts = self._early_receipts, ()
+            for epoch_hash in epoch_hashes:
+                self._apply_ready(self._acceptor.step(ReceiptVerified(epoch_hash)))
+
+    def set_saved(self, saved: SavedHeads) -> None:
+        self._saved = saved
         self.persist_state()
-        return True
-
-    def raise_version_floor(self) -> None:
-        self.version_floor = self.acceptor.head.number
 
     def persist_state(self) -> None:
-        acceptor, models = self.acceptor, self._models
+        """Write the acceptor's state, the cluster, its head model and the pinned models."""
+        state, models, membership = self._acceptor.state, self._models, self._membership
         head_model = models.models.get(self._get_head_model_hash())
-        self._submitted = state = DurableState(
-            acceptor.head,
-            acceptor.standing == EMPTY,
-            acceptor.promised,
-            acceptor.accepted_ballot,
-            acceptor.accepted,
-            self._membership.cluster_id if acceptor.standing == CONFIRMED else None,
+        self._submitted = DurableState(
+            state.head,
+            state.is_empty,
+            state.promised,
+            state.accepted_ballot,
+            state.accepted,
+            membership.cluster_id if self.is_confirmed else None,
             models.pinned if head_model is None else models.pinned | {head_model},
-            self.saved,
+            self._saved,
         )
         self.is_durable = False
-        self._port.persist(state)
-
-    def persist_models(self) -> None:
-        """Write newly received models. No vote depends on them, so none waits for this write."""
-        was_durable = self.is_durable
-        self.persist_state()
-        self.is_durable = was_durable
+        self._port.persist(self._submitted)
 
     def handle_durable(self, state: DurableState) -> None:
         previous, self.durable = self.durable, state
-        self.is_durable = self.is_durable or state is self._submitted
         if state.head is not previous.head or state.cluster_id != previous.cluster_id:
-            self._port.record(Commit(state.head.number, state.head.hex_hash, state.cluster_id))
+            head = state.head
+            self._port.record(history.Commit(head.number, head.hex_hash, state.cluster_id))
             self.serve_head()
+        if state is self._submitted:
+            self.is_durable = True
+            self._apply_ready(self._acceptor.step(Persisted(self._acceptor.state)))
+        self._on_change()
 
     def serve_head(self) -> bool:
         """Serve the head of the durable cluster if it is newer and present; return whether so."""
@@ -123,17 +204,14 @@ class Replica:
         if model is None:
             return False
         self.serving, self.served_model = head, model
-        self._port.record(Serve(head.cluster_id, head.version, head.round, head.model_hash.hex()))
+        self._port.record(
+            history.Serve(head.cluster_id, head.version, head.round, head.model_hash.hex())
+        )
         return True
 
     def get_missing_model_hash(self) -> bytes | None:
         model_hash = self._get_head_model_hash()
         return model_hash if model_hash and model_hash not in self._models.models else None
-
-    def _get_head_model_hash(self) -> bytes:
-        if not self._membership.cluster_mask:
-            return b""
-        return self.acceptor.head.record.clusters[self._membership.position].head.model_hash
 
     def request_head_model(self) -> None:
         if model_hash := self.get_missing_model_hash():
@@ -141,15 +219,51 @@ class Replica:
 
     def request_head(self, neighbor: int) -> None:
         self.head_source = neighbor
-        record = self.acceptor.head.record
+        record = self.head.record
         self._port.send(
             neighbor, HeadRequest(record.number, record.roster_hash, record.partition_hash)
         )
 
     def handle_head_request(self, neighbor: int, request: HeadRequest) -> None:
-        head = self.acceptor.head
-        if head.number > request.head_epoch:
-            bundle = head.build_bundle(request.roster_hash, request.partition_hash)
+        if self.head.number > request.head_epoch:
+            bundle = self.head.build_bundle(request.roster_hash, request.partition_hash)
             self._port.send(neighbor, HeadTransfer(bundle))
         else:
             self._head_requests[neighbor] = request
+
+    def handle_head_transfer(self, transfer: HeadTransfer) -> None:
+        self.head_source = NO_DEVICE
+        if (epoch := open_bundle(transfer.bundle, self.head)) is not None:
+            self.commit_epoch(epoch)
+        self._on_change()
+
+    def _apply_ready(self, ready: Ready) -> None:
+        if ready.vote is not None:
+            self.vote = ready.vote
+            if self._vote_event is not None and ready.vote.voters:
+                self._port.record(self._vote_event)
+        if (epoch := ready.committed) is not None:
+            self.head, self.head_source, self._saved = epoch, NO_DEVICE, None
+            if self._head_requests:
+                requests, self._head_requests = self._head_requests, {}
+                for neighbor, request in requests.items():
+                    self.handle_head_request(neighbor, request)
+            self._models.retain_heads(epoch)
+            if self._membership.apply_rule(epoch):
+                self._raise_version_floor()
+            self.request_head_model()
+        if ready.is_newly_confirmed:
+            # From here on, the cluster changes only with the epoch.
+            self.is_confirmed = True
+            self._membership.apply_rule(self.head)
+            self.version_floor = self.head.number
+        if ready.state is not None:
+            self.persist_state()
+
+    def _raise_version_floor(self) -> None:
+        self.version_floor = self.head.number
+
+    def _get_head_model_hash(self) -> bytes:
+        if not self._membership.cluster_mask:
+            return b""
+        return self.head.record.clusters[self._membership.cluster_index].head.model_hash

@@ -11,7 +11,19 @@ def build_status(device: Device) -> DeviceStatus:
     cluster_id = replica.durable.cluster_id
     epoch = None if cluster_id is None else replica.durable.head.number
     state, reason = _describe_state(device)
-    return DeviceStatus(state, reason, epoch, cluster_id, replica.serving, replica.served_model)
+    serving = replica.serving
+    has_own_cluster = serving is not None and serving.cluster_id == device.membership.own_cluster_id
+    stale_reason = reason if state == "paused" and serving is not None else None
+    return DeviceStatus(
+        state,
+        reason,
+        epoch,
+        cluster_id,
+        serving,
+        replica.served_model,
+        has_own_cluster,
+        stale_reason,
+    )
 
 
 def _describe_state(device: Device) -> tuple[State, str | None]:
@@ -27,7 +39,7 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
             return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this restart"
         waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
-    entry = durable.head.record.clusters[durable.head.positions[durable.cluster_id]]
+    entry = durable.head.record.clusters[durable.head.cluster_indexes[durable.cluster_id]]
     if entry.answered_count is not None and entry.answered_count < entry.required_count:
         return "paused", (
             f"too few members of cluster {durable.cluster_id}: "

@@ -13,12 +13,11 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from meshfl.clustering.coarsening import summarize_signature
-from meshfl.consensus.quorum import CONFIRMED, STANDING_NAMES, build_vote
 from meshfl.device.merging import Accumulator
 from meshfl.protocol import history
 from meshfl.protocol.answers import Answer, ClusterSum, Findings, TrialResult, Witness
 from meshfl.protocol.effects import ScoreJob
-from meshfl.protocol.records import Epoch, open_bundle
+from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect, Propose, Request, Trial
 from meshfl.rounds.training import TrainingRound
 from meshfl.rounds.trial import route_trial
@@ -74,15 +73,7 @@ class Responder:
                 self._member_counts = {}
                 if self.training is not None:
                     self.training.stop_waiting()
-        replica = device.replica
-        acceptor = replica.acceptor
-        if header.head_epoch <= acceptor.head.number:
-            acceptor.check_commit(header.head_epoch, header.head_hash)
-            replica.request_head_model()
-        elif acceptor.accepted is not None and acceptor.accepted.hash == header.head_hash:
-            replica.commit_epoch(acceptor.accepted)
-        else:
-            replica.request_head(source)
+        device.replica.follow_head(header.head_epoch, header.head_hash, source)
         self.resume()
 
     def resume(self) -> None:
@@ -91,17 +82,19 @@ class Responder:
             return
         device = self._device
         replica = device.replica
-        head = replica.acceptor.head
-        if head.hash != request.header.head_hash:
+        head = replica.head
+        if self._stage == _CATCHING_UP:
             if head.number < request.header.head_epoch:
                 return
-            self._stage = _REFUSED
-        elif self._stage == _CATCHING_UP:
             if type(request) is Trial and self._is_fetching(request):
                 return
-            self._stage = _WAITING if self._apply_request(request, head) else _REFUSED
-        if self._stage == _WAITING:
-            if replica.is_durable:
+            self._stage = _WAITING
+            self._apply_request(request)
+        vote = None if type(request) is Trial else replica.vote
+        if head.hash != request.header.head_hash or (vote is not None and not vote.is_granted):
+            self._stage = _REFUSED
+        else:
+            if replica.is_durable if type(request) is Trial else vote is not None:
                 if not self._advance_computations(request, head):
                     return
             elif not device.port.is_storage_failing():
@@ -154,11 +147,9 @@ class Responder:
     def _take_accumulated(self) -> Answer:
         device = self._device
         accumulator, self.accumulator = self.accumulator, Accumulator()
-        needs_receipt = accumulator.sources or (
-            device.replica.acceptor.standing != CONFIRMED and type(self._request) is Collect
-        )
-        nonces = device.receipts.issue_nonces(accumulator.sources) if needs_receipt else ()
-        return accumulator.build_answer(device.aggregation, nonces)
+        is_collect = type(self._request) is Collect
+        votes = device.replica.merge_votes(accumulator.vote_parts, accumulator.own_vote, is_collect)
+        return accumulator.build_answer(device.aggregation, votes)
 
     def handle_root_progress(self, is_complete: bool) -> None:
         if self._device.proposer is not None:
@@ -179,12 +170,12 @@ class Responder:
     def _forward_trial(self, trial: Trial) -> None:
         device = self._device
         can_store = not device.port.is_storage_failing()
-        is_member = can_store and device.replica.acceptor.standing == CONFIRMED
+        is_member = can_store and device.replica.is_confirmed
         routes = route_trial(
             trial,
             device.waves.children,
             self._member_counts,
-            device.membership.position if is_member else None,
+            device.membership.cluster_index if is_member else None,
             self.describe_leaf()[1],
         )
         device.waves.open_wave(trial, reversed(list(routes)))
@@ -196,38 +187,28 @@ class Responder:
         requests = self._device.models.requests
         return any(key in requests for group in trial.groups for key in group.model_hashes)
 
-    def _apply_request(self, request: Request, head: Epoch) -> bool:
-        """Update and persist the device's state. Return False to refuse the request."""
-        replica = self._device.replica
-        acceptor = replica.acceptor
-        is_changed = request.header.saved is not None
-        if is_changed:
-            replica.saved = request.header.saved
+    def _apply_request(self, request: Request) -> None:
+        replica, header = self._device.replica, request.header
         if type(request) is Propose:
-            epoch = open_bundle(request.bundle, head)
-            if epoch is None or not acceptor.accept_epoch(request.ballot, epoch):
-                return False
-            self._device.models.push_new_heads(epoch, head)
-            is_changed = True
+            replica.accept(header.head_epoch, request.ballot, request.bundle)
         elif type(request) is Collect:
-            is_changed = is_changed or request.ballot != acceptor.promised
-            if not acceptor.promise_ballot(request.ballot):
-                return False
+            replica.prepare(header.head_epoch, request.ballot)
         elif type(request) is Trial:
             self._pin_and_score(request)
-            is_changed = True
-        if is_changed:
             replica.persist_state()
-        return True
+        else:
+            replica.poll(header.head_epoch)
+        if header.saved is not None and replica.head.hash == header.head_hash:
+            replica.set_saved(header.saved)
 
     def _pin_and_score(self, trial: Trial) -> None:
         device = self._device
         self._is_scoring, self._losses = False, None
-        is_member = device.replica.acceptor.standing == CONFIRMED
+        is_member = device.replica.is_confirmed
         for group in trial.groups:
             device.models.pin_models(group.model_hashes)
             is_drawn = group.score_stride and not hash((device.port.index, 0)) % group.score_stride
-            if is_drawn and is_member and group.position == device.membership.position:
+            if is_drawn and is_member and group.position == device.membership.cluster_index:
                 models = tuple(filter(None, map(device.models.get_model, group.model_hashes)))
                 self._is_scoring = len(models) == len(group.model_hashes)
                 if self._is_scoring:
@@ -269,11 +250,11 @@ class Responder:
             device.port,
             device.aggregation,
             epoch.number,
-            epoch.positions[cluster_id],
+            epoch.cluster_indexes[cluster_id],
             head.round + 1,
             base_round,
             base_model,
-            epoch.record.clusters[epoch.positions[cluster_id]].member_count,
+            epoch.record.clusters[epoch.cluster_indexes[cluster_id]].member_count,
             device.settings.gossip_steps,
             device.get_gossip_peers,
             self.resume,
@@ -284,61 +265,39 @@ class Responder:
         if stage == _ANSWERED or request is None:
             return
         self._stage = _ANSWERED
-        device = self._device
-        acceptor = device.replica.acceptor
-        head = acceptor.head
-        accumulator = self.accumulator
-        if head.number > request.header.head_epoch:
-            accumulator.findings += (Findings(newer=(head.number, head.build_bundle())),)
-        elif stage == _REFUSED:
-            accumulator.findings += (Findings(promised=acceptor.promised),)
-        elif stage == _CATCHING_UP or not self.may_vote(request):
+        replica, accumulator = self._device.replica, self.accumulator
+        if stage == _CATCHING_UP:
             return
-        elif type(request) is Trial:
-            accumulator.findings += (Findings(trials=self._build_trial_results(request)),)
-        else:
-            accumulator.own_vote = build_vote(device.port.index, acceptor.standing)
-            if type(request) is Collect:
-                self._add_collect_answer(request, head)
-            elif type(request) is Propose and (accepted := acceptor.accepted) is not None:
-                standing = STANDING_NAMES[acceptor.standing]
-                device.port.record(
-                    history.Vote(accepted.number, accepted.hex_hash, standing, request.ballot)
-                )
-
-    def may_vote(self, request: Request) -> bool:
-        replica = self._device.replica
-        return replica.is_durable and replica.acceptor.head.hash == request.header.head_hash
+        is_current = replica.head.hash == request.header.head_hash
+        if type(request) is Trial:
+            if is_current and replica.durable.head is replica.head:
+                accumulator.findings += (Findings(trials=self._build_trial_results(request)),)
+            return
+        vote = accumulator.own_vote = replica.vote
+        if type(request) is Collect and is_current and vote is not None and vote.is_granted:
+            self._add_collect_answer(request, replica.head)
 
     def _add_collect_answer(self, request: Collect, head: Epoch) -> None:
         device = self._device
         accumulator = self.accumulator
         membership = device.membership
-        acceptor = device.replica.acceptor
         accumulator.add_domains((device.failure_domain,))
         totals = {}
         if device.replica.durable.cluster_id is not None:
             accumulator.add_sum(self._build_own_sum(request, head))
-            if request.needs_edges:
+            if request.needs_edges or membership.has_joined:
                 cut_weight, volume, _ = membership.get_edges(head)
-                totals[membership.position] = (0, cut_weight, volume)
-            if membership.former_position is not None:
-                totals[membership.former_position] = (1, 0.0, 0.0)
+                totals[membership.cluster_index] = (int(membership.has_joined), cut_weight, volume)
         summary = None
         if request.needs_summary:
             membership.is_refreshed = False
             summary = summarize_signature(membership.signature) if membership.signature else None
-        accepted = None
-        if acceptor.accepted is not None:
-            record = head.record
-            bundle = acceptor.accepted.build_bundle(record.roster_hash, record.partition_hash)
-            accepted = (acceptor.accepted_ballot, bundle)
-        if totals or summary or accepted or membership.is_outlier or membership.is_refreshed:
+        if totals or summary or membership.is_outlier or membership.is_refreshed:
             counts = int(membership.is_outlier), int(membership.is_refreshed)
-            accumulator.findings += (Findings(*counts, totals or None, summary, accepted=accepted),)
+            accumulator.findings += (Findings(*counts, totals or None, summary),)
 
     def _build_own_sum(self, request: Collect, head: Epoch) -> ClusterSum:
-        position = self._device.membership.position
+        position = self._device.membership.cluster_index
         training = self.training
         if training is None or training.epoch != head.number or not training.is_finished:
             return ClusterSum(position, 1, -1, None)
@@ -353,7 +312,9 @@ class Responder:
         results = []
         for group in trial.groups:
             if stored.issuperset(group.model_hashes):
-                is_member = durable.head.positions.get(durable.cluster_id or "") == group.position
+                is_member = (
+                    durable.head.cluster_indexes.get(durable.cluster_id or "") == group.position
+                )
                 losses = self._losses or () if is_member else ()
                 witness = Witness(device.device_id, device.failure_domain, is_member)
                 results.append(TrialResult(group.position, (witness,), int(bool(losses)), losses))

@@ -7,12 +7,13 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
-from meshfl.consensus.quorum import count_votes
+from meshfl.consensus.promises import merge_votes
 from meshfl.mesh.timeouts import WaveTimeouts
 from meshfl.protocol.answers import Answer, SavedHeads
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import Flush, WaveHeader
 from meshfl.protocol.round_messages import Request
+from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import NO_DEVICE
 
 if TYPE_CHECKING:
@@ -35,6 +36,7 @@ class WaveRunner:
         self._start_time = 0.0
         self._is_flushed = False
         self._on_answer: Callable[[Answer], None] | None = None
+        self._is_decided_by: Callable[[Votes], bool] | None = None
         self._built_height = 0
         self.is_tree_broken = False
         self.census_seconds = 0.0
@@ -79,13 +81,19 @@ class WaveRunner:
         )
 
     def await_wave(self, kind: str, on_answer: Callable[[Answer], None]) -> None:
-        self._kind, self._on_answer = kind, on_answer
+        self._kind, self._on_answer, self._is_decided_by = kind, on_answer, None
         self._start_time = self._device.port.get_time()
         self._is_flushed = False
         self.schedule_step(self._timeouts.get_timeout(kind), self._flush_wave)
 
-    def run_wave(self, request: Request, on_answer: Callable[[Answer], None]) -> None:
+    def run_wave(
+        self,
+        request: Request,
+        on_answer: Callable[[Answer], None],
+        is_decided_by: Callable[[Votes], bool] | None = None,
+    ) -> None:
         self.await_wave(self._kind, on_answer)
+        self._is_decided_by = is_decided_by
         self._device.responder.handle_request(NO_DEVICE, request)
 
     def handle_progress(self, is_complete: bool) -> None:
@@ -94,10 +102,10 @@ class WaveRunner:
 
     def _is_decided(self) -> bool:
         """Return whether a propose wave can close without its stragglers."""
-        if self._kind != "propose":
+        if self._is_decided_by is None:
             return False
-        votes = self._device.responder.accumulator.build_votes()
-        return count_votes(votes, self._device.get_head().roster).has_confirmed_majority()
+        parts = self._device.responder.accumulator.vote_parts
+        return self._is_decided_by(merge_votes(votes for _, votes in parts))
 
     def _run_step(self, step: int, callback: Callable[[], None]) -> None:
         if step == self._step:

@@ -1,6 +1,6 @@
 """The contents of replies: what devices answer to each wave, merged at every hop."""
 
-from meshfl.protocol.records import NO_BALLOT, Ballot, Bundle
+from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import Count, Position, WireStruct
 
 
@@ -38,27 +38,17 @@ class Findings(WireStruct, frozen=True):
     outlier_count: Count = 0
     # Devices whose signature changed since they last contributed it to a summary.
     refreshed_count: Count = 0
-    # By cluster position: members that moved out, cut weight and volume.
+    # By cluster position: members that joined, cut weight and volume.
     totals: dict[Position, tuple[Count, float, float]] | None = None
     summary: bytes | None = None
     trials: tuple[TrialResult, ...] = ()
-    # The highest promise that refused the wave's ballot.
-    promised: Ballot = NO_BALLOT
-    accepted: tuple[Ballot, Bundle] | None = None
-    # The newest committed epoch beyond the proposer's.
-    newer: tuple[int, Bundle] | None = None
 
 
 class Answer(WireStruct, frozen=True):
     """The merged answers of some devices of a subtree."""
 
     sums: tuple[ClusterSum, ...] = ()
-    # See meshfl.consensus.quorum.
-    votes: bytes | None = None
+    votes: Votes | None = None
     # The first few failure domains among the voters.
     domains: tuple[int, ...] = ()
-    # If unconfirmed devices answered: the sender's nonce, then its children's.
-    nonces: tuple[int, ...] = ()
     findings: Findings | None = None
-    # Approximate size of `votes`. It decides when to forward them, and never a quorum.
-    vote_count: Count = 0

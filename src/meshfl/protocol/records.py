@@ -102,13 +102,13 @@ class Epoch:
     # Encoded by meshfl.clustering; empty before the bootstrap.
     partition: bytes
     roster: FrozenBitMap
-    # Position of each cluster in record.clusters, which is also its bit in a cluster mask.
-    positions: dict[str, int]
+    # Index of each cluster in record.clusters, which is also its bit in a cluster mask.
+    cluster_indexes: dict[str, int]
     # Cluster mask of the heads that name each model hash.
     model_masks: dict[bytes, int]
 
     def get_head(self, cluster_id: str) -> Version:
-        return self.record.clusters[self.positions[cluster_id]].head
+        return self.record.clusters[self.cluster_indexes[cluster_id]].head
 
     def build_bundle(self, roster_hash: bytes = b"", partition_hash: bytes = b"") -> Bundle:
         """Return the bundle for a receiver that holds the parts with the given hashes."""
@@ -117,6 +117,10 @@ class Epoch:
             None if roster_hash == self.record.roster_hash else self.encoded_roster,
             None if partition_hash == self.record.partition_hash else self.partition,
         )
+
+    def build_successor_bundle(self, parent: "Epoch") -> Bundle:
+        """Return the bundle for a receiver whose head is `parent`."""
+        return self.build_bundle(parent.record.roster_hash, parent.record.partition_hash)
 
 
 @lru_cache(maxsize=64)
@@ -127,9 +131,9 @@ def decode_epoch(encoded_record: bytes, encoded_roster: bytes, partition: bytes)
     if part_hashes != (record.roster_hash, record.partition_hash):
         return None
     model_masks: dict[bytes, int] = {}
-    for position, entry in enumerate(record.clusters):
+    for cluster_index, entry in enumerate(record.clusters):
         if model_hash := entry.head.model_hash:
-            model_masks[model_hash] = model_masks.get(model_hash, 0) | 1 << position
+            model_masks[model_hash] = model_masks.get(model_hash, 0) | 1 << cluster_index
     return Epoch(
         number=record.number,
         hash=compute_hash(encoded_record),
@@ -139,7 +143,7 @@ def decode_epoch(encoded_record: bytes, encoded_roster: bytes, partition: bytes)
         encoded_roster=encoded_roster,
         partition=partition,
         roster=FrozenBitMap.deserialize(encoded_roster),
-        positions={entry.head.cluster_id: i for i, entry in enumerate(record.clusters)},
+        cluster_indexes={entry.head.cluster_id: i for i, entry in enumerate(record.clusters)},
         model_masks=model_masks,
     )
 

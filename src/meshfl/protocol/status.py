@@ -16,3 +16,7 @@ class DeviceStatus(Struct, frozen=True):
     cluster_id: str | None
     serving: Version | None
     served_model: bytes | None
+    # The served version is of a cluster that the device's signature selected.
+    has_own_cluster: bool = False
+    # Why the served version may be older than its cluster's newest, or than the round interval.
+    stale_reason: str | None = None

@@ -1,19 +1,26 @@
-"""Builds the cluster entries of the next epoch, and decides when to survey the signatures."""
+"""Builds the contents of the next epoch, and decides when to survey the signatures."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
-from meshfl.clustering.partition import decode_partition
-from meshfl.consensus.quorum import Tally
+from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.consensus.events import ProposeRecord
+from meshfl.consensus.quorum import Tally, count_votes
 from meshfl.consensus.roster import RosterPlanner
 from meshfl.protocol.answers import Answer, Findings
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version, compute_hash
+from meshfl.protocol.records import (
+    NO_EPOCH,
+    WITNESS_COUNT,
+    ClusterEntry,
+    Epoch,
+    Version,
+    compute_hash,
+)
 
 # A survey follows once outliers grow by this share of the fleet, or the fleet by this factor.
 OUTLIER_SHARE = 0.002
 FLEET_GROWTH = 1.05
-MAX_GAP = 1_000_000
 
-# By cluster position, the model to commit and its validation loss.
+# By cluster index, the model to commit and its validation loss.
 Selections = Mapping[int, tuple[bytes, float | None]]
 
 
@@ -42,16 +49,41 @@ class DriftMonitor:
         )
 
 
-def choose_epoch_number(head: Epoch, tally: Tally, nonce: int) -> int:
-    """Return the number of the epoch after `head`.
+class EpochBuilder:
+    def __init__(self, eviction_timeout_seconds: float, get_time: Callable[[], float]) -> None:
+        self._planner = RosterPlanner(eviction_timeout_seconds)
+        self._get_time = get_time
+        self._drift = DriftMonitor()
+        self._head, self._tally, self._answer = (
+            NO_EPOCH,
+            count_votes(None, NO_EPOCH.roster),
+            Answer(),
+        )
 
-    Without a confirmed majority, all voters may have old disks, and later epochs may exist out of
-    reach. That is beyond the fault model; a random gap keeps it from reusing a version number, and
-    makes the two chains detect each other.
-    """
-    if head.partition and not tally.has_confirmed_majority():
-        return head.number + MAX_GAP // 2 + nonce % (MAX_GAP // 2)
-    return head.number + 1
+    def is_survey_due(self, head: Epoch) -> bool:
+        return self._drift.is_survey_due or not head.partition
+
+    def add_answer(self, head: Epoch, tally: Tally, answer: Answer) -> None:
+        """Take the result of the collect wave from which the epoch after `head` is built."""
+        self._head, self._tally, self._answer = head, tally, answer
+        self._drift.add_findings(answer.findings or Findings(), len(tally.present), head)
+
+    def build_repartition(self) -> ProposeRecord | None:
+        """Return a record with a new partition, or None if the present one stays."""
+        head, summary = self._head, (self._answer.findings or Findings()).summary
+        if summary is None or not may_repartition(len(self._tally.present), head):
+            return None
+        partition = plan_partition(summary, head.partition or None)
+        if partition is None:
+            return None
+        roster = self._planner.plan_roster(head, self._tally, self._get_time())
+        return ProposeRecord(roster, partition, build_partition_entries(head, partition))
+
+    def build_round(self, number: int, selections: Selections) -> ProposeRecord:
+        head, now = self._head, self._get_time()
+        roster = self._planner.plan_roster(head, self._tally, now)
+        entries = build_round_entries(head, number, self._answer, selections, self._planner, now)
+        return ProposeRecord(roster, head.partition, entries)
 
 
 def may_repartition(present_count: int, head: Epoch) -> bool:
@@ -82,10 +114,10 @@ def build_round_entries(
     silent_count = max(0, len(head.roster) - sum(answered_counts.values()))
     totals = (answer.findings and answer.findings.totals) or {}
     entries = []
-    for position, entry in enumerate(head.record.clusters):
+    for cluster_index, entry in enumerate(head.record.clusters):
         version, validation_loss = entry.head, entry.validation_loss
-        if position in selections:
-            model, validation_loss = selections[position]
+        if cluster_index in selections:
+            model, validation_loss = selections[cluster_index]
             version = Version(
                 version.cluster_id,
                 number,
@@ -93,10 +125,10 @@ def build_round_entries(
                 compute_hash(model),
                 version.record_hash,
             )
-        moved_count, cut_weight, volume = totals.get(position, (0, 0.0, 0.0))
-        answered_count = answered_counts.get(position, 0)
+        joined_count, cut_weight, volume = totals.get(cluster_index, (0, 0.0, 0.0))
+        answered_count = answered_counts.get(cluster_index, 0)
         # No cluster has more members than those that answered plus all silent devices.
-        member_count = min(entry.member_count - moved_count, answered_count + silent_count)
+        member_count = min(entry.member_count + joined_count, answered_count + silent_count)
         member_count = planner.plan_member_count(
             version.cluster_id, member_count, answered_count, now
         )

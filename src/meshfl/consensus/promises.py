@@ -1,0 +1,25 @@
+"""Merges votes. The size of the result does not grow with the number of parts."""
+
+from collections.abc import Iterable
+
+from meshfl.consensus.quorum import merge_vote_sets
+from meshfl.protocol.records import NO_BALLOT
+from meshfl.protocol.votes import Votes
+
+
+def merge_votes(parts: Iterable[Votes], nonces: tuple[int, ...] = ()) -> Votes:
+    """Return the merge of votes on one request. `nonces` replaces those of the parts."""
+    vote_sets = []
+    count, refused, accepted, newer = 0, NO_BALLOT, None, None
+    for part in parts:
+        if part.voters:
+            vote_sets.append(part.voters)
+            count += part.count
+        if part.refused > refused:
+            refused = part.refused
+        if part.accepted and (accepted is None or part.accepted[0] > accepted[0]):
+            accepted = part.accepted
+        if part.newer and (newer is None or part.newer[0] > newer[0]):
+            newer = part.newer
+    voters = merge_vote_sets(vote_sets) if vote_sets else None
+    return Votes(voters, count, nonces, refused, accepted, newer)

@@ -1,0 +1,156 @@
+"""The Paxos proposer. It holds no state that must survive a restart.
+
+    phase       event           next phase
+    any         StartPoll       POLLING
+    any         StartPrepare    PREPARING
+    POLLING     VotesReceived   IDLE
+    PREPARING   VotesReceived   IDLE without a quorum; ACCEPTING if a voter had accepted a record,
+                                which is then proposed again; otherwise PREPARED
+    PREPARED    ProposeRecord   ACCEPTING
+    ACCEPTING   VotesReceived   IDLE
+
+Every epoch has its own phase 1, because the same wave collects the updates. A ballot carries over
+to the next epoch, which saves the acceptors a write, but never to a second record for one epoch.
+"""
+
+from enum import Enum, auto
+
+from msgspec import Struct
+
+from meshfl.consensus.events import (
+    Accept,
+    Poll,
+    Prepare,
+    ProposeRecord,
+    ProposerEvent,
+    Request,
+    StartPoll,
+    StartPrepare,
+    VotesReceived,
+)
+from meshfl.consensus.quorum import Tally, count_votes
+from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Epoch, build_epoch, open_bundle
+from meshfl.protocol.round_messages import Receipt
+from meshfl.protocol.votes import Votes
+
+# A gap has between this many and twice as many epoch numbers: 14 years of 15-minute rounds.
+MIN_GAP = 500_000
+
+
+class Phase(Enum):
+    IDLE = auto()
+    POLLING = auto()
+    PREPARING = auto()
+    PREPARED = auto()
+    ACCEPTING = auto()
+
+
+class Ready(Struct, frozen=True, kw_only=True):
+    # The count of the votes that were received, unless they revealed a newer epoch.
+    tally: Tally | None = None
+    # Phase 1 left the choice of record free: ProposeRecord will create the epoch with this number.
+    next_number: int | None = None
+    # For the devices that answered phase 1. A recovered record may predate them, and has none.
+    receipt: Receipt | None = None
+    # For all acceptors.
+    request: Request | None = None
+    # The record in `request`.
+    proposed: Epoch | None = None
+    # A committed epoch for the local acceptor: decided here, or reported by a voter.
+    decided: Epoch | None = None
+    learned: Epoch | None = None
+
+
+def choose_epoch_number(head: Epoch, tally: Tally, nonce: int) -> int:
+    """Return the number of the epoch after `head`.
+
+    Without a confirmed majority, all voters may have old disks, and later epochs may exist out of
+    reach. That is beyond the fault model; a random gap keeps it from reusing a version number, and
+    makes the two chains detect each other.
+    """
+    if head.partition and not tally.has_confirmed_majority():
+        return head.number + MIN_GAP + nonce % MIN_GAP
+    return head.number + 1
+
+
+class Proposer:
+    def __init__(self) -> None:
+        self.phase = Phase.IDLE
+        self._head = NO_EPOCH
+        self._request: Request | None = None
+        self._ballot = self._highest_refusal = NO_BALLOT
+        # The hash of the newest head whose successor was proposed under _ballot.
+        self._proposed_parent_hash: bytes | None = None
+        # For a new record: its nonce and number, and the nonces that its receipt echoes.
+        self._nonce = self._next_number = 0
+        self._receipt_nonces: tuple[int, ...] = ()
+
+    def step(self, event: ProposerEvent) -> Ready:
+        match event:
+            case StartPoll():
+                self.phase, self._head = Phase.POLLING, event.head
+                self._request = Poll(event.head.number)
+                return Ready(request=self._request)
+            case StartPrepare():
+                return self._start_prepare(event)
+            case VotesReceived():
+                return self._count_votes(event.votes) if event.request == self._request else Ready()
+            case ProposeRecord():
+                return self._propose_record(event)
+
+    def is_decided_by(self, votes: Votes) -> bool:
+        """Return whether phase 2 can end with `votes`, without waiting for the other voters."""
+        return (
+            self.phase is Phase.ACCEPTING
+            and count_votes(votes.voters, self._head.roster).has_confirmed_majority()
+        )
+
+    def _start_prepare(self, event: StartPrepare) -> Ready:
+        highest = max(self._ballot, self._highest_refusal, event.promised)
+        if highest > self._ballot or highest == NO_BALLOT or self._is_ballot_used(event.head):
+            self._ballot, self._proposed_parent_hash = (highest[0] + 1, event.nonce), None
+        self.phase, self._head, self._nonce = Phase.PREPARING, event.head, event.nonce
+        self._request = Prepare(event.head.number, self._ballot)
+        return Ready(request=self._request)
+
+    def _is_ballot_used(self, head: Epoch) -> bool:
+        return self._proposed_parent_hash == head.hash
+
+    def _count_votes(self, votes: Votes) -> Ready:
+        phase, request, head = self.phase, self._request, self._head
+        self.phase, self._request = Phase.IDLE, None
+        self._highest_refusal = max(self._highest_refusal, votes.refused)
+        if votes.newer is not None:
+            return Ready(learned=open_bundle(votes.newer[1], head))
+        tally = count_votes(votes.voters, head.roster)
+        if phase is Phase.POLLING or not tally.has_quorum():
+            return Ready(tally=tally)
+        if isinstance(request, Accept):
+            return Ready(tally=tally, decided=open_bundle(request.bundle, head))
+        if votes.accepted is not None:
+            recovered = open_bundle(votes.accepted[1], head)
+            if recovered is None:
+                raise ValueError(f"an accepted record after epoch {head.number} lacks a part")
+            return self._start_accept(recovered, tally, None)
+        self.phase, self._receipt_nonces = Phase.PREPARED, votes.nonces[:1]
+        self._next_number = choose_epoch_number(head, tally, self._nonce)
+        return Ready(tally=tally, next_number=self._next_number)
+
+    def _propose_record(self, event: ProposeRecord) -> Ready:
+        if self.phase is not Phase.PREPARED:
+            raise RuntimeError(f"ProposeRecord requires phase PREPARED, not {self.phase.name}")
+        epoch = build_epoch(
+            self._next_number,
+            event.roster,
+            event.partition,
+            event.clusters,
+            self._head,
+            self._nonce,
+        )
+        return self._start_accept(epoch, None, Receipt(epoch.hash, self._receipt_nonces))
+
+    def _start_accept(self, epoch: Epoch, tally: Tally | None, receipt: Receipt | None) -> Ready:
+        head = self._head
+        self.phase, self._proposed_parent_hash = Phase.ACCEPTING, head.hash
+        self._request = Accept(head.number, self._ballot, epoch.build_successor_bundle(head))
+        return Ready(tally=tally, receipt=receipt, request=self._request, proposed=epoch)

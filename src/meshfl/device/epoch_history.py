@@ -1,0 +1,43 @@
+"""History events that describe epoch records."""
+
+import numpy as np
+from pyroaring import AbstractBitMap
+
+from meshfl.protocol.history import Decide, HeadSummary, Propose
+from meshfl.protocol.records import Ballot, Epoch
+
+
+def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
+    record = epoch.record
+    heads = tuple(
+        HeadSummary(
+            entry.head.cluster_id,
+            entry.member_count,
+            entry.head.version,
+            entry.head.round,
+            entry.head.record_hash.hex(),
+            entry.head.parent_hash.hex(),
+            entry.head.model_hash.hex(),
+        )
+        for entry in record.clusters
+    )
+    return Propose(
+        epoch.number,
+        epoch.hex_hash,
+        record.parent_hash.hex(),
+        _list_ranges(epoch.roster),
+        record.partition_hash.hex(),
+        heads,
+        epoch.number - previous.number - 1,
+    )
+
+
+def describe_decision(epoch: Epoch, previous: Epoch, ballot: Ballot) -> Decide:
+    return Decide(epoch.number, epoch.hex_hash, _list_ranges(previous.roster), ballot)
+
+
+def _list_ranges(roster: AbstractBitMap) -> tuple[tuple[int, int], ...]:
+    indexes = np.asarray(roster.to_array(), dtype=np.int64)
+    starts = indexes[np.diff(indexes, prepend=-2) != 1]
+    ends = indexes[np.diff(indexes, append=-2) != 1] + 1
+    return tuple(zip(starts.tolist(), ends.tolist(), strict=True))
