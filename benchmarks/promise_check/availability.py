@@ -14,7 +14,8 @@ MIN_EPOCH_GAP = 500_000
 
 
 class AvailabilityChecker:
-    def __init__(self, results, fault_events, safety):
+    def __init__(self, results, fault_events, safety, settling_seconds):
+        self._settling_seconds = settling_seconds
         self._check = results.check
         self._safety = safety
         self._phases = [FaultEvent(0, "faults"), *(e for e in fault_events if e.kind in PHASES)]
@@ -37,7 +38,7 @@ class AvailabilityChecker:
         phase = self._get_phase(exchange.start_time)
         if phase.kind == "faults" or phase != self._get_phase(exchange.end_time):
             return
-        is_settled = exchange.start_time > phase.time + SETTLING_SECONDS
+        is_settled = exchange.start_time > phase.time + self._settling_seconds
         if is_settled:
             self._settled_phases.add(phase)
         if is_settled or phase.kind == "cut":

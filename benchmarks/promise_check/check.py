@@ -8,7 +8,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from benchmarks.promise_check.availability import AvailabilityChecker
+from benchmarks.promise_check.availability import SETTLING_SECONDS, AvailabilityChecker
 from benchmarks.promise_check.durability import DurabilityChecker
 from benchmarks.promise_check.fault_log import read_events
 from benchmarks.promise_check.record import read_record
@@ -16,12 +16,12 @@ from benchmarks.promise_check.results import Results
 from benchmarks.promise_check.safety import SafetyChecker
 
 
-def check_record(exchanges, fault_events):
+def check_record(exchanges, fault_events, settling_seconds=SETTLING_SECONDS):
     """Print the results and return them."""
     results = Results()
     safety = SafetyChecker(results)
     durability = DurabilityChecker(results, fault_events, safety)
-    availability = AvailabilityChecker(results, fault_events, safety)
+    availability = AvailabilityChecker(results, fault_events, safety, settling_seconds)
     checkers = safety, durability, availability
     status_counts = Counter()
     for exchange in exchanges:

@@ -26,14 +26,14 @@ import msgspec
 from benchmarks.promise_check.record import Exchange
 
 REQUEST_TIMEOUT_SECONDS = 5
-POLL_INTERVAL_SECONDS = 0.25
 WRITERS_PER_NODE = 2
 PROBES_PER_WRITER = 5
 READING_INTERVAL = timedelta(minutes=15)
 
 
 class LoadClient:
-    def __init__(self, session, urls, record_file, posts_per_second):
+    def __init__(self, session, urls, record_file, posts_per_second, poll_seconds):
+        self._poll_seconds = poll_seconds
         self.should_stop = asyncio.Event()
         self._session = session
         self._urls = {f"node-{index}": url for index, url in enumerate(urls)}
@@ -70,7 +70,7 @@ class LoadClient:
         while not (devices := await self._send_request(node, "devices", "devices")):
             if self.should_stop.is_set():
                 return
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(self._poll_seconds)
         device_ids = [device["device_id"] for device in devices]
         self._device_nodes |= dict.fromkeys(device_ids, node)
         shares = filter(None, (device_ids[i::WRITERS_PER_NODE] for i in range(WRITERS_PER_NODE)))
@@ -85,7 +85,7 @@ class LoadClient:
             await self._list_versions(node, "versions", "versions?limit=24")
             device_id = random.choice(device_ids)
             await self._send_request(node, "served_model", "devices/{}/model", device_id)
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(self._poll_seconds)
 
     async def _list_versions(self, node, operation, path):
         for version in await self._send_request(node, operation, path) or ():
@@ -135,7 +135,13 @@ async def record_load(arguments):
     )
     async with session:
         with lzma.open(arguments.record_path, "wb", preset=1) as record_file:
-            client = LoadClient(session, arguments.urls, record_file, arguments.posts_per_second)
+            client = LoadClient(
+                session,
+                arguments.urls,
+                record_file,
+                arguments.posts_per_second,
+                arguments.poll_seconds,
+            )
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, client.should_stop.set)
             await client.run_load()
 
@@ -147,6 +153,7 @@ def main():
     parser.add_argument("--token-file", type=Path)
     parser.add_argument("--ca-file", type=Path)
     parser.add_argument("--posts-per-second", type=float, default=30, help="for each node, at most")
+    parser.add_argument("--poll-seconds", type=float, default=0.25, help="between polls of a node")
     asyncio.run(record_load(parser.parse_args()))
 
 

@@ -1,0 +1,146 @@
+"""A provisioned fleet on the testbed, and the options that describe it."""
+
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import numpy as np
+from scipy.spatial.distance import pdist
+
+from benchmarks.radio_testbed.medium import Medium
+from benchmarks.radio_testbed.namespaces import (
+    NETWORKS,
+    create_namespaces,
+    find_missing_requirement,
+)
+from meshfl.api import connect_fleet
+from meshfl.client.node import NodeError
+
+MESH_PORT, API_PORT = 7600, 7700
+MESHFL_COMMAND = [sys.executable, "-m", "meshfl"]
+STEP_SECONDS = 900
+STEPS_PER_DAY = 96
+HISTORY_DAYS = 14
+LOAD_KIND_COUNT = 3
+AREA_METERS = (4000, 1000)
+POLL_SECONDS = 0.5
+
+
+def add_fleet_options(parser):
+    parser.add_argument("init_arguments", nargs="*", help="after --: options of meshfl init")
+    parser.add_argument("--devices", type=int, default=40)
+    parser.add_argument("--degree", type=int, default=20, help="mean number of neighbors")
+    parser.add_argument("--bits-per-second", type=float, default=150_000)
+    parser.add_argument("--hop-seconds", type=float, default=0.065)
+    parser.add_argument("--loss", type=float, default=0.01)
+    parser.add_argument("--addresses", choices=NETWORKS, default="ipv4")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--timeout-seconds", type=float, default=360, help="for the first model")
+    parser.add_argument("--output", type=Path, help="new directory that keeps the state and logs")
+
+
+def write_fleet(directory, device_count, degree, seed):
+    """Link the nearest pairs of random poles, and give each a daily cycle. Return the links."""
+    generator = np.random.default_rng(seed)
+    positions = generator.uniform((0, 0), AREA_METERS, (device_count, 2))
+    pairs = np.column_stack(np.triu_indices(device_count, 1))
+    links = pairs[np.argsort(pdist(positions))[: device_count * degree // 2]].tolist()
+    (directory / "readings").mkdir(parents=True)
+
+    def write_table(name, header, rows):
+        (directory / name).write_text("\n".join([header, *rows, ""]))
+
+    metadata = {"format_version": 1, "step_seconds": STEP_SECONDS, "time_zone": "UTC"}
+    (directory / "fleet.json").write_text(json.dumps(metadata))
+    rows = (f"pole-{node},{x:.0f},{y:.0f}" for node, (x, y) in enumerate(positions))
+    write_table("devices.csv", "device_id,x,y", rows)
+    write_table("links.csv", "source,target", (f"pole-{a},pole-{b}" for a, b in links))
+    steps = int(time.time()) // STEP_SECONDS + np.arange(-HISTORY_DAYS * STEPS_PER_DAY, 0)
+    timestamps = np.datetime_as_string((steps * STEP_SECONDS).astype("M8[s]"), timezone="UTC")
+    for node in range(device_count):
+        phases = 2 * np.pi * (steps / STEPS_PER_DAY + node / LOAD_KIND_COUNT)
+        loads = generator.normal(20 + 8 * np.sin(phases))
+        rows = map("{},{:.2f}".format, timestamps, loads)
+        write_table(f"readings/pole-{node}.csv", "timestamp,load_kw", rows)
+    return links
+
+
+class RadioFleet:
+    """Node i hosts the device in row i of `directory`/fleet/devices.csv."""
+
+    def __init__(self, directory, links, options):
+        self.directory, self.links = directory, links
+        self.state_directory = directory / "state"
+        self.nodes = range(options.devices)
+        self.namespaces = create_namespaces(options.devices, options.addresses)
+        hosts_path = directory / "hosts.txt"
+        hosts_path.write_text("\n".join(f"{entry.host}:{MESH_PORT}" for entry in self.namespaces))
+        command = [*MESHFL_COMMAND, "init", directory / "fleet", "--state", self.state_directory]
+        command += ["--hosts", f"@{hosts_path}", "--api-port", str(API_PORT), "--remote-api"]
+        subprocess.run([*command, *options.init_arguments], check=True, stdout=subprocess.DEVNULL)
+        self.clients = connect_fleet(self.state_directory).nodes
+        self.medium = Medium(
+            self.namespaces,
+            links,
+            bits_per_second=options.bits_per_second,
+            hop_seconds=options.hop_seconds,
+            loss=options.loss,
+            seed=options.seed,
+        )
+        self.processes = {}
+
+    def get_config_path(self, node):
+        return self.state_directory / f"node-{node}/node.toml"
+
+    def start_node(self, node, command=None):
+        command = command or [*MESHFL_COMMAND, "node", self.get_config_path(node)]
+        self.medium.powered_nodes.add(node)
+        with (self.directory / f"node-{node}.log").open("ab") as log:
+            command = self.namespaces[node].wrap_command(command)
+            self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def kill_nodes(self, nodes):
+        self.medium.powered_nodes -= set(nodes)
+        for node in nodes:
+            self.processes[node].kill()
+        for node in nodes:
+            self.processes.pop(node).wait()
+
+    def get_served_round(self, node):
+        """Return 0 if the device serves no model, and -1 if its node does not answer."""
+        try:
+            (device,) = self.clients[node].list_devices()
+        except NodeError:
+            if (exit_code := self.processes[node].poll()) is not None:
+                log = (self.directory / f"node-{node}.log").read_text()
+                raise RuntimeError(f"node-{node} exited with {exit_code}:\n{log}") from None
+            return -1
+        return device.serving.round if device.serving else 0
+
+    def wait_for_round(self, round_number, timeout_seconds):
+        """Return whether all running nodes reached `round_number`. Round 0 means answering."""
+        deadline = time.monotonic() + timeout_seconds
+        for node in self.processes:
+            while self.get_served_round(node) < round_number:
+                if time.monotonic() > deadline:
+                    return False
+                time.sleep(POLL_SECONDS)
+        return True
+
+
+@contextmanager
+def open_radio_fleet(options, write_topology=write_fleet):
+    if reason := find_missing_requirement():
+        sys.exit(reason)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    with ExitStack() as cleanup:
+        directory = options.output or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        links = write_topology(directory / "fleet", options.devices, options.degree, options.seed)
+        fleet = RadioFleet(directory, links, options)
+        cleanup.callback(lambda: fleet.kill_nodes(list(fleet.processes)))
+        yield fleet
