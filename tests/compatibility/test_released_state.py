@@ -12,6 +12,9 @@ from msgspec.structs import replace
 
 from meshfl.client.schema import SavedVersion
 from meshfl.node.addresses import allocate_ports
+from meshfl.node.storage.data_directory import READINGS_FILE
+from meshfl.node.storage.export import open_snapshot
+from meshfl.readings.log import ReadingLog
 from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
@@ -27,6 +30,8 @@ class ReleasedFleet(ProcessFleet):
         with tarfile.open(FIXTURE_PATH) as archive:
             archive.extractall(directory, filter="data")
         self.expected = json.loads((directory / "expected.json").read_text())
+        registry = msgspec.msgpack.decode((self.state / "operator/registry.msgpack").read_bytes())
+        self.device_ids = registry["device_ids"]
         replace_ports(self.state)
 
 
@@ -68,6 +73,18 @@ def check_forecasts(fleet, node):
             assert forecast.origin.timestamp() == readings[-1][0] // 900 * 900
 
 
+def read_stored_readings(fleet):
+    """Return the (Unix seconds, load) pairs on the disks, by device_id."""
+    stored = {}
+    for node in NODES:
+        with open_snapshot(fleet.get_directory(node) / "data", READINGS_FILE) as store:
+            log = ReadingLog(store)
+            for index, device_id in enumerate(fleet.device_ids):
+                if pairs := log.read_readings(index).tolist():
+                    stored[device_id] = [[time_us / 1e6, round(load, 3)] for time_us, load in pairs]
+    return stored
+
+
 def test_released_state_resumes_and_continues_its_chains(fleet):
     fleet.start_all()
     for node in NODES:
@@ -83,6 +100,7 @@ def test_released_state_resumes_and_continues_its_chains(fleet):
     check_versions(fleet, 1)
     check_forecasts(fleet, 1)
     fleet.check_histories()
+    assert read_stored_readings(fleet) == fleet.expected["readings"]
 
 
 def test_released_versions_are_served_without_a_quorum(fleet):

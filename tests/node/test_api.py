@@ -1,16 +1,16 @@
 import hashlib
+import json
 import random
 import shutil
 import socket
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
 
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import Reading
+from meshfl.client.schema import DeviceReading, ReadingReceipt
 from meshfl.node.addresses import parse_address
 from meshfl.node.config import read_config, write_config
 from tests.support.process_fleet import ProcessFleet
@@ -61,28 +61,54 @@ def test_models_and_versions_are_consistent(fleet):
     assert client.is_ready()
 
 
-def test_posted_reading_is_used_idempotent_and_never_read_back(fleet):
+def post_json(fleet, path, body):
+    return json.loads(fleet.get_client(0).send_request("POST", path, json.dumps(body).encode()))
+
+
+def test_posted_reading_is_used_and_never_read_back(fleet):
     client, device_id = fleet.get_client(0), fleet.get_device_id(0)
     timestamp = post_next_reading(client, device_id, float(TAG))
-    client.post_readings(device_id, [Reading(timestamp, float(TAG))])
-    conflicting = [Reading(timestamp + timedelta(hours=1), 1.0), Reading(timestamp, 2.0)]
-    conflict = get_error(client.post_readings, device_id, conflicting)
-    assert conflict.status == 409
     forecast = client.get_forecast(device_id)
     assert (forecast.origin, forecast.source, len(forecast.load_kw)) == (timestamp, "cluster", 4)
     assert get_error(client.send_request, "GET", f"/v1/devices/{device_id}/readings").status == 405
-    assert TAG not in f"{conflict} {forecast} {fleet.read_log(0)}"
+    assert TAG not in f"{forecast} {fleet.read_log(0)}"
 
 
-def test_one_of_concurrent_conflicting_posts_succeeds(fleet):
+def test_response_and_metric_do_not_depend_on_the_stored_load(fleet):
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    timestamp = client.get_forecast(device_id).timestamps[0].isoformat()
+    for load_kw in (None, 7.5, 7.5, 8.5, None, 7.5):
+        count = get_metric(client, "meshfl_posted_readings_total")
+        body = [{"timestamp": timestamp, "load_kw": load_kw}]
+        assert post_json(fleet, f"/v1/devices/{device_id}/readings", body) == {"reading_count": 1}
+        assert get_metric(client, "meshfl_posted_readings_total") == count + 1
+
+
+def test_readings_of_many_devices_are_stored_all_or_none(fleet):
+    client = fleet.get_client(0)
+    device_ids = [device.device_id for device in client.list_devices()[1:]]
+    origins = {device_id: client.get_forecast(device_id).origin for device_id in device_ids}
+    step = timedelta(minutes=15)
+    readings = [DeviceReading(name, origin + step, 5.0) for name, origin in origins.items()]
+    for invalid, status, cause in (
+        (replace(readings[0], device_id="absent"), 404, "no device 'absent'"),
+        (replace(readings[0], timestamp=datetime(2090, 1, 1, tzinfo=UTC)), 400, device_ids[0]),
+    ):
+        error = get_error(client.post_node_readings, [*readings, invalid])
+        assert (error.status, cause in error.cause) == (status, True)
+    assert {name: client.get_forecast(name).origin for name in device_ids} == origins
+    outlier = replace(readings[0], timestamp=datetime(1970, 1, 2, tzinfo=UTC))
+    assert client.post_node_readings([*readings, outlier]) == ReadingReceipt(6, [5])
+    assert {name: client.get_forecast(name).origin - step for name in device_ids} == origins
+
+
+@pytest.mark.parametrize("pattern", ["%Y-%m-%dT%H:%MZ", "%Y-%m-%d %H:%M+00:00", "%Y%m%dT%H%M+0000"])
+def test_timestamp_needs_no_seconds(fleet, pattern):
     client, device_id = fleet.get_client(0), fleet.get_device_id(0)
     timestamp = client.get_forecast(device_id).timestamps[0]
-    with ThreadPoolExecutor(8) as executor:
-        posts = [
-            executor.submit(client.post_readings, device_id, [Reading(timestamp, load_kw)])
-            for load_kw in range(8)
-        ]
-    assert sum(post.exception() is None for post in posts) == 1
+    reading = {"device_id": device_id, "timestamp": timestamp.strftime(pattern), "load_kw": 5}
+    post_json(fleet, "/v1/readings", [reading])
+    assert client.get_forecast(device_id).origin == timestamp
 
 
 @pytest.mark.parametrize(
@@ -91,6 +117,8 @@ def test_one_of_concurrent_conflicting_posts_succeeds(fleet):
         "",
         '{"load_kw": TAG}',
         '[{"load_kw": TAG}]',
+        '[{"timestamp": "TAG", "load_kw": 1}]',
+        '[{"timestamp": "2024-01-01T00:00:00Z", "load_kw": 1, "load_w": TAG}]',
         '[{"timestamp": "2024-01-01T00:00:00", "load_kw": TAG}]',
         '[{"timestamp": "2098-01-01T00:00:00Z", "load_kw": TAG}]',
         '[{"timestamp": "0001-01-01T00:00:00+05:00", "load_kw": TAG}]',

@@ -89,6 +89,29 @@ def test_destroyed_first_page_loses_no_reading(tmp_path):
         assert dict(stores.readings.scan_prefix(b"readings/")) == rows
 
 
+def test_salvage_finds_rows_after_many_deletions(tmp_path):
+    rows = {b"readings/%d" % number: b"reading" for number in range(20)}
+    with open_directory(tmp_path, IDENTITY) as stores:
+        for key, value in rows.items():
+            journal = {b"journal/%d" % number: b"" for number in range(300)}
+            stores.readings.write_batch(journal | {key: value})
+            stores.readings.write_batch(dict.fromkeys(journal) | {b"other": b"marker"})
+    damage_marker(tmp_path / "readings.sqlite", b"marker")
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert dict(stores.readings.scan_prefix(b"readings/")) == rows
+
+
+def test_large_store_of_readings_is_salvaged_after_a_corrupt_row_was_read(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshfl.node.storage.data_directory.MAX_VERIFIED_READINGS_BYTES", 0)
+    with open_directory(tmp_path, IDENTITY) as stores:
+        stores.readings.write_batch({b"readings/1": b"marker", b"readings/2": b"reading"})
+    damage_marker(tmp_path / "readings.sqlite", b"marker")
+    with pytest.raises(CorruptStoreError), open_directory(tmp_path, IDENTITY) as stores:
+        stores.readings.scan_prefix(b"readings/")
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert stores.readings.scan_prefix(b"readings/") == [(b"readings/2", b"reading")]
+
+
 def test_state_that_refers_to_a_missing_row_is_set_aside(tmp_path):
     format_directory(tmp_path, IDENTITY, [0], build_epoch(0, range(3)))
     with open_directory(tmp_path, IDENTITY) as stores:
@@ -107,8 +130,8 @@ def test_directory_refuses_other_owners_and_a_second_user(tmp_path):
     for other in (Identity("fleet", "node-1"), Identity("other", "node-0")):
         with pytest.raises(InputError, match="belongs to node-0"), open_directory(tmp_path, other):
             pass
-    newer = Identity("fleet", "node-0", format_version=2)
-    with pytest.raises(StorageError, match="format version 1"), open_directory(tmp_path, newer):
+    older = Identity("fleet", "node-0", format_version=1)
+    with pytest.raises(StorageError, match="format version 2"), open_directory(tmp_path, older):
         pass
     with pytest.raises(InputError, match="already a data directory"):
         format_directory(tmp_path, IDENTITY, [0], build_epoch(0, [0]))

@@ -165,7 +165,9 @@ def test_responses_match_the_openapi_document(running_fleet, document):
     readings = "/v1/devices/{id}/readings"
     timestamp = client.get_forecast(device.device_id).timestamps[0].isoformat()
     check_response(readings, 200, body=[{"timestamp": timestamp, "load_kw": 1}])
-    check_response(readings, 409, body=[{"timestamp": timestamp, "load_kw": 2}])
+    check_response(
+        "/v1/readings", 404, body=[{"device_id": "", "timestamp": timestamp, "load_kw": 2}]
+    )
     check_response(readings, 400, body={})
     check_response(readings, 403, headers={"Origin": "null"})
 

@@ -6,8 +6,8 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from meshfl.errors import InputError
-from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingConflictError
-from meshfl.readings.posted import MAX_RAW_READINGS
+from meshfl.readings.buffer import MAX_WINDOW_STEPS
+from meshfl.readings.posted import build_entries
 from tests.readings.files import DAY, START, format_series, get_window, open_buffer, write_fleet
 
 END = START + 4 * DAY
@@ -33,20 +33,20 @@ def test_posted_readings_are_averaged_once_and_replace_history(fleet_path):
         ([END + 60], [2]),
         ([END + 1, START], [6, 9]),
     ]:
-        buffer.check_readings(0, timestamps, loads, END)
         buffer.add_readings(0, timestamps, loads)
     assert_array_equal(get_window(buffer)[1], [9, *range(1, 384), 3])
 
 
-def test_conflict_is_refused_without_revealing_the_load(fleet_path):
+def test_repeated_timestamp_corrects_or_withdraws_the_load(fleet_path):
     buffer = open_buffer(fleet_path, "a")
-    buffer.add_readings(0, [END], [777])
-    for timestamps, loads in [([END], [8]), ([END + 1, END + 1], [1, 2])]:
-        with pytest.raises(ReadingConflictError) as error:
-            buffer.check_readings(0, timestamps, loads)
-        assert "777" not in str(error.value)
-    buffer.add_readings(0, [END], [8])
-    assert get_window(buffer)[1][-1] == 777
+    for timestamps, loads, expected in [
+        ([END, END - 900], [777, 5], [5, 777]),
+        ([END], [8], [5, 8]),
+        ([END + 1, END + 1], [1, 2], [5, 5]),
+        ([END, END - 900, END + 900], [np.nan] * 3, [383, 2]),
+    ]:
+        buffer.add_readings(0, timestamps, loads)
+        assert get_window(buffer)[1][-2:].tolist() == expected
 
 
 @pytest.mark.parametrize(
@@ -55,7 +55,7 @@ def test_conflict_is_refused_without_revealing_the_load(fleet_path):
 )
 def test_invalid_reading_is_refused(fleet_path, timestamp, load, message):
     with pytest.raises(InputError, match=message):
-        open_buffer(fleet_path, "a").check_readings(0, [timestamp], [load], END)
+        open_buffer(fleet_path, "a").check_entries(build_entries(0, [timestamp], [load]), END)
 
 
 def test_reading_years_later_keeps_history_in_local_time_and_other_windows(fleet_path):
@@ -64,9 +64,11 @@ def test_reading_years_later_keeps_history_in_local_time_and_other_windows(fleet
     buffer.add_readings(0, [summer_timestamp], [5])
     start, values = get_window(buffer)
     assert (start + 900 * (len(values) - 1), values[-1]) == (summer_timestamp, 5)
-    assert_array_equal(values[:384], range(384))
+    offset = np.isnan(values).argmin()
+    assert_array_equal(values[offset:][:384], range(384))
     assert np.isnan(values[-14 * 96 : -1]).all()
-    assert f"{datetime.fromtimestamp(start, ZoneInfo('Europe/Berlin')):%a %H:%M}" == "Mon 01:00"
+    first_time = datetime.fromtimestamp(start + 900 * offset, ZoneInfo("Europe/Berlin"))
+    assert f"{first_time:%a %H:%M}" == "Mon 01:00"
     assert get_window(buffer, 1)[0] == START
     assert_array_equal(get_window(buffer, 1)[1], range(384))
 
@@ -81,9 +83,9 @@ def test_window_is_bounded_and_ends_at_the_newest_reading(tmp_path):
 
 
 @pytest.mark.parametrize("call_count", [1, 7])
-def test_steps_beyond_the_raw_limit_keep_their_means(fleet_path, call_count):
+def test_fine_readings_are_averaged(fleet_path, call_count):
     buffer = open_buffer(fleet_path, ["new"])
-    seconds = np.arange(900 * (2 * MAX_RAW_READINGS // 900))
+    seconds = np.arange(900 * 222)
     for part in [*np.array_split(seconds, call_count), seconds[:5]]:
         buffer.add_readings(0, START + part, part)
     assert_array_equal(get_window(buffer)[1], seconds.reshape(-1, 900).mean(axis=1))

@@ -15,11 +15,13 @@ import msgspec
 
 from meshfl.client.schema import (
     DeviceInfo,
+    DeviceReading,
     ErrorBody,
     FleetInfo,
     Forecast,
     NodeSummary,
     Reading,
+    ReadingReceipt,
     SavedVersion,
 )
 from meshfl.errors import InputError, MeshflError
@@ -127,10 +129,13 @@ class NodeClient:
     def get_forecast(self, device_id: str) -> Forecast:
         return self._get_json(f"{build_device_path(device_id)}/forecast", Forecast)
 
-    def post_readings(self, device_id: str, readings: Iterable[Reading]) -> None:
+    def post_readings(self, device_id: str, readings: Iterable[Reading]) -> ReadingReceipt:
         """Return once the readings are durable. Safe to repeat after a NodeError."""
-        body = msgspec.json.encode(list(readings))
-        self.send_request("POST", f"{build_device_path(device_id)}/readings", body)
+        return self._send_readings(f"{build_device_path(device_id)}/readings", readings)
+
+    def post_node_readings(self, readings: Iterable[DeviceReading]) -> ReadingReceipt:
+        """Like post_readings, for any of the node's devices. Either all are stored or none."""
+        return self._send_readings("/v1/readings", readings)
 
     def get_served_model(self, device_id: str) -> bytes:
         return self.send_request("GET", f"{build_device_path(device_id)}/model")
@@ -180,8 +185,18 @@ class NodeClient:
             return HTTPConnection(address, timeout=timeout)
         return TlsConnection(address, timeout, self._tls_context)
 
+    def _send_readings(
+        self, path: str, readings: Iterable[Reading | DeviceReading]
+    ) -> ReadingReceipt:
+        return self._request_json("POST", path, ReadingReceipt, msgspec.json.encode(list(readings)))
+
     def _get_json(self, path: str, body_type: type[Body]) -> Body:
+        return self._request_json("GET", path, body_type)
+
+    def _request_json(
+        self, method: str, path: str, response_type: type[Body], body: bytes | None = None
+    ) -> Body:
         try:
-            return msgspec.json.decode(self.send_request("GET", path), type=body_type)
+            return msgspec.json.decode(self.send_request(method, path, body), type=response_type)
         except msgspec.DecodeError as error:
-            raise NodeError(self.url, f"invalid response to GET {path}: {error}") from error
+            raise NodeError(self.url, f"invalid response to {method} {path}: {error}") from error

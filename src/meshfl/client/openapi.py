@@ -69,10 +69,18 @@ OPERATIONS = (
     Operation(
         "postReadings",
         "/v1/devices/{id}/readings",
-        "Store readings durably on their device; idempotent",
+        "Store readings durably on their device; a repeated timestamp is a correction",
         schema.ReadingReceipt,
-        UNKNOWN_DEVICE | {409: "A timestamp already has another load_kw; nothing was stored"},
+        UNKNOWN_DEVICE,
         request=list[schema.Reading],
+    ),
+    Operation(
+        "postNodeReadings",
+        "/v1/readings",
+        "Store readings of any of this node's devices, all or none, with one commit",
+        schema.ReadingReceipt,
+        UNKNOWN_DEVICE,
+        request=list[schema.DeviceReading],
     ),
     Operation(
         "getServedModel",

@@ -50,9 +50,17 @@ class Forecast(Struct, frozen=True):
     serving: Serving | None
 
 
-class Reading(Struct, frozen=True):
+class Reading(Struct, frozen=True, forbid_unknown_fields=True):
     """Mean load in the interval that starts at `timestamp`. A null `load_kw` is a gap."""
 
+    timestamp: Timestamp
+    load_kw: float | None
+
+
+class DeviceReading(Struct, frozen=True, forbid_unknown_fields=True):
+    """A reading of any device of the node."""
+
+    device_id: str
     timestamp: Timestamp
     load_kw: float | None
 
@@ -124,10 +132,11 @@ class NodeSummary(Struct, frozen=True):
     devices: DeviceColumns | None = None
 
 
-class ReadingReceipt(Struct, frozen=True):
-    """All `reading_count` posted readings are durable."""
+class ReadingReceipt(Struct, frozen=True, omit_defaults=True):
+    """All posted readings are durable. Those at `set_aside_indexes` have outlying dates."""
 
     reading_count: int
+    set_aside_indexes: list[int] = []
 
 
 class ChangeReceipt(Struct, frozen=True):

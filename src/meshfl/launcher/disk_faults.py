@@ -7,8 +7,7 @@ from meshfl.errors import CorruptStoreError
 from meshfl.faults.actions import StartNode
 from meshfl.node.storage.data_directory import STATE_FILE
 from meshfl.node.storage.export import copy_database
-from meshfl.node.storage.salvage import PAGE_BYTES
-from meshfl.node.storage.store import SqliteStore
+from meshfl.node.storage.store import PAGE_BYTES, SqliteStore
 
 CORRUPTED_PAGE_STRIDE = 3
 CORRUPTED_BYTES_PER_PAGE = 16

@@ -62,7 +62,7 @@ class Node:
         if workload_factory:
             workload = workload_factory(config.settings, specs)
         else:
-            self.forecasting = self._load_readings(options, specs)
+            self.forecasting = self._load_readings(options, specs, stores)
             workload = self.forecasting.workload
         self.host = self._create_host(options, specs, workload)
         flush_functions = [recorder.flush for recorder in self._recorders]
@@ -181,14 +181,22 @@ class Node:
             raise revocation
         return self.changes.apply_to_specs(self.config.name, provisioning.specs)
 
-    def _load_readings(self, options: NodeOptions, specs: list[DeviceSpec]) -> Forecasting:
+    def _load_readings(
+        self, options: NodeOptions, specs: list[DeviceSpec], stores: Stores
+    ) -> Forecasting:
         fleet_directory = (
             options.fleet_directory or options.config_path.parent / self.config.fleet_directory
         )
         devices = {spec.index: spec.device_id for spec in specs}
         cache_directory = self.store.path.with_name(CACHE_DIRECTORY)
         return Forecasting(
-            self.config.settings, devices, fleet_directory, cache_directory, self.readings_writer
+            self.config.settings,
+            devices,
+            fleet_directory,
+            cache_directory,
+            stores.readings,
+            self.readings_writer,
+            self.request_stop,
         )
 
     def _create_host(
@@ -221,5 +229,4 @@ class Node:
         self.device_indexes[spec.device_id] = spec.index
         if self.forecasting:
             self.forecasting.buffer.add_device(spec.index, spec.device_id)
-            self.forecasting.reading_log.restore_readings({spec.index})
         self.host.add_device(spec, now)

@@ -2,17 +2,23 @@
 
 import asyncio
 import logging
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.paced_workload import PacedWorkload
-from meshfl.node.storage.reading_log import ReadingLog
+from meshfl.node.storage.reading_migration import migrate_readings
+from meshfl.node.storage.reading_writer import ReadingWriter
+from meshfl.node.storage.store import SqliteStore
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.log import ReadingLog
 from meshfl.readings.reader_process import open_node_source
 from meshfl.readings.sources import TolerantFileSource
+
+# A recipe's histories are expanded for this many devices at a time, and freed unless still needed.
+RESTORED_DEVICES_PER_BATCH = 256
 
 logger = logging.getLogger(__name__)
 
@@ -24,13 +30,17 @@ class Forecasting:
         devices: Mapping[int, str],
         fleet_directory: Path,
         cache_directory: Path,
+        store: SqliteStore,
         writer: StoreWriter,
+        fail_node: Callable[[BaseException], None],
     ) -> None:
         if not fleet_directory.is_dir():
             raise InputError(
                 f"the fleet directory {fleet_directory} does not exist; give its location with "
                 "--fleet, or an empty directory if all readings are posted"
             )
+        migrate_readings(store)
+        log = ReadingLog(store)
         source = open_node_source(fleet_directory, len(devices), cache_directory)
         self.buffer = ReadingBuffer(
             source,
@@ -38,6 +48,7 @@ class Forecasting:
             train_fraction=settings.train_fraction,
             step_seconds=settings.step_seconds,
             time_zone=settings.time_zone,
+            log=log,
         )
         # By device_id, why its reading file is ignored. The source keeps this up to date.
         self.file_errors: dict[str, str] = {}
@@ -46,8 +57,10 @@ class Forecasting:
             self.buffer.load_histories(devices)
             self._log_new_errors(set())
         self.workload = PacedWorkload(settings, self.buffer)
-        self.reading_log = ReadingLog(writer, self.buffer)
-        self.reading_log.restore_readings(devices)
+        self.reading_writer = ReadingWriter(writer, log, self.buffer, fail_node)
+        indexes = list(devices)
+        for start in range(0, len(indexes), RESTORED_DEVICES_PER_BATCH):
+            self.buffer.restore_windows(indexes[start : start + RESTORED_DEVICES_PER_BATCH])
 
     async def reload_changed_files(self) -> None:
         """A device whose file became invalid keeps the readings that it has."""

@@ -1,31 +1,31 @@
 """The live readings of one node's devices, keyed by device index.
 
 Each device has its own window: at most MAX_WINDOW_STEPS steps that end at its newest visible
-reading. A window depends on no other device's readings. docs/own-data.md states how late,
-duplicate, conflicting and future readings are treated.
+reading. A window is a function of the device's history and logged readings alone, so neither their
+order of arrival nor a restart changes it. docs/own-data.md states the rules for posted readings.
 """
 
 import os
+import time
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from meshfl.errors import InputError
+from meshfl.readings.log import READING_FORMAT, READING_TYPE, Entries, ReadingLog, split_entries
+from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS, MIN_PLAUSIBLE_TIMESTAMP
 from meshfl.readings.posted import (
-    MAX_WINDOW_STEPS,
-    PostedReadings,
-    ReadingConflictError,
+    MAX_TIMESTAMP_US,
+    MICROSECONDS_PER_SECOND,
+    StepTotals,
+    build_entries,
+    remove_gaps,
+    sum_steps,
 )
-from meshfl.readings.series import (
-    DAY_SECONDS,
-    EMPTY_SERIES,
-    MAX_LOAD_KW,
-    MAX_TIMESTAMP,
-    Series,
-    SeriesBatch,
-)
+from meshfl.readings.series import DAY_SECONDS, EMPTY_SERIES, MAX_TIMESTAMP, Series, SeriesBatch
 from meshfl.readings.sources import (
     FileSource,
     FileVersion,
@@ -35,12 +35,21 @@ from meshfl.readings.sources import (
     open_source,
 )
 from meshfl.readings.time_zones import format_timestamp, load_zone
+from meshfl.readings.window import (
+    MAX_RELEVANT_STEPS,
+    MAX_WINDOW_STEPS,
+    Window,
+    build_window,
+    find_window_start,
+)
 
-__all__ = ["MAX_WINDOW_STEPS", "ReadingBuffer", "ReadingConflictError", "load_buffer"]
+__all__ = ["MAX_WINDOW_STEPS", "ReadingBuffer", "load_buffer"]
 
-MAX_CLOCK_SKEW_SECONDS = 3600
 # The window of a device without readings: one gap, so that no batch has zero columns.
 _EMPTY_WINDOW = EMPTY_SERIES.copy_range(0, 1)
+# Appending more readings one by one takes longer than summing their steps from the log.
+_MAX_APPENDED_BYTES = 64 * READING_TYPE.itemsize
+_MIN_PLAUSIBLE_US = MIN_PLAUSIBLE_TIMESTAMP * MICROSECONDS_PER_SECOND
 
 
 class ReadingBuffer:
@@ -52,6 +61,7 @@ class ReadingBuffer:
         train_fraction: float,
         step_seconds: int,
         time_zone: str,
+        log: ReadingLog | None = None,
     ) -> None:
         self.step_seconds = step_seconds
         self.time_zone = time_zone
@@ -65,9 +75,12 @@ class ReadingBuffer:
             self._visible_end = steps.start + count_train_steps(len(steps), train_fraction)
         self._histories: dict[int, Series] = {}
         self._file_versions: dict[str, FileVersion] = {}
-        self._posted: dict[int, PostedReadings] = {}
-        # Cached windows of the devices in `_posted`.
-        self._merged_windows: dict[int, Series] = {}
+        self._log = log or ReadingLog()
+        # Only devices with posted readings have one. The others' window is a view of the history.
+        self._windows: dict[int, Window] = {}
+        self._revisions: dict[int, int] = {}
+        # By device, the Unix time of a posted reading that is logged, but set aside for its date.
+        self.outlying_posts: dict[int, int] = {}
         # Steps that each device has gained since take_changed_devices last returned it.
         self._gained_steps: dict[int, int] = {}
         self._changed_devices: set[int] = set()
@@ -78,7 +91,7 @@ class ReadingBuffer:
         self.load_histories(devices)
         groups: dict[tuple[int, int], tuple[list[int], list[NDArray[np.float32]]]] = {}
         for device in devices:
-            first_step, values = self._get_window(device)
+            first_step, values = self.get_window(device)
             members, rows = groups.setdefault((first_step, len(values)), ([], []))
             members.append(device)
             rows.append(values)
@@ -87,6 +100,17 @@ class ReadingBuffer:
                 members,
                 SeriesBatch(np.array(rows), first_step, self.step_seconds, self.time_zone),
             )
+
+    def get_window(self, device: int) -> Series:
+        """Return a view that is valid until the next reading. The caller must not write to it."""
+        if window := self._windows.get(device):
+            return window.get_series()
+        history = self._get_visible_history(device)
+        return history if len(history.values) else _EMPTY_WINDOW
+
+    def get_revision(self, device: int) -> int:
+        """Return a number that changes whenever a step before the newest may have changed."""
+        return self._revisions.get(device, 0)
 
     def load_histories(self, devices: Iterable[int]) -> None:
         """Read or expand the histories of those of `devices` that are not in memory yet."""
@@ -111,59 +135,62 @@ class ReadingBuffer:
         for device, old in self._histories.items() if histories else ():
             if (new := histories.get(self._device_ids[device])) is not None:
                 self._histories[device] = self._trim_history(new)
-                self._merged_windows.pop(device, None)
-                gain = _count_readings(new.clip_range(old.end_step, self._visible_end))
-                self._record_gain(device, _count_readings(old), gain)
+                self._rebuild_window(device)
+                gain = new.clip_range(old.end_step, self._visible_end).count_readings()
+                self._record_gain(device, old.count_readings(), gain)
 
-    def check_readings(
-        self, device: int, timestamps: ArrayLike, loads: ArrayLike, now: float | None = None
-    ) -> None:
-        """Raise InputError or ReadingConflictError if the readings must be refused.
+    def restore_windows(self, devices: Iterable[int]) -> None:
+        """Build the windows of those of `devices` that have logged readings."""
+        devices = list(filter(self._log.has_readings, devices))
+        self.load_histories(devices)
+        for device in devices:
+            self._rebuild_window(device)
 
-        `now` is the node's Unix time; None skips the test for future timestamps.
-        """
-        seconds, values = _convert_readings(timestamps, loads)
-        if now is not None and len(seconds) and seconds.max() > self._get_time_limit(device, now):
-            raise InputError(
-                f"timestamp {format_timestamp(seconds.max())} is in the future: the node's "
-                f"clock reads {format_timestamp(int(now))}; check the sender's clock and offset"
-            )
-        posted = self._posted.get(device) or PostedReadings(self.step_seconds)
-        if len(conflicts := posted.merge_readings(seconds, values)[2]):
-            # The message omits the stored load, because no request may read a reading back.
-            raise ReadingConflictError(
-                f"timestamp {format_timestamp(conflicts[0])} already has a different load_kw; "
-                "a reading cannot be changed"
-            )
+    def check_entries(self, entries: Entries, now: float) -> list[int]:
+        """Refuse future timestamps. Return the indexes of the entries that will be set aside."""
+        timestamps = entries["timestamp_us"]
+        is_unusual = (timestamps < _MIN_PLAUSIBLE_US) | (timestamps > now * MICROSECONDS_PER_SECOND)
+        indexes = []
+        for index in is_unusual.nonzero()[0].tolist():
+            device, timestamp_us, _ = entries[index].item()
+            usable_range = self._get_usable_range(device, now)
+            if timestamp_us >= usable_range.stop:
+                raise InputError(
+                    f"timestamp {format_timestamp(timestamp_us // MICROSECONDS_PER_SECOND)} at "
+                    f"index {index} is in the future: the node's clock reads "
+                    f"{format_timestamp(int(now))}; check the clock and offset of device "
+                    f"{self._device_ids[device]!r}"
+                )
+            if timestamp_us < usable_range.start:
+                indexes.append(index)
+        return indexes
+
+    def apply_entries(self, entries: Entries) -> None:
+        """Update the windows for entries that the log already has. Calls may come in any order."""
+        self.load_histories(set(entries["device"].tolist()))
+        for device, records in split_entries(entries):
+            window = self._windows.get(device)
+            if window is None and len((history := self._get_visible_history(device)).values):
+                window = Window(history, self.step_seconds, history.first_step)
+                self._windows[device] = window
+            previous_count = window.reading_count if window else 0
+            if window is None or not self._update_window(device, window, records):
+                self._rebuild_window(device)
+            if window := self._windows.get(device):
+                self._record_gain(device, previous_count, window.reading_count - previous_count)
+                self._release_history(device, window)
 
     def add_readings(self, device: int, timestamps: ArrayLike, loads: ArrayLike) -> None:
-        """Add readings at Unix seconds. A timestamp keeps its first load; a NaN load is a gap."""
-        seconds, values = _convert_readings(timestamps, loads)
-        if not len(seconds):
-            return
-        self.load_histories([device])
-        window = self._get_window(device)
-        known_steps = np.flatnonzero(~np.isnan(window.values)) + window.first_step
-        steps = np.unique(seconds.astype(np.int64) // self.step_seconds)
-        self._posted.setdefault(device, PostedReadings(self.step_seconds)).add_readings(
-            seconds, values
-        )
-        self._merged_windows.pop(device, None)
-        self._record_gain(device, len(known_steps), int((~np.isin(steps, known_steps)).sum()))
+        """Add readings at Unix seconds without storing them durably."""
+        entries = remove_gaps(build_entries(device, timestamps, loads), self._log)
+        self._log.add_entries(entries)
+        self.apply_entries(entries)
 
     def add_device(self, index: int, device_id: str) -> None:
-        """Add a device. If `index` had another identifier, its readings are dropped."""
-        if self._device_ids.get(index) != device_id:
-            self.remove_device(index)
+        """Add a device with its logged readings. An index is never given to another device."""
+        if index not in self._device_ids:
             self._device_ids[index] = device_id
-
-    def remove_device(self, index: int) -> None:
-        self._device_ids.pop(index, None)
-        self._histories.pop(index, None)
-        self._posted.pop(index, None)
-        self._merged_windows.pop(index, None)
-        self._gained_steps.pop(index, None)
-        self._changed_devices.discard(index)
+            self.restore_windows([index])
 
     def reveal_steps(self, step_count: int) -> None:
         """Make the next `step_count` held-out steps visible to every device."""
@@ -171,9 +198,10 @@ class ReadingBuffer:
         start = self._visible_end
         self._visible_end += step_count
         for device, history in self._histories.items():
-            if gain := _count_readings(history.clip_range(start, self._visible_end)):
-                self._merged_windows.pop(device, None)
-                self._record_gain(device, _count_readings(history.clip_range(0, start)), gain)
+            if gain := history.clip_range(start, self._visible_end).count_readings():
+                self._record_gain(device, history.clip_range(0, start).count_readings(), gain)
+            if device in self._windows and history.end_step > start:
+                self._rebuild_window(device)
 
     def take_changed_devices(self) -> list[int]:
         """Return, once, the devices that gained a day of readings or just reached two days."""
@@ -196,35 +224,96 @@ class ReadingBuffer:
 
     def _record_gain(self, device: int, previous_count: int, gain: int) -> None:
         day_steps = DAY_SECONDS // self.step_seconds
-        total_gain = self._gained_steps[device] = self._gained_steps.get(device, 0) + gain
+        total_gain = self._gained_steps[device] = self._gained_steps.get(device, 0) + max(gain, 0)
         if total_gain >= day_steps or previous_count < 2 * day_steps <= previous_count + gain:
             self._changed_devices.add(device)
 
-    def _get_window(self, device: int) -> Series:
-        if device in self._merged_windows:
-            return self._merged_windows[device]
-        history = self._histories[device]
+    def _update_window(self, device: int, window: Window, records: bytes) -> bool:
+        """Apply READING_TYPE records in place. Return False if the window must be rebuilt."""
+        if len(records) <= _MAX_APPENDED_BYTES and all(
+            window.append_reading(*reading) for reading in READING_FORMAT.iter_unpack(records)
+        ):
+            return True
+        timestamps = np.frombuffer(records, READING_TYPE)["timestamp_us"]
+        is_usable = timestamps >= self._get_logged_range(device).start
+        if not is_usable.all():
+            self._find_outlying_post(device)
+        step_us = self.step_seconds * MICROSECONDS_PER_SECOND
+        if not len(posted_steps := timestamps[is_usable] // step_us):
+            return True
+        steps = window.find_affected_steps(range(posted_steps.min(), posted_steps.max() + 1))
+        if steps is None or len(steps) > MAX_WINDOW_STEPS:
+            return False
+        if steps.start < window.end_step - 1:
+            self._revisions[device] = self.get_revision(device) + 1
+        totals = self._sum_steps(device, steps.start * step_us, steps.stop * step_us)
+        return totals is None or window.set_totals(totals)
+
+    def _rebuild_window(self, device: int) -> None:
+        self._revisions[device] = self.get_revision(device) + 1
+        self._windows.pop(device, None)
+        if not self._log.has_readings(device):
+            return
+        self._find_outlying_post(device)
+        if totals := self._sum_steps(device, 0, MAX_TIMESTAMP_US):
+            history = self._get_visible_history(device)
+            self._windows[device] = build_window(history, totals, self.step_seconds, self._zone)
+            self._release_history(device, self._windows[device])
+
+    def _sum_steps(self, device: int, start_us: int, stop_us: int) -> StepTotals | None:
+        usable = self._get_logged_range(device)
+        runs = self._log.read_backward(
+            device, max(start_us, usable.start), min(stop_us, usable.stop)
+        )
+        return sum_steps(runs, self.step_seconds, MAX_RELEVANT_STEPS)
+
+    def _find_outlying_post(self, device: int) -> None:
+        usable_range = self._get_logged_range(device)
+        self.outlying_posts.pop(device, None)
+        for run in chain(
+            self._log.read_backward(device, usable_range.stop, MAX_TIMESTAMP_US),
+            self._log.read_backward(device, 0, usable_range.start),
+        ):
+            self.outlying_posts[device] = int(run["timestamp_us"][-1]) // MICROSECONDS_PER_SECOND
+            return
+
+    def _release_history(self, device: int, window: Window) -> None:
+        if not window.needs_history():
+            end_step = self._histories[device].end_step
+            if end_step <= self._visible_end:
+                self._histories[device] = Series(end_step, EMPTY_SERIES.values)
+
+    def _get_history(self, device: int) -> Series:
+        if device not in self._histories:
+            self.load_histories([device])
+        return self._histories[device]
+
+    def _get_visible_history(self, device: int) -> Series:
+        history = self._get_history(device)
         end_step = min(history.end_step, self._visible_end)
-        window = history.clip_range(end_step - MAX_WINDOW_STEPS, end_step)
-        if device in self._posted:
-            window = self._posted[device].build_window(window, self._zone)
-            self._merged_windows[device] = window
-        return window if len(window.values) else _EMPTY_WINDOW
+        return history.clip_range(end_step - MAX_WINDOW_STEPS, end_step)
 
     def _trim_history(self, history: Series) -> Series:
-        """Drop what precedes the window. Start on a day boundary, so that devices share ranges."""
-        day_start = history.first_step - history.first_step % (DAY_SECONDS // self.step_seconds)
-        first_step = max(day_start, min(history.end_step, self._visible_end) - MAX_WINDOW_STEPS)
+        """Drop what precedes the window."""
+        end_step = min(history.end_step, self._visible_end)
+        first_step = find_window_start(history.first_step, end_step, self.step_seconds)
         if first_step == history.first_step:
             return history
         return history.copy_range(first_step, history.end_step)
 
-    def _get_time_limit(self, device: int, now: float) -> float:
-        self.load_histories([device])
-        limit = now + MAX_CLOCK_SKEW_SECONDS
-        last_timestamp = (self._histories[device].end_step - 1) * self.step_seconds
-        # A history that ends in the future shows that the clock does not apply to this data.
-        return last_timestamp + 7 * DAY_SECONDS if last_timestamp > limit else limit
+    def _get_logged_range(self, device: int) -> range:
+        """Return the usable range at the latest time at which a reading can have been logged."""
+        return self._get_usable_range(device, max(time.time(), self._log.clock_bound))
+
+    def _get_usable_range(self, device: int, now: float) -> range:
+        """Return the Unix microseconds of the posted readings that the device's window may use."""
+        first, last = MIN_PLAUSIBLE_TIMESTAMP, min(now + MAX_CLOCK_SKEW_SECONDS, MAX_TIMESTAMP)
+        # A history that ends outside this range shows that the device has its own time scale.
+        if (history_end := (self._get_history(device).end_step - 1) * self.step_seconds) > last:
+            last = history_end + 7 * DAY_SECONDS
+        elif 0 <= history_end < first:
+            first = 0
+        return range(first * MICROSECONDS_PER_SECOND, int(last * MICROSECONDS_PER_SECOND) + 1)
 
 
 def load_buffer(
@@ -250,21 +339,3 @@ def load_buffer(
     if isinstance(source, FileSource):
         buffer.load_histories(devices)
     return buffer
-
-
-def _count_readings(series: Series) -> int:
-    return len(series.values) - int(np.count_nonzero(np.isnan(series.values)))
-
-
-def _convert_readings(
-    timestamps: ArrayLike, loads: ArrayLike
-) -> tuple[NDArray[np.float64], NDArray[np.float32]]:
-    seconds, values = np.asarray(timestamps, np.float64), np.asarray(loads, np.float64)
-    if seconds.ndim != 1 or seconds.shape != values.shape:
-        raise InputError(f"got {seconds.size} timestamps for {values.size} loads")
-    if not ((seconds >= 0) & (seconds < MAX_TIMESTAMP)).all():
-        raise InputError("every timestamp must lie in the years 1970 to 2099")
-    if (np.abs(values) > MAX_LOAD_KW).any():
-        raise InputError(f"load_kw must be finite, with a magnitude below {MAX_LOAD_KW:.1e}")
-    is_present = ~np.isnan(values)
-    return seconds[is_present], values[is_present].astype(np.float32)

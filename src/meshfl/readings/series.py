@@ -39,6 +39,9 @@ class Series(NamedTuple):
     def end_step(self) -> int:
         return self.first_step + len(self.values)
 
+    def count_readings(self) -> int:
+        return len(self.values) - int(np.count_nonzero(np.isnan(self.values)))
+
     def clip_range(self, first_step: int, end_step: int) -> "Series":
         """Return a view of the part inside [first_step, end_step)."""
         start = max(first_step - self.first_step, 0)

@@ -22,7 +22,7 @@ class NodeCollector(Collector):
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters
-        reading_count = node.forecasting.reading_log.accepted_count if node.forecasting else 0
+        reading_count = node.forecasting.reading_writer.accepted_count if node.forecasting else 0
         for name, description, value in (
             ("messages_sent", "Messages that devices sent.", host.messages_sent),
             ("sent_bytes", "Bytes that devices sent, to any neighbor.", host.bytes_sent),

@@ -1,8 +1,15 @@
-"""The HTTP handlers that accept readings."""
+"""The HTTP handlers that accept readings. No response depends on a stored load."""
+
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
 
 from aiohttp import web
+from msgspec import Struct
 
 from meshfl.client import schema
+from meshfl.errors import InputError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import (
     DEVICE_PATH,
@@ -11,7 +18,20 @@ from meshfl.node.http.requests import (
     get_forecasting,
     read_body,
 )
-from meshfl.readings.buffer import ReadingConflictError
+from meshfl.readings.posted import build_entries
+
+EXPECTED_FIELDS = '"timestamp": ISO 8601 with an offset, "load_kw": number or null'
+
+
+class PostedReading(Struct, forbid_unknown_fields=True, gc=False):
+    """A schema.Reading whose timestamp is still text, since msgspec parses only RFC 3339."""
+
+    timestamp: str
+    load_kw: float | None
+
+
+class PostedDeviceReading(PostedReading):
+    device_id: str
 
 
 class ReadingHandlers:
@@ -19,17 +39,48 @@ class ReadingHandlers:
         self._node = node
 
     def build_routes(self) -> list[web.RouteDef]:
-        return [web.post(f"{DEVICE_PATH}/readings", self._post_readings)]
+        return [
+            web.post("/v1/readings", self._post_node_readings),
+            web.post(f"{DEVICE_PATH}/readings", self._post_readings),
+        ]
 
     async def _post_readings(self, request: web.Request) -> web.Response:
         spec = find_device(self._node, request)
-        expected = '[{"timestamp": ISO 8601 with an offset, "load_kw": number or null}]'
-        readings = await read_body(request, list[schema.Reading], expected)
+        readings = await read_body(request, list[PostedReading], f"[{{{EXPECTED_FIELDS}}}]")
+        return await self._store_readings(spec.index, readings)
+
+    async def _post_node_readings(self, request: web.Request) -> web.Response:
+        expected = f'[{{"device_id": text, {EXPECTED_FIELDS}}}]'
+        readings = await read_body(request, list[PostedDeviceReading], expected)
         try:
-            await get_forecasting(self._node).reading_log.append_readings(spec.index, readings)
-        except ReadingConflictError:
-            raise web.HTTPConflict(
-                text="a timestamp already has another load_kw; nothing was stored"
+            devices = [self._node.device_indexes[reading.device_id] for reading in readings]
+        except KeyError as error:
+            raise web.HTTPNotFound(
+                text=f"{self._node.config.name} has no device {error}; nothing was stored"
             ) from None
+        return await self._store_readings(devices, readings)
+
+    async def _store_readings(
+        self, devices: int | list[int], readings: Sequence[PostedReading]
+    ) -> web.Response:
+        timestamps = _parse_timestamps([reading.timestamp for reading in readings])
+        loads = [math.nan if r.load_kw is None else r.load_kw for r in readings]
+        entries = build_entries(devices, timestamps, loads)
+        indexes = await get_forecasting(self._node).reading_writer.append_entries(entries)
         self._node.driver.schedule_slice()
-        return build_json(schema.ReadingReceipt(len(readings)))
+        return build_json(schema.ReadingReceipt(len(readings), indexes))
+
+
+def _parse_timestamps(texts: list[str]) -> list[float]:
+    """Return Unix seconds. The readings of many devices usually share one timestamp."""
+    seconds: dict[str, float] = {}
+    for text in dict.fromkeys(texts):
+        with suppress(ValueError):
+            if (instant := datetime.fromisoformat(text.upper())).tzinfo is not None:
+                seconds[text] = instant.timestamp()
+                continue
+        raise InputError(
+            f"timestamp at index {texts.index(text)} is not ISO 8601 with an offset, "
+            "like 2025-01-31T08:15+01:00"
+        )
+    return [seconds[text] for text in texts]

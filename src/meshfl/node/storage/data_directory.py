@@ -5,7 +5,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -21,11 +21,19 @@ from meshfl.node.storage.salvage import salvage_rows
 from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.records import Epoch
 
-DATA_FORMAT_VERSION = 1
+# Format 1 differs in its posted readings, which reading_migration.py converts.
+DATA_FORMAT_VERSION = 2
 # Readings have their own file, so that damage to the protocol state cannot cost any of them.
 STATE_FILE = "state.sqlite"
 READINGS_FILE = "readings.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
+# Exists from when a running node found a corrupt row until both stores were verified in full.
+SUSPECT_FILE = "verify-at-start"
+# Verifying this much takes about 0.2 s. In a larger store of readings, the start time must not grow
+# with the years, so only the rows that are read are verified.
+MAX_VERIFIED_READINGS_BYTES = 64 << 20
+# A one-device node posts about 150 kB of readings a year. A checkpoint follows every tenth post.
+READINGS_LOG_BYTES = 128 << 10
 IDENTITY_KEY = b"node/identity"
 # JSON list of the fleet's identifiers before each recovery. Readings stay valid across them.
 GENERATIONS_KEY = b"node/generations"
@@ -78,15 +86,24 @@ def format_directory(
 @contextmanager
 def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
     """Lock a data directory and open its stores. An absent store is created blank."""
-    with (
-        _create_and_lock(path),
-        open_store(path / STATE_FILE, identity) as state,
-        open_store(path / READINGS_FILE, identity, _read_generations(state)) as readings,
-    ):
-        for store in (state, readings):
-            if read_identity(store) != identity:
-                store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
-        yield Stores(state, readings)
+    with _create_and_lock(path), open_store(path / STATE_FILE, identity) as state:
+        readings_path, suspect_path = path / READINGS_FILE, path / SUSPECT_FILE
+        size_bytes = readings_path.stat().st_size if readings_path.exists() else 0
+        verify = size_bytes <= MAX_VERIFIED_READINGS_BYTES or suspect_path.exists()
+        with open_store(
+            readings_path, identity, _read_generations(state), verify=verify
+        ) as readings:
+            suspect_path.unlink(missing_ok=True)
+            readings.limit_log_size(READINGS_LOG_BYTES)
+            for store in (state, readings):
+                if read_identity(store) != identity:
+                    store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
+            try:
+                yield Stores(state, readings)
+            except CorruptStoreError:
+                with suppress(OSError):
+                    suspect_path.touch()
+                raise
 
 
 @contextmanager
@@ -103,14 +120,15 @@ def _read_generations(state: Store) -> list[str]:
 
 
 def open_store(
-    path: Path, identity: Identity, earlier_fleet_ids: Sequence[str] = ()
+    path: Path, identity: Identity, earlier_fleet_ids: Sequence[str] = (), *, verify: bool = True
 ) -> SqliteStore:
     """Open and verify one store of a locked directory. A corrupt store is set aside."""
     check_owner = partial(_check_identity, path, identity, earlier_fleet_ids)
     try:
         with ExitStack() as cleanup:
             store = cleanup.enter_context(SqliteStore(path))
-            store.verify_content()
+            if verify:
+                store.verify_content()
             check_owner(store.read_value(IDENTITY_KEY))
             # Rows can be intact and still refer to rows that are gone.
             read_states(store)
@@ -128,10 +146,10 @@ def _check_identity(
     path: Path, expected: Identity, earlier_fleet_ids: Sequence[str], encoded_owner: bytes | None
 ) -> None:
     owner = expected if encoded_owner is None else json.decode(encoded_owner, type=Identity)
-    if owner.format_version != expected.format_version:
+    if owner.format_version > expected.format_version:
         raise StorageError(
             f"{path} has format version {owner.format_version}, and this release reads "
-            f"version {expected.format_version}; run the release that wrote it"
+            f"up to version {expected.format_version}; run the release that wrote it"
         )
     if owner.node != expected.node or owner.fleet_id not in (expected.fleet_id, *earlier_fleet_ids):
         raise InputError(

@@ -1,13 +1,16 @@
 """Reads the intact rows of a corrupt SQLite store."""
 
 import sqlite3
+import sys
 from contextlib import closing, suppress
 from pathlib import Path
 
-from meshfl.node.storage.store import SCHEMA, SELECT_ROWS, is_row_intact
+from meshfl.node.storage.store import PAGE_BYTES, SCHEMA, SELECT_ROWS, is_row_intact
 
 MIN_ROW_BYTES = 32
-PAGE_BYTES = 4096
+# Deleted rows leave gaps: a page of chunks can span a thousand row identifiers.
+MIN_FAILED_LOOKUPS = 20_000
+READ_ERRORS = sqlite3.DatabaseError, UnicodeDecodeError, MemoryError
 # Of the file header. Zero makes SQLite use the file's size.
 PAGE_COUNT_FIELD = slice(28, 32)
 
@@ -27,22 +30,34 @@ def salvage_rows(path: Path) -> dict[bytes, bytes]:
 
 
 def _read_intact_rows(connection: sqlite3.Connection, path: Path) -> dict[bytes, bytes]:
+    """Look rows up by identifier, which skips damaged pages. A scan would end at the first."""
     rows: dict[bytes, bytes] = {}
-    read_errors = sqlite3.DatabaseError, UnicodeDecodeError, MemoryError
-    with suppress(*read_errors):
+    with suppress(*READ_ERRORS):
         # With this setting SQLite reads on despite a truncated file or a damaged schema entry.
         connection.execute("PRAGMA writable_schema=ON")
         connection.execute(f"{SELECT_ROWS} LIMIT 0")
-        # Row identifiers are dense, since an update keeps its row. A lookup by identifier skips
-        # the damaged pages, at the first of which a scan would end.
         total_bytes = sum(file.stat().st_size for file in path.parent.glob(f"{path.name}*"))
-        last_row_id = total_bytes // MIN_ROW_BYTES
-        with suppress(*read_errors):
-            query = "SELECT rowid FROM entries NOT INDEXED ORDER BY rowid DESC LIMIT 1"
-            for (row_id,) in connection.execute(query):
-                last_row_id = min(row_id, last_row_id)
-        for row_id in range(1, last_row_id + 1):
-            with suppress(*read_errors):
-                cursor = connection.execute(f"{SELECT_ROWS} WHERE rowid = ?", (row_id,))
-                rows.update((row[0], row[2]) for row in cursor if is_row_intact(*row))
+        max_failures = max(total_bytes // MIN_ROW_BYTES, MIN_FAILED_LOOKUPS)
+        row_id = failure_count = 0
+        while failure_count < max_failures and (row_id := _find_next_row_id(connection, row_id)):
+            failure_count += 1
+            with suppress(*READ_ERRORS):
+                for row in connection.execute(f"{SELECT_ROWS} WHERE rowid = ?", (row_id,)):
+                    if is_row_intact(*row):
+                        rows[row[0]], failure_count = row[2], 0
     return rows
+
+
+def _find_next_row_id(connection: sqlite3.Connection, row_id: int) -> int:
+    """Return the next identifier to try, or 0 after the last row.
+
+    Identifiers have no checksum, so a gap is skipped only if a search from its other end agrees.
+    """
+    select = "SELECT rowid FROM entries NOT INDEXED WHERE rowid"
+    with suppress(*READ_ERRORS):
+        after = connection.execute(f"{select} > ? ORDER BY rowid LIMIT 1", (row_id,)).fetchone()
+        bound = after or (sys.maxsize,)
+        before = connection.execute(f"{select} < ? ORDER BY rowid DESC LIMIT 1", bound).fetchone()
+        if (before or (0,)) <= (row_id,) < bound:
+            return int(after[0]) if after else 0
+    return row_id + 1

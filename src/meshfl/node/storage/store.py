@@ -31,6 +31,7 @@ KEY_RANGE = "WHERE key >= ? AND key < ? ORDER BY key"
 KEY_SUFFIX_BOUND = b"\xff" * 1025
 # SQLite allows 32,766 parameters in a statement.
 MAX_STATEMENT_ROWS = 10_000
+PAGE_BYTES = 4096
 # Result codes that are no evidence against the file's content.
 ENVIRONMENT_ERROR_CODES = {
     sqlite3.SQLITE_BUSY,
@@ -121,6 +122,20 @@ class SqliteStore:
         self._deferred_rows.update(batch)
         with suppress(UnavailableStoreError):
             self.write_batch({})
+
+    def limit_log_size(self, size_bytes: int) -> None:
+        """Checkpoint and truncate the write-ahead log at this size, instead of at 4 MB."""
+        with self._translate_errors():
+            self._writer.execute(f"PRAGMA wal_autocheckpoint={size_bytes // PAGE_BYTES}").fetchall()
+            self._writer.execute(f"PRAGMA journal_size_limit={size_bytes}").fetchall()
+
+    def reclaim_space(self) -> None:
+        """Shrink the file atomically if most of it is free, unless the disk is too full."""
+        with suppress(UnavailableStoreError), self._translate_errors():
+            query = "SELECT * FROM pragma_freelist_count, pragma_page_count"
+            [(free_page_count, page_count)] = self._writer.execute(query)
+            if 2 * free_page_count > page_count:
+                self._writer.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
 
     def verify_content(self) -> None:
         """Raise CorruptStoreError unless the schema, all pages and all checksums are intact."""

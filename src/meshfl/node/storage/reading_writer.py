@@ -1,0 +1,126 @@
+"""Makes posted readings durable, applies them to the buffer, and compacts their journal."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from functools import partial
+
+from meshfl.errors import StorageError
+from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.log import Entries, ReadingLog, build_clock_row, build_journal_key
+from meshfl.readings.posted import remove_gaps
+
+# A compaction rewrites one chunk per device. It starts at this many pending readings per device,
+# when the journal takes at most 2 kB per device, but not below the minimum for the node.
+PENDING_READINGS_PER_DEVICE = 32
+MIN_PENDING_READINGS = 256
+# Requests wait for the compaction while the journal exceeds its usual size by this many readings.
+MAX_BACKLOG_READINGS = 250_000
+# One commit of a compaction writes about 1 MB.
+DEVICES_PER_COMMIT = 256
+# Each of these blocks the event loop for about 2 ms.
+DEVICES_PER_SLICE = 16
+ENTRIES_PER_SLICE = 512
+
+
+class ReadingWriter:
+    def __init__(
+        self,
+        writer: StoreWriter,
+        log: ReadingLog,
+        buffer: ReadingBuffer,
+        fail_node: Callable[[BaseException], None],
+    ) -> None:
+        self.accepted_count = 0
+        self._writer, self._log, self._buffer, self._fail_node = writer, log, buffer, fail_node
+        self._next_sequence = log.journal_sequences.stop
+        self._compaction: asyncio.Task[None] | None = None
+
+    async def append_entries(self, entries: Entries) -> list[int]:
+        """Store all `entries` with one commit and then use them, or raise and store none.
+
+        Return the indexes of those that are stored, but set aside for their dates.
+        """
+        now = time.time()
+        outlying_indexes = self._buffer.check_entries(entries, now)
+        if len(stored_entries := remove_gaps(entries, self._log)):
+            # Durable entries must reach the windows even if the request is cancelled.
+            await asyncio.shield(self._store_entries(stored_entries, now))
+        self.accepted_count += len(entries)
+        return outlying_indexes
+
+    async def wait_for_compaction(self) -> None:
+        if self._compaction:
+            await asyncio.wait([self._compaction])
+
+    async def _store_entries(self, entries: Entries, now: float) -> None:
+        if self._count_excess_readings() > MAX_BACKLOG_READINGS:
+            await self.wait_for_compaction()
+        clock_bound, rows = build_clock_row(now) if now > self._log.clock_bound else (0, {})
+        rows[build_journal_key(self._next_sequence)] = entries.tobytes()
+        self._next_sequence += 1
+        commit = self._writer.submit_batch(rows)
+        # Callbacks run in the order of the sequence numbers, which is the order after a restart.
+        commit.add_done_callback(partial(self._finish_commit, entries, clock_bound))
+        if not await commit:
+            raise StorageError("the readings were not stored: the disk is full or failing")
+        entries = entries.take(entries["device"].argsort(kind="stable"))
+        while len(entries):
+            # A slice ends with a whole device, so that no window is rebuilt twice.
+            devices = entries["device"]
+            count = devices.searchsorted(devices[:ENTRIES_PER_SLICE][-1], side="right")
+            self._buffer.apply_entries(entries[:count])
+            if len(entries := entries[count:]):
+                await asyncio.sleep(0)
+
+    def _finish_commit(
+        self, entries: Entries, clock_bound: int, commit: asyncio.Future[bool]
+    ) -> None:
+        log = self._log
+        # A row can be durable although its commit failed, so it is deleted like the others.
+        log.journal_sequences = range(log.journal_sequences.start, log.journal_sequences.stop + 1)
+        if commit.cancelled() or not commit.result():
+            return
+        log.add_entries(entries)
+        log.clock_bound = max(log.clock_bound, clock_bound)
+        if self._compaction is None and self._count_excess_readings() >= 0:
+            self._compaction = asyncio.create_task(self._compact_journal())
+            self._compaction.add_done_callback(self._finish_compaction)
+
+    def _count_excess_readings(self) -> int:
+        limit = PENDING_READINGS_PER_DEVICE * self._log.count_pending_devices()
+        return self._log.pending_count - max(limit, MIN_PENDING_READINGS)
+
+    async def _compact_journal(self) -> None:
+        """After a failed write, the next request starts another compaction."""
+        log = self._log
+        while self._count_excess_readings() >= 0:
+            sequences, devices = log.journal_sequences, log.list_pending_devices()
+            for start in range(0, len(devices), DEVICES_PER_COMMIT):
+                if not await self._write_chunks(devices[start : start + DEVICES_PER_COMMIT]):
+                    return
+            deletions = dict.fromkeys(map(build_journal_key, sequences))
+            if not await self._writer.submit_batch(deletions):
+                return
+            log.journal_sequences = range(sequences.stop, log.journal_sequences.stop)
+
+    async def _write_chunks(self, devices: list[int]) -> bool:
+        rows: dict[bytes, bytes] = {}
+        reading_counts = {}
+        for device in devices:
+            readings = self._log.get_pending_readings(device)
+            rows |= self._log.build_chunk_rows(device, readings)
+            reading_counts[device] = len(readings)
+            if len(reading_counts) % DEVICES_PER_SLICE == 0:
+                await asyncio.sleep(0)
+        if not await self._writer.submit_batch(rows):
+            return False
+        for device, reading_count in reading_counts.items():
+            self._log.remove_pending_readings(device, reading_count)
+        return True
+
+    def _finish_compaction(self, task: asyncio.Task[None]) -> None:
+        self._compaction = None
+        if not task.cancelled() and (error := task.exception()):
+            self._fail_node(error)

@@ -1,0 +1,211 @@
+"""The layout of posted readings in a key-value store, and reads of them. It writes nothing itself.
+
+j<sequence>          journal: the entries of one request, for any devices
+c<device><start>     chunk: one device's readings from `start` up to its next chunk, in time order
+readings/clock       a Unix time that the node's clock had not passed at any journal write
+
+A request costs one journal row, however many devices it names. The journal's content is also in
+memory, as each device's *pending* readings. Compaction merges them into chunks, and then deletes
+the journal rows. A timestamp keeps its last load, so after a crash between those two steps,
+replaying the journal over the chunks changes nothing. A NaN load withdraws the earlier one.
+"""
+
+import math
+import struct
+import sys
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.readings.series import DAY_SECONDS
+
+READING_TYPE = np.dtype([("timestamp_us", "<i8"), ("load_kw", "<f4")])
+READING_FORMAT = struct.Struct("<qf")
+ENTRY_TYPE = np.dtype([("device", "<u4"), *READING_TYPE.descr])
+# Arrays of READING_TYPE and of ENTRY_TYPE.
+Readings = NDArray[np.void]
+Entries = NDArray[np.void]
+
+# With regular timestamps, a full chunk just fits a 4,096-byte page of the store.
+MAX_CHUNK_READINGS = 960
+
+_JOURNAL_KEY = struct.Struct(">cQ")
+_CHUNK_KEY = struct.Struct(">cIQ")
+_CLOCK_KEY = b"readings/clock"
+_COUNT_BYTES = 2
+_OPAQUE_ENTRY_TYPE = np.dtype([("device", "<u4"), ("reading", f"V{READING_TYPE.itemsize}")])
+
+
+class RowReader(Protocol):
+    def read_value(self, key: bytes) -> bytes | None: ...
+
+    def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]: ...
+
+    def scan_backward(self, start: bytes, stop: bytes, row_count: int) -> list[tuple[bytes, bytes]]:
+        """Return, in descending order, the last `row_count` rows of a half-open key range."""
+
+
+class ReadingLog:
+    """Without a `store`, all readings stay pending."""
+
+    def __init__(self, store: RowReader | None = None) -> None:
+        self._store = store
+        # By device, READING_TYPE records in order of arrival.
+        self._pending: dict[int, bytearray] = defaultdict(bytearray)
+        self.pending_count = 0
+        # Keeps acknowledged readings from lying in the future after the node's clock was set back.
+        self.clock_bound = (
+            int.from_bytes(store.read_value(_CLOCK_KEY) or b"") if store else math.inf
+        )
+        # The journal rows whose entries were added and which are not deleted yet.
+        self.journal_sequences = range(0)
+        if rows := store.scan_prefix(b"j") if store else []:
+            first, last = (_JOURNAL_KEY.unpack(rows[index][0])[1] for index in (0, -1))
+            self.journal_sequences = range(first, last + 1)
+            self.add_entries(np.frombuffer(b"".join(value for _, value in rows), ENTRY_TYPE))
+
+    def add_entries(self, entries: Entries) -> None:
+        for device, records in split_entries(entries):
+            self._pending[device] += records
+        self.pending_count += len(entries)
+
+    def has_readings(self, device: int) -> bool:
+        if device in self._pending or self._store is None:
+            return device in self._pending
+        start_key, stop_key = (_CHUNK_KEY.pack(b"c", index, 0) for index in (device, device + 1))
+        return bool(self._store.scan_backward(start_key, stop_key, 1))
+
+    def count_pending_devices(self) -> int:
+        return len(self._pending)
+
+    def list_pending_devices(self) -> list[int]:
+        return sorted(self._pending)
+
+    def get_pending_readings(self, device: int) -> Readings:
+        return np.frombuffer(bytes(self._pending.get(device, b"")), READING_TYPE)
+
+    def remove_pending_readings(self, device: int, reading_count: int) -> None:
+        """Forget the device's oldest pending readings, once its chunks hold them durably."""
+        self.pending_count -= reading_count
+        if remainder := self._pending.pop(device)[reading_count * READING_TYPE.itemsize :]:
+            self._pending[device] = remainder
+
+    def read_readings(self, device: int) -> Readings:
+        """Return all of the device's readings, in time order."""
+        return join_readings(list(self.read_backward(device, 0, sys.maxsize))[::-1])
+
+    def read_backward(self, device: int, start_us: int, stop_us: int) -> Iterator[Readings]:
+        """Yield the readings of a half-open time range in ascending runs, the newest run first."""
+        pending = self.get_pending_readings(device)
+        if len(pending):
+            timestamps = pending["timestamp_us"]
+            pending = sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
+        for chunk_start_us, chunk in self._iterate_chunks(device, stop_us):
+            readings = _clip_readings(chunk, start_us, stop_us)
+            if len(pending) and pending["timestamp_us"][-1] >= chunk_start_us:
+                index = pending["timestamp_us"].searchsorted(chunk_start_us)
+                readings = sort_readings(join_readings([readings, pending[index:]]))
+                pending = pending[:index]
+            if len(readings):
+                yield readings
+            if chunk_start_us <= start_us:
+                break
+        if len(pending):
+            yield pending
+
+    def build_chunk_rows(self, device: int, readings: Readings) -> dict[bytes, bytes]:
+        """Return the rows that merge `readings`, in order of arrival, into the device's chunks."""
+        rows: dict[bytes, bytes] = {}
+        readings = sort_readings(readings)
+        while len(readings):
+            chunks = self._iterate_chunks(device, int(readings["timestamp_us"][-1]) + 1)
+            start_us, chunk = next(chunks, (0, readings[:0]))
+            index = readings["timestamp_us"].searchsorted(start_us)
+            readings, added = readings[:index], readings[index:]
+            merged = sort_readings(join_readings([chunk, added]))
+            size = MAX_CHUNK_READINGS
+            if len(chunk) and added["timestamp_us"][0] < chunk["timestamp_us"][-1]:
+                # Equal parts, or each late reading for a full chunk would split off a tiny one.
+                size = math.ceil(len(merged) / math.ceil(len(merged) / size))
+            for offset in range(0, len(merged), size):
+                key_us = int(merged["timestamp_us"][offset]) if offset else start_us
+                rows[_CHUNK_KEY.pack(b"c", device, key_us)] = _encode_chunk(merged[offset:][:size])
+        return rows
+
+    def _iterate_chunks(self, device: int, stop_us: int) -> Iterator[tuple[int, Readings]]:
+        """Yield the start and content of the chunks that start before `stop_us`, newest first."""
+        start_key, stop_key = (_CHUNK_KEY.pack(b"c", device, bound) for bound in (0, stop_us))
+        # Most callers need one chunk. A whole window of 15-minute readings has seven.
+        row_count = 1
+        while self._store and stop_key != start_key:
+            if not (rows := self._store.scan_backward(start_key, stop_key, row_count)):
+                return
+            for key, value in rows:
+                yield _CHUNK_KEY.unpack(key)[2], _decode_chunk(value)
+            stop_key, row_count = rows[-1][0], 6
+
+
+def build_journal_key(sequence: int) -> bytes:
+    return _JOURNAL_KEY.pack(b"j", sequence)
+
+
+def build_clock_row(now: float) -> tuple[int, dict[bytes, bytes]]:
+    """Return a `clock_bound` that needs no renewal for a day, and the row that stores it."""
+    bound = int(now) + DAY_SECONDS
+    return bound, {_CLOCK_KEY: bound.to_bytes(8)}
+
+
+def split_entries(entries: Entries) -> Iterator[tuple[int, bytes]]:
+    """Yield each device with its READING_TYPE records, which keep their order."""
+    if len(entries) == 1:
+        yield int(entries["device"][0]), entries.tobytes()[-READING_TYPE.itemsize :]
+        return
+    ordered = entries.view(_OPAQUE_ENTRY_TYPE).take(np.argsort(entries["device"], kind="stable"))
+    devices, starts = np.unique(ordered["device"], return_index=True)
+    records = ordered["reading"].tobytes()
+    offsets = [*(starts * READING_TYPE.itemsize).tolist(), len(records)]
+    for index, device in enumerate(devices.tolist()):
+        yield device, records[offsets[index] : offsets[index + 1]]
+
+
+def join_readings(parts: list[Readings]) -> Readings:
+    # np.concatenate spends 10 microseconds on promoting the structured type.
+    return np.frombuffer(b"".join([part.tobytes() for part in parts]), READING_TYPE)
+
+
+def sort_readings(readings: Readings) -> Readings:
+    """Return `readings` in time order. Of equal timestamps, only the last remains."""
+    timestamps = readings["timestamp_us"]
+    if (timestamps[1:] > timestamps[:-1]).all():
+        return readings
+    _, indexes = np.unique(timestamps[::-1], return_index=True)
+    return readings.take(len(readings) - 1 - indexes)
+
+
+def _clip_readings(readings: Readings, start_us: int, stop_us: int) -> Readings:
+    start, stop = readings["timestamp_us"].searchsorted((start_us, stop_us))
+    return readings[start:stop]
+
+
+def _encode_chunk(readings: Readings) -> bytes:
+    """The count, the loads, and the deflated byte planes of the timestamps' differences.
+
+    Loads are not compressed, so that neither the size nor the time of a write depends on them.
+    """
+    differences = readings["timestamp_us"].copy()
+    differences[1:] -= readings["timestamp_us"][:-1]
+    planes = differences.view(np.uint8).reshape(len(readings), -1).T.tobytes()
+    header = len(readings).to_bytes(_COUNT_BYTES)
+    return header + readings["load_kw"].tobytes() + zlib.compress(planes, zlib.Z_BEST_SPEED)
+
+
+def _decode_chunk(value: bytes) -> Readings:
+    readings = np.empty(int.from_bytes(value[:_COUNT_BYTES]), READING_TYPE)
+    readings["load_kw"] = loads = np.frombuffer(value, "<f4", len(readings), _COUNT_BYTES)
+    planes = np.frombuffer(zlib.decompress(value[_COUNT_BYTES + loads.nbytes :]), np.uint8)
+    readings["timestamp_us"] = planes.reshape(-1, len(readings)).T.copy().view("<i8").cumsum()
+    return readings

@@ -1,0 +1,153 @@
+"""The window of a device that has posted readings: its history with their step means laid over it.
+
+`build_window` defines the content. The methods of Window give the same result in place, bit for
+bit, for readings that need no gap to be shortened anew.
+"""
+
+import math
+from zoneinfo import ZoneInfo
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.readings.posted import MICROSECONDS_PER_SECOND, StepTotals
+from meshfl.readings.series import DAY_SECONDS, Series
+from meshfl.readings.time_zones import get_offset_seconds
+
+# The longest range that a model reads: 8 weeks of 15-minute steps, or 21.5 kB per device.
+MAX_WINDOW_STEPS = 5376
+# A window is copied once in this many appended steps.
+_SPARE_STEPS = 96
+# No earlier step can enter a window. The margin covers the hour by which a clock change can alter
+# a shortened gap.
+MAX_RELEVANT_STEPS = MAX_WINDOW_STEPS + 96
+# A longer gap is shortened. Two weeks of it remain, so that no lag of a model reaches across it.
+_MAX_GAP_WEEKS = 3
+_WEEK_SECONDS = 7 * DAY_SECONDS
+
+
+class Window:
+    __slots__ = (
+        *("end_step", "history_end_step", "reading_count"),
+        *("_load_count", "_load_sum", "_newest_us", "_run_first_step", "_step_seconds", "_storage"),
+    )
+
+    def __init__(self, series: Series, step_seconds: int, run_first_step: int) -> None:
+        """From `run_first_step` on, no step of `series` was moved."""
+        self._step_seconds, self._run_first_step = step_seconds, run_first_step
+        self.end_step = series.end_step
+        self._copy_storage(series)
+        # Steps that have had a load. It does not fall when they leave the window.
+        self.reading_count = series.count_readings()
+        # Once the window starts after this step, it no longer depends on the history.
+        self.history_end_step = self.end_step + _count_max_gap_steps(step_seconds)
+        # The newest posted timestamp, and the sum and count of the loads posted in its step.
+        self._newest_us, self._load_sum, self._load_count = -1, 0.0, 0
+
+    def get_series(self) -> Series:
+        return self._storage.clip_range(self.end_step - MAX_WINDOW_STEPS, self.end_step)
+
+    def needs_history(self) -> bool:
+        return self.end_step - MAX_RELEVANT_STEPS <= self.history_end_step
+
+    def append_reading(self, timestamp_us: int, load_kw: float) -> bool:
+        """Add a load that follows all others. Return False, and change nothing, for any other."""
+        step_us = self._step_seconds * MICROSECONDS_PER_SECOND
+        step = timestamp_us // step_us
+        if (
+            timestamp_us <= self._newest_us
+            or not 0 <= step - self.end_step + 1 <= _count_max_gap_steps(self._step_seconds)
+            or math.isnan(load_kw)
+        ):
+            return False
+        if step != self._newest_us // step_us:
+            self._load_sum, self._load_count = 0.0, 0
+            self.reading_count += step >= self.end_step
+            self._extend_range(step + 1)
+        self._newest_us = timestamp_us
+        self._load_sum += load_kw
+        self._load_count += 1
+        self._storage.values[step - self._storage.first_step] = self._load_sum / self._load_count
+        return True
+
+    def find_affected_steps(self, steps: range) -> range | None:
+        """Return those of `steps` that set_totals must get; None if they need a new window."""
+        first_step = self.end_step - MAX_WINDOW_STEPS
+        if self._run_first_step <= first_step:
+            return range(max(steps.start, first_step), steps.stop)
+        return steps if steps.start >= self._run_first_step else None
+
+    def set_totals(self, totals: StepTotals) -> bool:
+        """Replace the means of some steps. Return False if they need a new window."""
+        gaps = np.diff(np.maximum(totals.steps, self.end_step - 1), prepend=self.end_step - 1)
+        if not totals.counts.all() or gaps.max() > _count_max_gap_steps(self._step_seconds):
+            return False
+        self._extend_range(int(totals.steps[-1]) + 1)
+        start = totals.steps.searchsorted(self._storage.first_step)
+        indexes = totals.steps[start:] - self._storage.first_step
+        self.reading_count += int(np.isnan(self._storage.values[indexes]).sum())
+        self._storage.values[indexes] = totals.compute_means()[start:]
+        self.track_newest_step(totals)
+        return True
+
+    def track_newest_step(self, totals: StepTotals) -> None:
+        if totals.newest_us >= self._newest_us:
+            self._newest_us = totals.newest_us
+            self._load_sum, self._load_count = float(totals.sums[-1]), int(totals.counts[-1])
+
+    def _extend_range(self, end_step: int) -> None:
+        self.end_step = max(self.end_step, end_step)
+        if end_step > self._storage.end_step:
+            self._copy_storage(self._storage)
+
+    def _copy_storage(self, series: Series) -> None:
+        first_step = max(series.first_step, self.end_step - MAX_WINDOW_STEPS)
+        self._storage = series.copy_range(first_step, self.end_step + _SPARE_STEPS)
+
+
+def build_window(history: Series, totals: StepTotals, step_seconds: int, zone: ZoneInfo) -> Window:
+    """Return the window that ends at the newest step. A posted load replaces that of `history`."""
+    means = totals.compute_means()
+    start, stop = totals.steps.searchsorted((history.first_step, history.end_step))
+    history_steps = np.arange(history.first_step, history.end_step)
+    steps = np.concatenate([totals.steps[:start], history_steps, totals.steps[stop:]])
+    loads = np.concatenate([means[:start], history.values, means[stop:]])
+    overlap = start + np.flatnonzero(totals.counts[start:stop])
+    loads[start + totals.steps[overlap] - history.first_step] = means[overlap]
+    run_first_step = _shorten_gaps(steps, step_seconds, zone)
+    end_step = int(steps[-1]) + 1
+    first_step = find_window_start(int(steps[0]), end_step, step_seconds)
+    values = np.full(end_step - first_step, np.nan, np.float32)
+    is_inside = steps >= first_step
+    values[steps[is_inside] - first_step] = loads[is_inside]
+    window = Window(Series(first_step, values), step_seconds, run_first_step)
+    window.track_newest_step(totals)
+    if stop < len(totals.steps):
+        window.history_end_step = int(steps[start + len(history_steps)])
+    return window
+
+
+def find_window_start(first_step: int, end_step: int, step_seconds: int) -> int:
+    """A window that is not full starts on a day boundary, so that devices share time ranges."""
+    return max(first_step - first_step % (DAY_SECONDS // step_seconds), end_step - MAX_WINDOW_STEPS)
+
+
+def _count_max_gap_steps(step_seconds: int) -> int:
+    return _MAX_GAP_WEEKS * _WEEK_SECONDS // step_seconds
+
+
+def _shorten_gaps(steps: NDArray[np.int64], step_seconds: int, zone: ZoneInfo) -> int:
+    """Move what precedes a long gap forward by whole local weeks. Return the first unmoved step.
+
+    A reading after a long outage would otherwise push the whole history out of the window.
+    Weekday and time of day are preserved.
+    """
+    week_steps = _WEEK_SECONDS // step_seconds
+    indexes = np.flatnonzero(np.diff(steps) > _count_max_gap_steps(step_seconds))
+    for index in indexes[::-1]:
+        step = int(steps[index])
+        week_count = (int(steps[index + 1]) - step - 1) // week_steps - (_MAX_GAP_WEEKS - 1)
+        target = step + week_count * week_steps
+        before, after = (get_offset_seconds(zone, n * step_seconds) for n in (step, target))
+        steps[: index + 1] += target - step + round((before - after) / step_seconds)
+    return int(steps[indexes[-1] + 1 if len(indexes) else 0])

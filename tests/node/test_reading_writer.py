@@ -1,0 +1,247 @@
+"""Posted readings on a real store: windows, restarts, crashes, disk use and the migration."""
+
+import asyncio
+import hashlib
+import math
+import struct
+from collections import defaultdict
+from contextlib import suppress
+from functools import wraps
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from meshfl.errors import StorageError
+from meshfl.node.storage.reading_migration import migrate_readings
+from meshfl.node.storage.reading_writer import ReadingWriter
+from meshfl.node.storage.store import SqliteStore
+from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
+from meshfl.readings.log import ReadingLog
+from meshfl.readings.posted import StepTotals, build_entries
+from meshfl.readings.series import EMPTY_SERIES, Series
+from meshfl.readings.window import build_window
+from tests.readings.files import DAY, START
+
+ZONE = "Europe/Berlin"
+# Ten years before START, so that no random schedule reaches the present.
+FIRST_TIMESTAMP = START - 3650 * DAY
+HISTORIES = [
+    Series(FIRST_TIMESTAMP // 900 - 960, np.arange(960, dtype=np.float32)),
+    EMPTY_SERIES,
+]
+
+
+class HistorySource:
+    def load_series(self, device_ids, step_seconds):
+        return [HISTORIES[min(int(device_id), 1)] for device_id in device_ids]
+
+
+class CountingStore(SqliteStore):
+    """Counts reads and writes. All writes fail once `write_limit` is reached."""
+
+    write_count = read_byte_count = 0
+    write_limit = math.inf
+
+    def write_batch(self, batch):
+        if self.write_count >= self.write_limit:
+            raise StorageError("injected failure")
+        self.write_count += 1
+        super().write_batch(batch)
+
+    def scan_backward(self, *arguments):
+        rows = super().scan_backward(*arguments)
+        self.read_byte_count += sum(len(value) for _, value in rows)
+        return rows
+
+
+class ReadingNode:
+    def __init__(self, path, device_count=2):
+        self.store = CountingStore(path, sync_writes=False)
+        migrate_readings(self.store)
+        self.log = ReadingLog(self.store)
+        devices = {index: str(index) for index in range(device_count)}
+        options = {"train_fraction": 1, "step_seconds": 900, "time_zone": ZONE, "log": self.log}
+        self.buffer = ReadingBuffer(HistorySource(), devices, **options)
+        self.buffer.restore_windows(devices)
+        self._store_writer = StoreWriter(self.store, pytest.fail)
+        self.errors = []
+        self.writer = ReadingWriter(self._store_writer, self.log, self.buffer, self.errors.append)
+
+    async def post_readings(self, devices, timestamps, loads):
+        return await self.writer.append_entries(build_entries(devices, timestamps, loads))
+
+    async def __aenter__(self):
+        return self
+
+    async def __aexit__(self, *_):
+        await self.writer.wait_for_compaction()
+        self._store_writer.close()
+        self.store.close()
+        assert self.errors == []
+
+
+def run_async(test):
+    return wraps(test)(lambda **arguments: asyncio.run(test(**arguments)))
+
+
+def draw_request(random, known_timestamps, null_fraction):
+    """Return timestamps and loads: new, fine, late, repeated, withdrawn, or after an outage."""
+    newest = max(known_timestamps, default=FIRST_TIMESTAMP)
+    count = random.choice([1, 1, 3, 100, 1500])
+    interval = random.choice([0.25, 60, 900, 900, 3600])
+    offset_days = random.choice([0, 0, 0, 0, -0.02, -3, -40, -100, 25, 60]) * random.random()
+    timestamps = newest + round(offset_days * DAY) + interval * np.arange(1, count + 1)
+    if known_timestamps and random.random() < 0.2:
+        timestamps = random.choice(sorted(known_timestamps)[-random.choice([3, 9999]) :], 3)
+    if random.random() < 0.2:
+        random.shuffle(timestamps)
+    loads = random.normal(10, 5, len(timestamps)).astype(np.float32)
+    loads[random.random(len(loads)) < null_fraction] = np.nan
+    return timestamps.tolist(), loads.tolist()
+
+
+def compute_expected_window(history, loads_by_timestamp):
+    if not loads_by_timestamp:
+        return history if len(history.values) else EMPTY_SERIES.copy_range(0, 1)
+    sums, counts = defaultdict(float), defaultdict(int)
+    for timestamp, load in sorted(loads_by_timestamp.items()):
+        sums[int(timestamp // 900)] += 0 if math.isnan(load) else load
+        counts[int(timestamp // 900)] += not math.isnan(load)
+    totals = StepTotals(*(np.array(list(c)) for c in (sums, sums.values(), counts.values())), 0)
+    return build_window(history, totals, 900, ZoneInfo(ZONE)).get_series()
+
+
+def check_window(node, device, loads_by_timestamp):
+    expected = compute_expected_window(HISTORIES[device], loads_by_timestamp)
+    assert node.buffer.get_window(device).first_step == expected.first_step
+    assert_array_equal(node.buffer.get_window(device).values, expected.values)
+
+
+async def post_random_request(node, random, device, loads_by_timestamp, null_fraction):
+    timestamps, loads = draw_request(random, loads_by_timestamp, null_fraction)
+    with suppress(StorageError):
+        await node.post_readings(device, timestamps, loads)
+        for timestamp, load in zip(timestamps, loads, strict=True):
+            if timestamp in loads_by_timestamp or not math.isnan(load):
+                loads_by_timestamp[timestamp] = load
+
+
+async def check_random_requests(node, random, device, loads_by_timestamp):
+    before, revision = node.buffer.get_window(device), node.buffer.get_revision(device)
+    past = before.copy_range(before.first_step, before.end_step - 1)
+    # A null need not withdraw the load of a concurrent request, so the two are not combined.
+    request_count, null_fraction = [(1, 0), (1, 0.5), (3, 0)][random.integers(3)]
+    arguments = node, random, device, loads_by_timestamp, null_fraction
+    await asyncio.gather(*(post_random_request(*arguments) for _ in range(request_count)))
+    check_window(node, device, loads_by_timestamp)
+    if node.buffer.get_revision(device) == revision:
+        after = node.buffer.get_window(device).clip_range(0, past.end_step)
+        assert_array_equal(after.values, past.clip_range(after.first_step, past.end_step).values)
+
+
+@pytest.mark.parametrize("seed", range(12))
+@run_async
+async def test_windows_depend_only_on_the_acknowledged_readings(tmp_path, seed):
+    random, acknowledged = np.random.default_rng(seed), [{}, {}]
+    for _ in range(5):
+        async with ReadingNode(tmp_path / "store") as node:
+            for device, loads in enumerate(acknowledged):
+                check_window(node, device, loads)
+                expected = [(timestamp * 1e6, loads[timestamp]) for timestamp in sorted(loads)]
+                assert_array_equal(node.log.read_readings(device).tolist(), expected)
+            # The disk fails at any write, also inside a compaction.
+            node.store.write_limit = random.integers(10, 40)
+            for _ in range(12):
+                device = int(random.integers(2))
+                await check_random_requests(node, random, device, acknowledged[device])
+
+
+@run_async
+async def test_backfill_after_many_fine_readings_counts_at_once(tmp_path):
+    async with ReadingNode(tmp_path / "store") as node:
+        for timestamps in np.split(START + np.arange(29 * 3600), 29):
+            await node.post_readings(1, timestamps, np.ones(3600))
+        await node.post_readings(1, START + 900 * np.arange(-1344, 0), np.arange(1344))
+        assert_array_equal(node.buffer.get_window(1).values, [*range(1344), *[1] * 116])
+
+
+@run_async
+async def test_start_reads_only_the_window(tmp_path):
+    steps = np.arange(20 * MAX_WINDOW_STEPS)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(0, FIRST_TIMESTAMP + 900 * steps, steps)
+    async with ReadingNode(tmp_path / "store") as node:
+        assert_array_equal(node.buffer.get_window(0).values, steps[-MAX_WINDOW_STEPS:])
+        assert node.store.read_byte_count < (tmp_path / "store").stat().st_size / 8
+        assert node.log.pending_count == 0
+        assert_array_equal(node.log.read_readings(0)["load_kw"], steps)
+
+
+@pytest.mark.parametrize("device_count", [1, 8])
+@run_async
+async def test_single_posts_with_jitter_take_under_16_bytes(tmp_path, device_count):
+    random, reading_count = np.random.default_rng(0), 8000
+    async with ReadingNode(tmp_path / "store", device_count) as node:
+        for number in range(reading_count):
+            timestamp = START + 900 * (number // device_count) + random.random()
+            await node.post_readings(number % device_count, [timestamp], [random.random()])
+    assert (tmp_path / "store").stat().st_size <= 16 * reading_count
+
+
+@run_async
+async def test_readings_of_many_devices_take_one_commit(tmp_path):
+    async with ReadingNode(tmp_path / "store", 2000) as node:
+        await node.post_readings(range(2000), [START] * 2000, range(2000))
+        assert [node.buffer.get_window(d).values[-1] for d in range(2000)] == list(range(2000))
+    assert node.store.write_count == 1
+
+
+@run_async
+async def test_reading_of_1970_is_stored_but_set_aside(tmp_path):
+    async with ReadingNode(tmp_path / "store") as node:
+        assert await node.post_readings(1, [START, 900], [1, 2]) == [1]
+        assert node.buffer.outlying_posts == {1: 900}
+    async with ReadingNode(tmp_path / "store") as node:
+        assert node.buffer.get_window(1).values.tolist() == [1]
+        assert node.buffer.outlying_posts == {1: 900}
+        assert node.log.read_readings(1)["load_kw"].tolist() == [2, 1]
+
+
+@run_async
+async def test_clock_that_was_set_back_hides_no_acknowledged_reading(tmp_path, monkeypatch):
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, [START], [1])
+    monkeypatch.setattr("time.time", lambda: 60.0)
+    async with ReadingNode(tmp_path / "store") as node:
+        assert node.buffer.get_window(1).values.tolist() == [1]
+
+
+def build_released_row(device, timestamps, loads):
+    value = np.column_stack([timestamps, loads]).astype("<f8").tobytes()
+    suffix = struct.pack(">IQ16s", device, int(min(timestamps)), hashlib.sha256(value).digest())
+    return {b"readings/v1/" + suffix: value}
+
+
+@run_async
+async def test_migration_survives_a_crash_after_each_transaction(tmp_path):
+    steps, rows = np.arange(20_000), {}
+    for step in steps:
+        rows |= build_released_row(0, [START + 900 * step], [step])
+    rows |= build_released_row(1, START + steps / 4, steps)
+    # The released version ignored a later load for the same timestamp, and accepted the year 2090.
+    rows |= build_released_row(1, [START + 1], [-1]) | build_released_row(0, [3_786_912_000], [-1])
+    with SqliteStore(tmp_path / "store", sync_writes=False) as store:
+        store.write_batch(rows)
+    for _ in range(2):
+        with CountingStore(tmp_path / "store") as store, pytest.raises(StorageError):
+            store.write_limit = 1
+            migrate_readings(store)
+    async with ReadingNode(tmp_path / "store") as node:
+        assert_array_equal(node.log.read_readings(0)["load_kw"], [*steps, -1])
+        assert node.log.read_readings(1).tolist() == [((START + s / 4) * 1e6, s) for s in steps]
+        assert_array_equal(node.buffer.get_window(0).values, steps[-MAX_WINDOW_STEPS:])
+        assert node.buffer.outlying_posts == {0: 3_786_912_000}
+    assert (tmp_path / "store").stat().st_size < 8 * 2 * len(steps)
