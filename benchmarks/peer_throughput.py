@@ -18,8 +18,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.peer_workload import PeerWorkload
+from meshfl.admin.settings import parse_assignments
 from meshfl.checker.verify import verify_histories
-from meshfl.cli.options import SettingsOptions
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.state import plan_state
 from meshfl.node.config import read_node_list
@@ -33,9 +33,9 @@ WARM_UP_ROUND_COUNT = 3
 
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     fleet = generate_fleet(directory / "fleet", arguments.devices, seed=arguments.seed)
-    given = SettingsOptions(assignments=arguments.set).get_explicit_values()
-    defaults = {"round_interval_seconds": 0}
-    plan_state(fleet, directory / "state", arguments.nodes, given, defaults).create_state()
+    given = parse_assignments(arguments.set)
+    values = {"round_interval_seconds": 0} | given
+    plan_state(fleet, directory / "state", arguments.nodes, values).create_state()
     entries = read_node_list(directory / "state")
     paths = [directory / f"{entry.name}.jsonl" for entry in entries]
     tails = list(map(HistoryTail, paths))

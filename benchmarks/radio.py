@@ -14,8 +14,13 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from meshfl.admin.settings import (
+    build_settings,
+    convert_values,
+    get_run_defaults,
+    parse_assignments,
+)
 from meshfl.checker.verify import verify_entries
-from meshfl.cli.options import SettingsOptions, get_run_defaults
 from meshfl.faults.actions import SetCuts
 from meshfl.protocol.history import Traffic
 from meshfl.readings.fleet import open_fleet
@@ -52,9 +57,10 @@ def parse_arguments():
 
 def create_simulation(arguments, fleet):
     defaults = get_run_defaults(arguments.rounds, needs_held_out_range=True)
-    settings = SettingsOptions(arguments.round_interval, assignments=arguments.set).build_settings(
-        "radio", fleet.step_seconds, fleet.time_zone, seed=arguments.seed, **defaults
+    given = convert_values(
+        {"round_interval_seconds": arguments.round_interval, "seed": arguments.seed}
     )
+    settings = build_settings("radio", fleet, defaults | given | parse_assignments(arguments.set))
     options = SimulationOptions(
         arguments.seed,
         LINK_PROFILES[arguments.link_profile],

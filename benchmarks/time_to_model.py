@@ -18,8 +18,8 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.node_probes import ForecastProbe, ResourceSampler
+from meshfl.admin.settings import get_run_defaults, parse_assignments
 from meshfl.checker.verify import verify_histories
-from meshfl.cli.options import SettingsOptions, get_run_defaults
 from meshfl.errors import MeshflError
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.state import count_available_cores, plan_state
@@ -65,7 +65,7 @@ def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFlee
         scenario=arguments.scenario,
     )
     state_directory = directory / "state"
-    given = SettingsOptions(assignments=arguments.set).get_explicit_values()
+    given = parse_assignments(arguments.set)
     defaults = get_run_defaults(arguments.rounds, needs_held_out_range=True)
     plan_state(fleet, state_directory, arguments.nodes, given, defaults).create_state()
     sampler, probe = ResourceSampler(), ForecastProbe(read_node_list(state_directory))

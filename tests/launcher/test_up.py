@@ -6,16 +6,19 @@ import pyarrow.parquet
 import pytest
 
 from meshfl.admin.discovery import connect_fleet
+from meshfl.admin.settings import read_run_config
 from meshfl.checker.files import read_history
 from meshfl.checker.verify import verify_histories
 from meshfl.errors import InputError
+from meshfl.launcher.state import plan_state
 from meshfl.node.addresses import parse_address
-from meshfl.node.config import read_node_list
+from meshfl.node.config import read_config, read_node_list
 from meshfl.protocol.history import Stop
 from meshfl.readings.fleet import open_fleet
 from meshfl.synthetic.generator import generate_fleet
 from tests.support.commands import run_command
 from tests.support.running_fleet import wait_for_new_version
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -59,6 +62,34 @@ def test_nodes_outlive_a_killed_launcher_until_the_next_up(state, start_up):
     assert "restarting 3 nodes" in up.wait_for_exit()
     assert not up.has_processes()
     assert verify_histories([state]).passed
+
+
+def test_defaults_of_an_evaluation_run_end_with_it(uniform_fleet, state, start_up):
+    start_up("--rounds", 2, "--report", "report.json").wait_for_exit()
+    config_path = read_node_list(state)[0].config
+    stored = read_config(config_path).settings
+    assert (stored.train_fraction, stored.round_interval_seconds) == (1, 10)
+
+    up, fleet = start_up(), open_fleet(uniform_fleet)
+    node = connect_fleet(state).nodes[0]
+    origin = node.get_forecast(wait_until(node.list_devices)[0].device_id).origin
+    assert origin.timestamp() == (fleet.first_step + fleet.step_count - 1) * fleet.step_seconds
+    assert read_run_config(config_path).settings == stored
+    up.process.terminate()
+    up.wait_for_exit()
+    with pytest.raises(InputError, match=r"train_fraction=1.0 \(requested: 0.8\)"):
+        run_command("up", uniform_fleet, "--state", state, "--train-fraction", 0.8)
+
+
+def test_stored_settings_take_precedence_over_defaults_but_not_options(uniform_fleet, state):
+    fleet = open_fleet(uniform_fleet)
+    stored_values = {"train_fraction": 0.5, "round_interval_seconds": 0}
+    plan_state(fleet, state, 3, stored_values).create_state()
+    settings = plan_state(fleet, state, None, {}).settings
+    assert (settings.train_fraction, settings.round_interval_seconds) == (0.5, 0)
+    given_values = {"train_fraction": 1, "round_interval_seconds": 60}
+    settings = plan_state(fleet, state, None, given_values).settings
+    assert (settings.train_fraction, settings.round_interval_seconds) == (1, 60)
 
 
 def test_replayed_readings_are_not_held_out(tmp_path, uniform_fleet, start_up):

@@ -2,8 +2,12 @@ import runpy
 from pathlib import Path
 
 import pytest
+from typer.main import get_command
 
+from meshfl import api
 from meshfl.api import InputError, generate_fleet, read_report, simulate_fleet
+from meshfl.cli.main import build_application
+from meshfl.node.config import read_config
 from tests.support.commands import run_command
 
 
@@ -28,3 +32,33 @@ def test_invalid_input_names_the_cause(tmp_path):
     (tmp_path / "report.json").write_text("{}")
     with pytest.raises(InputError, match="device_count"):
         read_report(tmp_path / "report.json")
+    with pytest.raises(TypeError, match="horizons"):
+        simulate_fleet(tmp_path, horizons=2)
+    with pytest.raises(InputError, match="unknown fleet setting 'colour'"):
+        simulate_fleet(tmp_path, settings={"colour": "red"})
+
+
+@pytest.mark.parametrize(
+    ("command", "function_name"),
+    [("init", "init_fleet"), ("up", "run_fleet"), ("simulate", "simulate_fleet")],
+)
+def test_each_option_of_a_command_is_passed_to_its_function(monkeypatch, command, function_name):
+    calls = []
+
+    def record_call(*arguments, verbose, evaluate=False, **keywords):
+        calls.append(len(arguments) + len(keywords))
+        raise InputError("recorded")
+
+    monkeypatch.setattr(api, function_name, record_call)
+    with pytest.raises(InputError, match="recorded"):
+        run_command(command, "fleet", *(() if command == "simulate" else ("--state", "state")))
+    assert calls == [len(get_command(build_application((command,))).commands[command].params)]
+
+
+def test_provisioned_fleet_runs_on_real_nodes_without_output(uniform_fleet, tmp_path, capfd):
+    settings = {"train_fraction": 0.8, "settings": {"exchange_interval_rounds": 0}}
+    entries = api.init_fleet(uniform_fleet, tmp_path / "state", node_count=3, **settings)
+    assert read_config(entries[0].config).settings.exchange_interval_rounds == 0
+    report = api.run_fleet(uniform_fleet, tmp_path / "state", rounds=2, round_interval_seconds=0)
+    assert report.error.served < report.error.persistence
+    assert capfd.readouterr() == ("", "")

@@ -5,9 +5,10 @@ from typing import Annotated
 
 import typer
 
+from meshfl.admin.settings import read_run_config
 from meshfl.client.results import RESULTS_SUFFIX, is_results_archive
 from meshfl.errors import InputError
-from meshfl.node.config import DATA_DIRECTORY, read_config
+from meshfl.node.config import DATA_DIRECTORY
 from meshfl.node.files import write_file
 
 
@@ -45,7 +46,7 @@ def run_collect(
 
     if not is_results_archive(output_path):
         raise InputError(f"--output must end in {RESULTS_SUFFIX}, but is {output_path}")
-    config = read_config(config_path)
+    config = read_run_config(config_path)
     data_directory = data_directory or config_path.with_name(DATA_DIRECTORY)
     results = collect_results(config, data_directory, history_path, resolution_seconds, max_bytes)
     output_path.parent.mkdir(parents=True, exist_ok=True)

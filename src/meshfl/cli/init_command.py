@@ -1,15 +1,13 @@
 """`meshfl init`."""
 
-import secrets
 import shlex
-import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from meshfl.admin.settings import parse_assignments
 from meshfl.cli import options
-from meshfl.errors import InputError
 
 
 def run_init(
@@ -47,40 +45,27 @@ def run_init(
     assignments: options.SetOption = None,
 ) -> None:
     """Place a fleet's devices on nodes, and write each node's directory."""
-    from rich.console import Console
-    from rich.progress import Progress
-
-    from meshfl.admin.provisioning import provision_fleet
     from meshfl.admin.sites import parse_hosts
-    from meshfl.launcher.topology_check import check_topology
-    from meshfl.learning.registry import load_model
+    from meshfl.api import init_fleet
     from meshfl.node.config import NODE_LIST_FILE, OPERATOR_DIRECTORY
-    from meshfl.readings.fleet import open_fleet
 
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
-        task = progress.add_task("Provisioning nodes", total=None)
-        fleet = open_fleet(fleet_directory)
-        given = options.SettingsOptions(round_interval, train_fraction, horizon, model, assignments)
-        fleet_id = secrets.token_hex(8)
-        settings = given.build_settings(fleet_id, fleet.step_seconds, fleet.time_zone, seed=seed)
-        load_model(settings)
-        entries = provision_fleet(
-            fleet,
-            settings,
-            state,
-            node_count=nodes,
-            hosts=None if hosts is None else parse_hosts(hosts),
-            api_port=api_port,
-            remote_api=remote_api,
-            report_progress=lambda done, total: progress.update(task, completed=done, total=total),
-        )
-    try:
-        check_topology(fleet)
-    except InputError as error:
-        # Devices can be enrolled later, and nodes forecast without a quorum.
-        print(f"warning: {error}", file=sys.stderr)
-    print(f"Placed {len(fleet.device_ids):,} devices on {len(entries):,} nodes.")
+    entries = init_fleet(
+        fleet_directory,
+        state,
+        node_count=nodes,
+        hosts=None if hosts is None else parse_hosts(hosts),
+        api_port=api_port,
+        remote_api=remote_api,
+        round_interval_seconds=round_interval,
+        train_fraction=train_fraction,
+        horizon=horizon,
+        model=model,
+        seed=seed,
+        settings=parse_assignments(assignments),
+        verbose=True,
+    )
+    device_count = sum(entry.device_count for entry in entries)
+    print(f"Placed {device_count:,} devices on {len(entries):,} nodes.")
     print(f"Node list:    {state / NODE_LIST_FILE}")
     print(f"CA key:       {state / OPERATOR_DIRECTORY} (back it up; never copy it to a node)")
     print(f"Start a node: meshfl node {shlex.quote(entries[0].config)}")

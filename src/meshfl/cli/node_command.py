@@ -31,6 +31,12 @@ def run_node(
     capture: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Record all messages for `meshfl audit`.")
     ] = None,
+    round_interval: Annotated[
+        float | None, typer.Option(metavar="SECONDS", help="Default: that of node.toml.")
+    ] = None,
+    train_fraction: Annotated[
+        float | None, typer.Option(metavar="F", help="Default: that of node.toml.")
+    ] = None,
     churn: ChurnOption = 0.0,
     replay: ReplayOption = 0,
     fault_control: Annotated[
@@ -48,6 +54,7 @@ def run_node(
         signal.signal(signal_number, lambda *_: sys.exit(0))
     gc.disable()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    from meshfl.admin.settings import convert_values
     from meshfl.node import process
 
     prepare_node = None
@@ -57,5 +64,7 @@ def run_node(
         prepare_node = partial(
             install_faults, churn_per_hour=churn, replay_steps=replay, fault_control=fault_control
         )
-    options = process.NodeOptions(config, data_directory, fleet, history, capture)
+    values = {"round_interval_seconds": round_interval, "train_fraction": train_fraction}
+    overrides = convert_values(values)
+    options = process.NodeOptions(config, data_directory, fleet, history, capture, overrides)
     raise typer.Exit(process.run_node(options, prepare_node=prepare_node))

@@ -39,6 +39,7 @@ def run_report(
     """
     from meshfl.launcher.collected_run import load_run
     from meshfl.readings.fleet import open_fleet
+    from meshfl.report.output_checks import check_outputs
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.report.time_to_model import measure_time_to_model
 
@@ -47,7 +48,7 @@ def run_report(
     with Console(stderr=True).status("Reading the histories") as status:
         fleet = open_fleet(fleet_path)
         run = load_run(fleet, paths)
-        options.check_outputs(run.settings, report, predictions, html)
+        check_outputs(run.settings, report, predictions, html)
         status.update("Evaluating the models on held-out readings")
         inputs = run.observer, fleet, run.settings, run.read_model
         result = measure_time_to_model(*inputs) if time_to_model else None

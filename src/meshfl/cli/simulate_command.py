@@ -1,19 +1,12 @@
 """`meshfl simulate`."""
 
-import signal
-import threading
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec import json
 
+from meshfl.admin.settings import parse_assignments
 from meshfl.cli import options
-
-EXIT_INTERRUPTED = 130
-# Rough duration of a back-to-back round, which scales the durations of random faults.
-ROUND_HOP_COUNT = 300
 
 
 def run_simulate(
@@ -56,73 +49,29 @@ def run_simulate(
     ] = None,
 ) -> None:
     """Run the protocol on a seeded virtual clock, until --rounds or Ctrl-C."""
-    from meshfl.faults.random_schedule import select_schedule
-    from meshfl.launcher.topology_check import check_topology
-    from meshfl.readings.fleet import open_fleet
-    from meshfl.report.progress import ProgressDisplay
-    from meshfl.report.summary import format_summary, write_outputs
-    from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
-    from meshfl.simulator.plan import SimulationOptions
-    from meshfl.simulator.profiles import get_link_profile
+    from meshfl.api import simulate_fleet
 
-    fleet = open_fleet(fleet_path)
-    check_topology(fleet)
-    is_evaluated = bool(report or predictions or html)
-    defaults = options.get_run_defaults(rounds, needs_held_out_range=is_evaluated or replay > 0)
-    settings = options.SettingsOptions(
-        round_interval, train_fraction, horizon, model, assignments
-    ).build_settings(
-        f"simulation-{seed}", fleet.step_seconds, fleet.time_zone, seed=seed, **defaults
-    )
-    options.check_outputs(settings, report, predictions, html)
-    options.check_held_out_range(fleet, settings, is_evaluated=is_evaluated, replay_steps=replay)
-    device_count = len(fleet.device_ids)
-    nodes = nodes or choose_node_count(device_count)
-    random_seed = seed if random_faults else None
-    profile = get_link_profile(link_profile)
-    interval_seconds = max(settings.round_interval_seconds, ROUND_HOP_COUNT * profile.hop_seconds)
-    simulation_options = SimulationOptions(
-        seed,
-        profile,
-        select_schedule(faults, random_seed, device_count, nodes, interval_seconds, rounds),
-        churn,
-        workers or choose_worker_count(device_count),
-        capture,
-    )
-    simulation = FleetSimulation(
-        fleet,
-        settings,
-        simulation_options,
+    simulate_fleet(
+        fleet_path,
+        link_profile=link_profile,
+        history_path=history,
+        worker_count=workers,
+        rounds=rounds,
         node_count=nodes,
+        round_interval_seconds=round_interval,
+        train_fraction=train_fraction,
+        horizon=horizon,
+        model=model,
+        seed=seed,
+        settings=parse_assignments(assignments),
+        verbose=True,
+        churn_per_hour=churn,
+        faults_path=faults,
+        random_faults=random_faults,
         replay_steps=replay,
-        keep_history=False,
-    )
-    interrupted = threading.Event()
-    with ExitStack() as stack, simulation:
-        if history is not None:
-            history.parent.mkdir(parents=True, exist_ok=True)
-            file = stack.enter_context(history.open("wb"))
-            simulation.entry_listeners.append(lambda entry: file.write(json.encode(entry) + b"\n"))
-        previous_handler = signal.signal(signal.SIGINT, lambda *_: interrupted.set())
-        stack.callback(signal.signal, signal.SIGINT, previous_handler)
-        display = stack.enter_context(ProgressDisplay(simulation.observer, rounds))
-
-        def should_stop() -> bool:
-            display.refresh(simulation.time)
-            return interrupted.is_set()
-
-        simulation.run_rounds(rounds, should_stop)
-    summary = write_outputs(
-        simulation.observer,
-        fleet,
-        settings,
-        simulation.read_model,
+        capture_directory=capture,
         report_path=report,
         predictions_path=predictions,
         html_path=html,
-        replay_steps=replay,
-        extra_fields={"link_profile": link_profile} | simulation.get_report_fields(),
+        evaluate=False,
     )
-    print(format_summary(summary))
-    if rounds and interrupted.is_set():
-        raise typer.Exit(EXIT_INTERRUPTED)

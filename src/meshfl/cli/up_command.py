@@ -1,12 +1,11 @@
 """`meshfl up`."""
 
-import shlex
 from pathlib import Path
 from typing import Annotated
 
 import typer
-from rich.console import Console
 
+from meshfl.admin.settings import parse_assignments
 from meshfl.cli import options
 
 
@@ -40,60 +39,27 @@ def run_up(
     capture: options.CaptureOption = None,
 ) -> None:
     """Run a fleet's nodes on this machine, until --rounds or Ctrl-C. Resumes existing state."""
-    from meshfl.faults.random_schedule import select_schedule
-    from meshfl.launcher.state import plan_state
-    from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
-    from meshfl.launcher.topology_check import check_topology
-    from meshfl.readings.fleet import open_fleet
-    from meshfl.report.summary import format_summary, write_outputs
+    from meshfl.api import run_fleet
 
-    console = Console(stderr=True)
-    is_evaluated = bool(report or predictions or html)
-    with console.status("Preparing the nodes"):
-        fleet = open_fleet(fleet_path)
-        device_count = len(fleet.device_ids)
-        given = options.SettingsOptions(round_interval, train_fraction, horizon, model, assignments)
-        defaults = options.get_run_defaults(rounds, needs_held_out_range=is_evaluated or replay > 0)
-        plan = plan_state(
-            fleet, state, nodes, given.get_explicit_values(), defaults | {"seed": seed}
-        )
-        if plan.is_new:
-            check_topology(fleet, requires_quorum=rounds is not None)
-        settings = plan.settings
-        options.check_outputs(settings, report, predictions, html)
-        options.check_held_out_range(
-            fleet, settings, is_evaluated=is_evaluated, replay_steps=replay
-        )
-        schedule = select_schedule(
-            faults,
-            seed if random_faults else None,
-            device_count,
-            plan.node_count,
-            settings.round_interval_seconds,
-            rounds,
-        )
-        plan.create_state()
-    console.out(
-        f"{'Starting' if plan.is_new else 'Resuming'} {device_count:,} devices on "
-        f"{plan.node_count} nodes. See also: meshfl status --state {shlex.quote(str(state))}",
-        highlight=False,
+    run_fleet(
+        fleet_path,
+        state,
+        rounds=rounds,
+        node_count=nodes,
+        round_interval_seconds=round_interval,
+        train_fraction=train_fraction,
+        horizon=horizon,
+        model=model,
+        seed=seed,
+        settings=parse_assignments(assignments),
+        verbose=True,
+        churn_per_hour=churn,
+        faults_path=faults,
+        random_faults=random_faults,
+        replay_steps=replay,
+        capture_directory=capture,
+        report_path=report,
+        predictions_path=predictions,
+        html_path=html,
+        evaluate=False,
     )
-    if is_evaluated and settings.train_fraction == 1:
-        console.out("The report will omit accuracy, which needs a --train-fraction below 1.")
-    run_options = RunOptions(
-        rounds, churn, replay, capture, schedule if schedule.faults else None, seed
-    )
-    local_fleet = run_fleet(fleet, state, run_options)
-    with console.status("Evaluating the models on held-out readings"):
-        summary = write_outputs(
-            local_fleet.observer,
-            fleet,
-            settings,
-            local_fleet.build_model_reader(),
-            report_path=report,
-            predictions_path=predictions,
-            html_path=html,
-            replay_steps=replay,
-        )
-    print(format_summary(summary))
-    check_outcome(local_fleet)

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 from operator import attrgetter
 from pathlib import Path
 
+from meshfl.admin.settings import read_run_config
 from meshfl.checker.files import HISTORY_PATTERNS, find_files, order_histories, read_history
 from meshfl.checker.verify import Verdict, verify_entries
 from meshfl.client.results import is_results_archive, read_results
 from meshfl.errors import InputError
 from meshfl.launcher.stored_models import StoredModels
-from meshfl.node.config import CONFIG_FILE, read_config
+from meshfl.node.config import CONFIG_FILE
 from meshfl.node.storage.data_directory import STATE_FILE
 from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Vote
 from meshfl.protocol.settings import FleetSettings
@@ -41,7 +42,7 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
             "found no history: pass a state directory of `meshfl up`, files of "
             "`meshfl node --history`, or archives of `meshfl collect`"
         )
-    settings = [read_config(path).settings for path in files if path.name == CONFIG_FILE]
+    settings = [read_run_config(path).settings for path in files if path.name == CONFIG_FILE]
     models: dict[str, bytes] = {}
     for results in map(read_results, filter(is_results_archive, files)):
         settings.append(results.settings)

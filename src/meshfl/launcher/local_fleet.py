@@ -12,12 +12,13 @@ from typing import Self
 
 import psutil
 
+from meshfl.admin.settings import read_run_config
 from meshfl.errors import MeshflError
 from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
 from meshfl.launcher.stored_models import StoredModels
-from meshfl.node.config import read_config, read_node_list
+from meshfl.node.config import read_node_list
 from meshfl.node.files import lock_directory
 from meshfl.protocol.history import Entry, Start
 from meshfl.readings.fleet import Fleet
@@ -43,10 +44,15 @@ class LocalFleet:
         fault_control: bool = False,
     ) -> None:
         entries = read_node_list(state_directory)
-        arguments = ["--fleet", str(fleet.path.resolve()), *node_arguments]
         self.fleet = fleet
         self.state_directory = state_directory
-        self.settings = read_config(entries[0].config).settings
+        self.settings = read_run_config(entries[0].config).settings
+        arguments = [
+            *("--fleet", str(fleet.path.resolve())),
+            f"--round-interval={self.settings.round_interval_seconds}",
+            f"--train-fraction={self.settings.train_fraction}",
+            *node_arguments,
+        ]
         self.nodes = [NodeProcess(entry, arguments, fault_control) for entry in entries]
         self.observer = RunObserver(fleet.device_ids, fleet.links)
         self.entry_listeners: list[Callable[[Entry], None]] = [self.observer.add_entry]

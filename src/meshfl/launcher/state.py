@@ -8,9 +8,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from meshfl.admin.provisioning import provision_fleet
+from meshfl.admin.settings import (
+    build_settings,
+    get_run_defaults,
+    read_run_config,
+    write_run_record,
+)
 from meshfl.errors import InputError
 from meshfl.learning.registry import load_model
 from meshfl.node.config import (
@@ -21,6 +27,7 @@ from meshfl.node.config import (
     read_node_list,
     read_provisioning,
 )
+from meshfl.node.files import lock_directory
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 
@@ -46,16 +53,20 @@ class StatePlan:
 
     fleet: Fleet
     state_directory: Path
+    # The settings of this run, and those of node.toml.
     settings: FleetSettings
+    stored_settings: FleetSettings
     node_count: int
     is_new: bool
 
     def create_state(self) -> None:
-        """Provision the nodes on loopback addresses, unless they exist."""
+        """Provision the nodes on loopback addresses, unless they exist, and record the run."""
         if self.is_new:
             provision_fleet(
-                self.fleet, self.settings, self.state_directory, node_count=self.node_count
+                self.fleet, self.stored_settings, self.state_directory, node_count=self.node_count
             )
+        with lock_directory(self.state_directory):
+            write_run_record(self.state_directory, self.settings)
 
 
 def plan_state(
@@ -65,26 +76,35 @@ def plan_state(
     setting_values: Mapping[str, Any],
     default_values: Mapping[str, Any] | None = None,
 ) -> StatePlan:
-    """Both mappings hold fields of FleetSettings. `default_values` applies to new state only."""
+    """Both mappings hold fields of FleetSettings.
+
+    New state stores `setting_values`, and `default_values` other than those of `get_run_defaults`.
+    """
+    open_ended_values = get_run_defaults(None, needs_held_out_range=False)
+    default_values = {**open_ended_values, **(default_values or {})}
     is_new = not is_provisioned(state_directory)
     if is_new:
-        node_count = node_count or choose_node_count(len(fleet.device_ids))
-        settings = FleetSettings(
-            fleet_id=secrets.token_hex(8),
-            step_seconds=fleet.step_seconds,
-            time_zone=fleet.time_zone,
-            **{**(default_values or {}), **setting_values},
-        )
+        stored_values = {**default_values, **open_ended_values, **setting_values}
+        stored = build_settings(secrets.token_hex(8), fleet, stored_values)
+        actual_count = node_count or choose_node_count(len(fleet.device_ids))
+        trained_fraction = 0.0
     else:
         entries = read_node_list(state_directory)
-        settings = read_config(entries[0].config).settings
         _check_devices(fleet, state_directory, entries)
-        actual_values = asdict(settings) | {"nodes": len(entries)}
-        requested_values = {**setting_values, "nodes": node_count or len(entries)}
-        _check_values(state_directory, actual_values, requested_values)
-        node_count = len(entries)
+        stored, actual_count = read_config(entries[0].config).settings, len(entries)
+        trained_fraction = read_run_config(entries[0].config).settings.train_fraction
+    run_values = {}
+    for name, open_ended_value in open_ended_values.items():
+        stored_value = getattr(stored, name)
+        default_value = default_values[name] if stored_value == open_ended_value else stored_value
+        run_values[name] = setting_values.get(name, default_value)
+    # Readings that an earlier run trained on cannot be held out again.
+    run_values["train_fraction"] = max(run_values["train_fraction"], trained_fraction)
+    settings = replace(stored, **run_values)
+    requested_values = {**setting_values, "nodes": node_count or actual_count}
+    _check_values(state_directory, asdict(settings) | {"nodes": actual_count}, requested_values)
     load_model(settings)
-    return StatePlan(fleet, state_directory, settings, node_count, is_new)
+    return StatePlan(fleet, state_directory, settings, stored, actual_count, is_new)
 
 
 def _check_values(

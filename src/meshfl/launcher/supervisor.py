@@ -8,6 +8,8 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from rich.console import Console
+
 from meshfl.errors import MeshflError
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher.fault_driver import FaultDriver
@@ -46,11 +48,9 @@ def run_fleet(
     state_directory: Path,
     options: RunOptions,
     on_poll: Callable[[LocalFleet], None] = lambda local_fleet: None,
+    console: Console | None = None,
 ) -> LocalFleet:
-    """Run the nodes of a provisioned state directory, and return them stopped.
-
-    Call it in the main thread, because it handles SIGINT and SIGTERM.
-    """
+    """Run the nodes of a provisioned state directory, and return them stopped."""
     has_faults = options.faults is not None
     arguments = options.build_node_arguments()
     local_fleet = LocalFleet(fleet, state_directory, arguments, fault_control=has_faults)
@@ -61,7 +61,7 @@ def run_fleet(
             driver = FaultDriver(local_fleet, options.faults, options.seed)
             stack.callback(driver.close)
         stop_requested = stack.enter_context(catch_stop_signals())
-        display = stack.enter_context(ProgressDisplay(observer, options.rounds))
+        display = stack.enter_context(ProgressDisplay(observer, options.rounds, console))
         stack.enter_context(local_fleet)
         stall_reporter = StallReporter(
             local_fleet, display, awaits_readings=not options.rounds or options.replay_steps > 0
@@ -91,9 +91,11 @@ def check_outcome(local_fleet: LocalFleet) -> None:
 
 @contextmanager
 def catch_stop_signals() -> Iterator[threading.Event]:
+    """Yield an event that SIGINT and SIGTERM set. Only the main thread receives signals."""
     stop_requested = threading.Event()
+    is_main_thread = threading.current_thread() is threading.main_thread()
     with ExitStack() as stack:
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
+        for signal_number in (signal.SIGINT, signal.SIGTERM) if is_main_thread else ():
             previous_handler = signal.signal(signal_number, lambda *_: stop_requested.set())
             stack.callback(signal.signal, signal_number, previous_handler)
         yield stop_requested

@@ -1,7 +1,7 @@
 """Inputs and results of `run_node`."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 
@@ -21,6 +21,8 @@ class NodeOptions:
     fleet_directory: Path | None = None
     history_path: Path | None = None
     capture_directory: Path | None = None
+    # Fields of FleetSettings that replace those of node.toml for this process.
+    setting_overrides: Mapping[str, object] = field(default_factory=dict)
 
 
 class ExitCode(IntEnum):

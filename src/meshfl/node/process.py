@@ -10,6 +10,7 @@ from collections.abc import Callable
 from contextlib import closing
 
 import uvloop
+from msgspec.structs import replace
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.node.addresses import open_listener, parse_address
@@ -51,6 +52,7 @@ def run_node(
     gc.disable()
     try:
         config = read_config(options.config_path)
+        config = replace(config, settings=replace(config.settings, **options.setting_overrides))
         data_directory = options.data_directory or options.config_path.with_name(DATA_DIRECTORY)
         with (
             open_directory(

@@ -34,15 +34,19 @@ def write_outputs(
     verdict: Verdict | None = None,
     replay_steps: int = 0,
     extra_fields: Mapping[str, Any] | None = None,
+    evaluate: bool = False,
 ) -> dict[str, Any]:
-    """Write the files of --report, --predictions and --html, where given. Return the summary."""
+    """Write the files of --report, --predictions and --html, where given. Return the summary.
+
+    With `evaluate`, the summary has the errors even if no file needs them.
+    """
     # An upper bound, if earlier runs left out epoch numbers too.
     replayed_round_count = observer.epoch - observer.skipped_epoch_count - 1
     settings = include_replayed_range(settings, fleet, replay_steps * replayed_round_count)
     summary = build_summary(observer, fleet) | dict(extra_fields or {})
     if verdict is not None:
         summary["verdict"] = msgspec.to_builtins(verdict)
-    if report_path or predictions_path or html_path:
+    if evaluate or report_path or predictions_path or html_path:
         summary |= evaluate_run(observer, fleet, settings, read_model, predictions_path)
     if report_path is not None:
         write_json_report(report_path, summary)

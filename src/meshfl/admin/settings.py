@@ -1,0 +1,110 @@
+"""Validates the fleet settings that a user gives, and supplies the defaults of a run.
+
+The defaults of one `up` are never written to node.toml, because they would outlive it: a fleet that
+was evaluated once would ignore its newest readings for good. `up` passes them to its nodes as
+arguments, and records them in RUN_FILE for `report` and `collect`.
+"""
+
+from collections.abc import Iterable, Mapping
+from math import isfinite
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from meshfl.errors import InputError
+from meshfl.node.config import NodeConfig, decode_file, read_config
+from meshfl.node.files import sync_directory, write_file
+from meshfl.protocol.settings import FleetSettings
+
+if TYPE_CHECKING:
+    from meshfl.readings.fleet import Fleet
+
+# In a state directory.
+RUN_FILE = "last-up.json"
+# Defaults of `up` and `simulate`. Those of `init` are the defaults of FleetSettings.
+OPEN_ENDED_ROUND_INTERVAL_SECONDS = 10.0
+EVALUATION_TRAIN_FRACTION = 0.8
+DERIVED_SETTINGS = ("fleet_id", "step_seconds", "time_zone")
+
+
+class RunRecord(Struct, frozen=True):
+    """Content of RUN_FILE: the settings of the latest `up` that may differ from node.toml's."""
+
+    round_interval_seconds: float
+    train_fraction: float
+    format_version: Literal[1] = 1
+
+
+def parse_assignments(assignments: Iterable[str] | None) -> dict[str, Any]:
+    """Return the validated values of `NAME=VALUE` texts by name."""
+    values = {}
+    for assignment in assignments or ():
+        name, separator, value = assignment.partition("=")
+        if not separator:
+            raise InputError(f"invalid fleet setting {assignment!r}: expected NAME=VALUE")
+        values[name] = value
+    return convert_values(values)
+
+
+def convert_values(values: Mapping[str, Any]) -> dict[str, Any]:
+    """Validate values by the name of their FleetSettings field, and convert them to its type.
+
+    A value of None stands for an omitted option, and is left out.
+    """
+    values = {name: value for name, value in values.items() if value is not None}
+    names = [name for name in FleetSettings.__struct_fields__ if name not in DERIVED_SETTINGS]
+    if unknown_names := values.keys() - names:
+        raise InputError(
+            f"unknown fleet setting {min(unknown_names)!r}: expected one of {', '.join(names)}"
+        )
+    settings = _convert_settings({"fleet_id": "", **values})
+    return {name: getattr(settings, name) for name in values}
+
+
+def build_settings(fleet_id: str, fleet: "Fleet", values: Mapping[str, Any]) -> FleetSettings:
+    """Return the settings of a new fleet."""
+    derived_values = fleet_id, fleet.step_seconds, fleet.time_zone
+    return _convert_settings({**values, **dict(zip(DERIVED_SETTINGS, derived_values, strict=True))})
+
+
+def get_run_defaults(rounds: int | None, *, needs_held_out_range: bool) -> dict[str, Any]:
+    """Return the settings that `up` and `simulate` use where the user gives none."""
+    return {
+        "round_interval_seconds": 0.0 if rounds else OPEN_ENDED_ROUND_INTERVAL_SECONDS,
+        "train_fraction": EVALUATION_TRAIN_FRACTION if needs_held_out_range else 1.0,
+    }
+
+
+def write_run_record(state_directory: Path, settings: FleetSettings) -> None:
+    record = RunRecord(settings.round_interval_seconds, settings.train_fraction)
+    write_file(state_directory / RUN_FILE, msgspec.json.encode(record) + b"\n")
+    sync_directory(state_directory)
+
+
+def read_run_config(config_path: Path | str) -> NodeConfig:
+    """Read a node.toml, with the settings of the latest `up` of its state directory, if any."""
+    config = read_config(config_path)
+    record_path = Path(config_path).resolve().parent.parent / RUN_FILE
+    if not record_path.exists():
+        return config
+    record = decode_file(record_path, msgspec.json.Decoder(RunRecord).decode)
+    settings = replace(
+        config.settings,
+        round_interval_seconds=record.round_interval_seconds,
+        train_fraction=record.train_fraction,
+    )
+    return replace(config, settings=settings)
+
+
+def _convert_settings(values: dict[str, Any]) -> FleetSettings:
+    try:
+        settings = msgspec.convert(values, FleetSettings, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid fleet setting: {error}") from error
+    for name, value in msgspec.structs.asdict(settings).items():
+        if isinstance(value, float) and not isfinite(value):
+            raise InputError(f"invalid fleet setting: {name} is {value}, expected a finite number")
+    return settings

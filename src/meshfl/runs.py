@@ -1,0 +1,327 @@
+"""`meshfl init`, `up` and `simulate` as functions, which meshfl.api exports.
+
+The drivers are imported on first use, so that a program that only queries nodes starts quickly.
+"""
+
+import secrets
+import shlex
+from collections.abc import Mapping, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypedDict, Unpack
+
+import msgspec
+from rich.console import Console
+from rich.progress import Progress
+
+from meshfl.admin.settings import build_settings, convert_values, get_run_defaults
+from meshfl.errors import InputError
+from meshfl.launcher.topology_check import check_topology
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.fleet import Fleet, open_fleet
+from meshfl.report.schema import Report
+
+if TYPE_CHECKING:
+    from meshfl.faults.schedule import FaultSchedule
+    from meshfl.node.config import NodeEntry
+    from meshfl.report.observer import RunObserver
+    from meshfl.report.served import ModelReader
+
+AnyPath = Path | str
+
+# Rough duration of a back-to-back round, which scales the durations of random faults.
+ROUND_HOP_COUNT = 300
+
+
+class SettingArguments(TypedDict, total=False):
+    """The options that `init`, `up` and `simulate` share. None stands for an omitted option."""
+
+    round_interval_seconds: float | None
+    train_fraction: float | None
+    horizon: int | None
+    model: str | None
+    seed: int
+    # --set: any other field of FleetSettings.
+    settings: Mapping[str, Any] | None
+    # Print progress to stderr and a run's summary to stdout, as the commands do.
+    verbose: bool
+
+
+class RunArguments(SettingArguments, total=False):
+    """The further options that `up` and `simulate` share."""
+
+    node_count: int | None
+    churn_per_hour: float
+    faults_path: AnyPath | None
+    random_faults: bool
+    replay_steps: int
+    capture_directory: AnyPath | None
+    report_path: AnyPath | None
+    predictions_path: AnyPath | None
+    html_path: AnyPath | None
+    # False leaves the report's errors None and holds out no readings, unless a file needs them.
+    evaluate: bool
+
+
+def init_fleet(
+    fleet: Fleet | AnyPath,
+    state_directory: AnyPath,
+    *,
+    node_count: int | None = None,
+    hosts: Sequence[str] | None = None,
+    api_port: int | None = None,
+    remote_api: bool = False,
+    **arguments: Unpack[SettingArguments],
+) -> list["NodeEntry"]:
+    """Run `meshfl init`. Return the content of nodes.json."""
+    from meshfl.admin.provisioning import provision_fleet
+    from meshfl.learning.registry import load_model
+
+    _check_argument_names(arguments, SettingArguments)
+    values = {"seed": arguments.get("seed", 0)} | _collect_setting_values(arguments)
+    console = _create_console(arguments)
+    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+        task = progress.add_task("Provisioning nodes", total=None)
+        fleet = _resolve_fleet(fleet)
+        settings = build_settings(secrets.token_hex(8), fleet, values)
+        load_model(settings)
+        entries = provision_fleet(
+            fleet,
+            settings,
+            Path(state_directory),
+            node_count=node_count,
+            hosts=hosts,
+            api_port=api_port,
+            remote_api=remote_api,
+            report_progress=lambda done, total: progress.update(task, completed=done, total=total),
+        )
+    try:
+        check_topology(fleet)
+    except InputError as error:
+        # Devices can be enrolled later, and nodes forecast without a quorum.
+        console.out(f"warning: {error}")
+    return entries
+
+
+def run_fleet(
+    fleet: Fleet | AnyPath,
+    state_directory: AnyPath,
+    *,
+    rounds: int | None = 3,
+    **arguments: Unpack[RunArguments],
+) -> Report:
+    """Run `meshfl up`. With `rounds=None`, the nodes run until SIGINT or SIGTERM."""
+    from meshfl.launcher import supervisor
+    from meshfl.launcher.state import plan_state
+
+    run, state_directory = RunRequest(fleet, rounds, arguments), Path(state_directory)
+    with run.console.status("Preparing the nodes"):
+        plan = plan_state(
+            run.fleet, state_directory, run.node_count, run.setting_values, run.default_values
+        )
+        if plan.is_new:
+            check_topology(run.fleet, requires_quorum=rounds is not None)
+        settings = plan.settings
+        run.check_outputs(settings)
+        schedule = run.select_schedule(plan.node_count, settings.round_interval_seconds)
+        plan.create_state()
+    run.console.out(
+        f"{'Starting' if plan.is_new else 'Resuming'} {len(run.fleet.device_ids):,} devices on "
+        f"{plan.node_count} nodes. "
+        f"See also: meshfl status --state {shlex.quote(str(state_directory))}"
+    )
+    if run.is_evaluated and settings.train_fraction == 1:
+        run.console.out("The report will omit accuracy, because the fleet trains on all readings.")
+    elif settings.train_fraction < 1 and not run.needs_held_out_range:
+        run.console.out(
+            f"Devices see only the first {settings.train_fraction:.0%} of their reading files; "
+            "--train-fraction 1 gives them all."
+        )
+    options = supervisor.RunOptions(
+        rounds,
+        run.churn_per_hour,
+        run.replay_steps,
+        run.capture_directory,
+        schedule if schedule.faults else None,
+        run.seed,
+    )
+    nodes = supervisor.run_fleet(run.fleet, state_directory, options, console=run.console)
+    report = run.write_outputs(nodes.observer, settings, nodes.build_model_reader())
+    supervisor.check_outcome(nodes)
+    return report
+
+
+def simulate_fleet(
+    fleet: Fleet | AnyPath,
+    *,
+    rounds: int | None = 3,
+    link_profile: str = "lan",
+    history_path: AnyPath | None = None,
+    worker_count: int | None = 1,
+    **arguments: Unpack[RunArguments],
+) -> Report:
+    """Run `meshfl simulate`. `worker_count=None` selects the command's default.
+
+    SIGINT or SIGTERM ends the run and writes its outputs. Before `rounds`, it then raises
+    KeyboardInterrupt.
+    """
+    from meshfl.launcher.supervisor import catch_stop_signals
+    from meshfl.report.progress import ProgressDisplay
+    from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
+    from meshfl.simulator.plan import SimulationOptions
+    from meshfl.simulator.profiles import get_link_profile
+
+    _check_minimum(1, worker_count=worker_count)
+    run = RunRequest(fleet, rounds, arguments)
+    check_topology(run.fleet)
+    values = run.default_values | run.setting_values
+    settings = build_settings(f"simulation-{run.seed}", run.fleet, values)
+    run.check_outputs(settings)
+    device_count, profile = len(run.fleet.device_ids), get_link_profile(link_profile)
+    node_count = run.node_count or choose_node_count(device_count)
+    interval_seconds = max(settings.round_interval_seconds, ROUND_HOP_COUNT * profile.hop_seconds)
+    options = SimulationOptions(
+        run.seed,
+        profile,
+        run.select_schedule(node_count, interval_seconds),
+        run.churn_per_hour,
+        worker_count or choose_worker_count(device_count),
+        run.capture_directory,
+    )
+    simulation = FleetSimulation(
+        run.fleet,
+        settings,
+        options,
+        node_count=node_count,
+        replay_steps=run.replay_steps,
+        keep_history=False,
+    )
+    with ExitStack() as stack, simulation:
+        if history_path is not None:
+            Path(history_path).parent.mkdir(parents=True, exist_ok=True)
+            file = stack.enter_context(open(history_path, "wb"))
+            simulation.entry_listeners.append(
+                lambda entry: file.write(msgspec.json.encode(entry) + b"\n")
+            )
+        interrupted = stack.enter_context(catch_stop_signals())
+        display = stack.enter_context(ProgressDisplay(simulation.observer, rounds, run.console))
+
+        def should_stop() -> bool:
+            display.refresh(simulation.time)
+            return interrupted.is_set()
+
+        simulation.run_rounds(rounds, should_stop)
+    extra_fields = {"link_profile": link_profile} | simulation.get_report_fields()
+    report = run.write_outputs(simulation.observer, settings, simulation.read_model, extra_fields)
+    if rounds and interrupted.is_set():
+        raise KeyboardInterrupt
+    return report
+
+
+class RunRequest:
+    """The validated arguments of `up` or `simulate`, and the steps that both share."""
+
+    def __init__(self, fleet: Fleet | AnyPath, rounds: int | None, arguments: RunArguments) -> None:
+        _check_argument_names(arguments, RunArguments)
+        self.rounds = rounds
+        self.seed = arguments.get("seed", 0)
+        self.node_count = arguments.get("node_count")
+        self.churn_per_hour = arguments.get("churn_per_hour", 0.0)
+        self.replay_steps = arguments.get("replay_steps", 0)
+        _check_minimum(1, rounds=rounds, node_count=self.node_count)
+        _check_minimum(0, seed=self.seed, replay_steps=self.replay_steps)
+        if not 0 <= self.churn_per_hour <= 1:
+            raise InputError(f"got churn_per_hour={self.churn_per_hour}, expected 0 to 1")
+        self.capture_directory = _convert_path(arguments.get("capture_directory"))
+        self._faults_path = _convert_path(arguments.get("faults_path"))
+        self._fault_seed = self.seed if arguments.get("random_faults") else None
+        self._report_path = _convert_path(arguments.get("report_path"))
+        self._predictions_path = _convert_path(arguments.get("predictions_path"))
+        self._html_path = _convert_path(arguments.get("html_path"))
+        has_outputs = bool(self._report_path or self._predictions_path or self._html_path)
+        self.is_evaluated = arguments.get("evaluate", True) or has_outputs
+        self.needs_held_out_range = self.is_evaluated or self.replay_steps > 0
+        self.setting_values = _collect_setting_values(arguments)
+        defaults = get_run_defaults(rounds, needs_held_out_range=self.needs_held_out_range)
+        self.default_values = defaults | {"seed": self.seed}
+        self.console = _create_console(arguments)
+        self.fleet = _resolve_fleet(fleet)
+
+    def check_outputs(self, settings: FleetSettings) -> None:
+        from meshfl.report.output_checks import check_held_out_range, check_outputs
+
+        check_outputs(settings, self._report_path, self._predictions_path, self._html_path)
+        check_held_out_range(
+            self.fleet, settings, is_evaluated=self.is_evaluated, replay_steps=self.replay_steps
+        )
+
+    def select_schedule(self, node_count: int, round_seconds: float) -> "FaultSchedule":
+        from meshfl.faults.random_schedule import select_schedule
+
+        device_count = len(self.fleet.device_ids)
+        return select_schedule(
+            self._faults_path,
+            self._fault_seed,
+            device_count,
+            node_count,
+            round_seconds,
+            self.rounds,
+        )
+
+    def write_outputs(
+        self,
+        observer: "RunObserver",
+        settings: FleetSettings,
+        read_model: "ModelReader",
+        extra_fields: Mapping[str, Any] | None = None,
+    ) -> Report:
+        from meshfl.report.summary import format_summary, write_outputs
+
+        with self.console.status("Evaluating the models on held-out readings"):
+            summary = write_outputs(
+                observer,
+                self.fleet,
+                settings,
+                read_model,
+                report_path=self._report_path,
+                predictions_path=self._predictions_path,
+                html_path=self._html_path,
+                replay_steps=self.replay_steps,
+                extra_fields=extra_fields,
+                evaluate=self.is_evaluated,
+            )
+        if not self.console.quiet:
+            print(format_summary(summary))
+        # Encoding first makes the result equal to that of `read_report`: NaN becomes None.
+        return msgspec.json.decode(msgspec.json.encode(summary), type=Report)
+
+
+def _check_argument_names(arguments: Mapping[str, object], argument_type: type) -> None:
+    if unknown_names := arguments.keys() - argument_type.__annotations__.keys():
+        raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
+
+
+def _check_minimum(minimum: int, **values: int | None) -> None:
+    for name, value in values.items():
+        if value is not None and value < minimum:
+            raise InputError(f"got {name}={value}, expected at least {minimum}")
+
+
+def _collect_setting_values(arguments: SettingArguments) -> dict[str, Any]:
+    names = "round_interval_seconds", "train_fraction", "horizon", "model"
+    values = {name: arguments.get(name) for name in names}
+    return convert_values({**values, **(arguments.get("settings") or {})})
+
+
+def _create_console(arguments: SettingArguments) -> Console:
+    if arguments.get("verbose"):
+        return Console(stderr=True, highlight=False)
+    return Console(quiet=True, force_terminal=False, force_jupyter=False)
+
+
+def _resolve_fleet(fleet: Fleet | AnyPath) -> Fleet:
+    return fleet if isinstance(fleet, Fleet) else open_fleet(fleet)
+
+
+def _convert_path(path: AnyPath | None) -> Path | None:
+    return None if path is None else Path(path)
