@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from meshfl.host.host import SLICE_EVENT_COUNT, Host
+from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.store_writer import StoreWriter
 
 PACED_EVENT_COUNT = 100
@@ -50,6 +51,7 @@ class HostDriver:
         self.is_pacing: Callable[[], bool] = lambda: False
         self._writer, self._flush_functions = writer, flush_functions
         self._wakeup = asyncio.Event()
+        self.request_gate = RequestGate(self._has_work)
         self._write_result: asyncio.Future[bool] | None = None
         self._epoch_number: int | None = None
 
@@ -67,15 +69,19 @@ class HostDriver:
             self._run_slice(send_frame)
             slice_seconds = time.monotonic() - start_time
             self.busy_seconds += slice_seconds
+            self.request_gate.record_slice(slice_seconds)
             if slice_seconds > LONG_SLICE_SECONDS:
                 # Allocations and frees balance in a round, so the young generations would grow
                 # for many slices without reaching their threshold, and then take 100 ms.
                 gc.collect(1)
                 await _yield_until_idle(max(slice_seconds, MIN_IO_BUDGET_SECONDS))
-            if self.host.has_work or self._wakeup.is_set():
+            if self._has_work():
                 await asyncio.sleep(0)
             else:
                 await self._wait_for_work()
+
+    def _has_work(self) -> bool:
+        return self.host.has_work or self._wakeup.is_set()
 
     def _run_slice(self, send_frame: Callable[[str, bytes], None]) -> None:
         host, now = self.host, self.get_time()

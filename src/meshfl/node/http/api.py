@@ -123,6 +123,7 @@ class NodeApi:
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             self._authorize_request(request)
+            await self._node.driver.request_gate.wait_for_turn()
             return await handler(request)
         except web.HTTPException as error:
             response = build_error(error.status, error.text or error.reason)
@@ -195,7 +196,7 @@ class NodeApi:
     async def _post_changes(self, request: web.Request) -> web.Response:
         for signed_change in await read_body(request, list[bytes], "a list of base64 strings"):
             self._node.receive_change(signed_change)
-            await asyncio.sleep(0)
+            await self._node.driver.request_gate.wait_for_turn()
         if not await self._node.store_changes():
             raise StorageError("the changes were not stored: the disk is full or failing")
         return build_json(schema.ChangeReceipt(len(self._node.changes.signed_changes)))

@@ -1,0 +1,26 @@
+# Sharing a node's time between training and requests
+
+**Problem.** Sixteen clients that asked one node for forecasts slowed every cluster's rounds tenfold.
+Each iteration of the event loop ran all 16 ready handlers and one slice of the host, and a round
+waits for its slowest node.
+
+Measured with `python benchmarks/forecast_flood.py`: 3,000 devices on 3 nodes, on a shared machine.
+
+| Design | Round without / with clients | Ratio | Requests/s |
+|---|---|---|---|
+| No gate, forecasts of 3.2 ms | 0.87 / 8.94 s | 10.3 | 280 |
+| Gate, forecasts of 3.2 ms | 0.86 to 0.95 / 1.01 to 1.09 s | 1.15 to 1.18 | 56 to 66 |
+
+**Chosen: a credit that the host's slices earn** (`node/request_gate.py`). The gate charges wall time
+up to the loop's next iteration, not the handler's own time, so aiohttp's work for the response
+counts too. The clients pay: while the node trains they get a fifth of its time. At the default
+round interval it trains for seconds in 15 minutes.
+
+Not built:
+
+- A fixed rate limit wastes an idle node, and the right rate depends on the request and the machine.
+- A thread for requests shares the GIL equally at best, and needs locks around the reading windows.
+
+**A mistake.** The first version forgave the debt only when a request ended beside an idle host. A
+posted reading wakes the host, so a stream of posts would have built up a debt that blocked all
+requests during the next round. The debt now ends whenever a slice leaves the host idle.
