@@ -53,3 +53,9 @@ is the product with its quorums and its conflict detection patched out.
 | 20,000 | 24 of 80 | 0 of 96 |
 
 The forks are 3 rounds of 8 clusters at both sizes, so 400,000 devices were not run.
+
+**Cost per tag.** The audit's time grew with bytes times tags, in two places. Order codes with two
+lags matched so many windows by chance that 6 MB took 1.0 s for 4,000 tags and 4.4 s for 40,000; with
+four lags both take 1.3 to 1.5 s (measured, on a loaded machine). The value search visited its whole
+index for each 1 MB chunk, and now waits until it has as many values as the index. Files are also
+divided among up to 16 processes: 61 MB took 20 s before these changes, and 10 s on three cores.

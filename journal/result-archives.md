@@ -37,3 +37,8 @@ Against the full histories of those three runs, the archives gave the same verdi
 the clusters that a node lacks, so each node takes a random sample. A sample weighted toward the
 first and last rounds failed twice with 6 nodes: `report` lacked a final model, then one of round 1.
 Each node now first takes the models that its devices served last, then those of rounds 1 to 3.
+
+**Time.** For 200 rounds (1,600 models, a 25 MB history), `collect --max-bytes` spent 7.6 s on ten
+compressions of a bisection, and 8.5 s on two of the history. Scaling the model count by the ratio of
+sizes needs one compression if all fit, and a few small ones if not. A search depth of 16 took 2.5 s
+for 578 kB, against 5.0 s for 576 kB with the extreme preset and 1.6 s for 604 kB with preset 6.

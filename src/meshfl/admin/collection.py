@@ -6,7 +6,6 @@ others, so that the archives complement each other without coordination.
 """
 
 import random
-from bisect import bisect_right
 from pathlib import Path
 from typing import NamedTuple
 
@@ -60,12 +59,10 @@ def select_models(
 ) -> dict[str, bytes]:
     """Return the leading `models` that compress into `free_bytes`."""
     items = list(models.items())
-    model_count = bisect_right(
-        range(1, len(items) + 1),
-        free_bytes,
-        key=lambda count: len(encode_results(settings, [], dict(items[:count]))),
-    )
-    return dict(items[:model_count])
+    # The size is nearly proportional to the count, so a few compressions suffice.
+    while items and (size_bytes := len(encode_results(settings, [], dict(items)))) > free_bytes:
+        del items[len(items) * max(free_bytes, 0) // size_bytes :]
+    return dict(items)
 
 
 def collect_results(

@@ -42,6 +42,19 @@ class AuditReport:
     byte_count: int = 0
     leaks: list[Leak] = field(default_factory=list)
 
+    def add_report(self, other: "AuditReport") -> None:
+        self.message_count += other.message_count
+        self.record_count += other.record_count
+        self.byte_count += other.byte_count
+        self.leaks += other.leaks
+        self.update_status()
+
+    def update_status(self) -> None:
+        if self.leaks:
+            self.status = "violated"
+        elif self.message_count:
+            self.status = "passed"
+
     def format_text(self) -> str:
         headline = {
             "passed": "P5 holds: no tagged sample found",
@@ -127,10 +140,7 @@ class Auditor:
             if tag.device_id not in own_device_ids:
                 leak = Leak(location, tag.device_id, tag.timestamp, encoding, sample_count)
                 self.report.leaks.append(leak)
-        if self.report.leaks:
-            self.report.status = "violated"
-        elif self.report.message_count:
-            self.report.status = "passed"
+        self.report.update_status()
 
     def _find_tags(self, views: Iterable[NumberView]) -> dict[int, tuple[str, int]]:
         """Return the encoding and the number of samples found, by tag index."""

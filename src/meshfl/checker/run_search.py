@@ -1,11 +1,12 @@
 """Finds whole tags after any affine rescaling and rounding.
 
 Rescaling preserves the order of values. A window's order code holds the results of comparing each
-value with its next two. The code is looked up in a table of the tags' codes, and a candidate is
+value with its next four. The code's hash is looked up among those of the tags, and a candidate is
 confirmed by its correlation, so the cost barely depends on the number of tags.
 """
 
 from collections.abc import Iterator
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -17,34 +18,42 @@ from meshfl.synthetic.tags import TAG_LENGTH
 MIN_LEVEL_COUNT = 32
 # An unrelated window reaches this correlation with a probability of about 3e-20.
 MIN_CORRELATION = 0.999
-BUCKET_BITS = 23
-HASH_MULTIPLIER = np.uint32(0x9E3779B1)
-CODE_MASK = np.uint32((1 << 2 * (TAG_LENGTH - 2)) - 1)
+# With two lags, chance matches take most of the time from 40,000 tags on.
+LAGS = (1, 2, 3, 4)
+# A code has three 16-bit words, each for four samples. Its hash is their weighted sum.
+WORD_MULTIPLIERS = np.array([0x9E3779B1, 0x85EBCA77, 0xC2B2AE3D], np.uint32)
+# The leading bits of a hash index a filter that passes one window in 128, and has at most 256 MB.
+FILTER_SPARE_BITS = 7
+MAX_FILTER_BITS = 28
 
 
 class RunIndex:
     def __init__(self, tags: NDArray[np.float64]) -> None:
         """`tags` is indexed by [tag, sample]."""
         self._normalized_tags = normalize_rows(tags)
-        variants = [list_code_variants(sign * tags) for sign in (1, -1)]
-        buckets = hash_codes(np.concatenate([codes for codes, _ in variants]))
-        order = np.argsort(buckets)
-        self._buckets = buckets[order]
+        variants = [hash_code_variants(sign * tags) for sign in (1, -1)]
+        hashes = np.concatenate([hashes for hashes, _ in variants])
+        order = np.argsort(hashes)
+        self._hashes = hashes[order]
         self._tag_indexes = np.concatenate([indexes for _, indexes in variants])[order]
-        self._is_occupied = np.zeros(1 << BUCKET_BITS, bool)
-        self._is_occupied[buckets] = True
+        filter_bits = min(len(hashes).bit_length() + FILTER_SPARE_BITS, MAX_FILTER_BITS)
+        self._filter_shift = np.uint32(32 - filter_bits)
+        self._filter = np.zeros(1 << filter_bits, bool)
+        self._filter[hashes >> self._filter_shift] = True
 
     def find_tags(self, values: NDArray[Any], stride: int) -> Iterator[int]:
         """Yield the index of each tag whose samples occur in `values`, `stride` apart."""
         if len(values) <= (TAG_LENGTH - 1) * stride:
             return
-        buckets = hash_codes(compute_order_codes(values, stride))
-        starts = np.flatnonzero(self._is_occupied.take(buckets))
+        hashes = hash_order_codes(values, stride)
+        starts = np.flatnonzero(self._filter.take(hashes >> self._filter_shift))
         # Sorted keys make the binary searches cache-friendly.
-        starts = starts[np.argsort(buckets[starts])]
-        positions = np.searchsorted(self._buckets, buckets[starts])
-        end_positions = np.searchsorted(self._buckets, buckets[starts], side="right")
-        windows = normalize_rows(values[starts[:, None] + stride * np.arange(TAG_LENGTH)])
+        starts = starts[np.argsort(hashes[starts])]
+        positions = np.searchsorted(self._hashes, hashes[starts])
+        end_positions = np.searchsorted(self._hashes, hashes[starts], side="right")
+        is_match = positions < end_positions
+        positions, end_positions = positions[is_match], end_positions[is_match]
+        windows = normalize_rows(values[starts[is_match, None] + stride * np.arange(TAG_LENGTH)])
         while len(windows):
             candidates = self._tag_indexes[positions]
             correlations = np.einsum("ij,ij->i", windows, self._normalized_tags[candidates])
@@ -64,30 +73,29 @@ def normalize_rows(rows: NDArray[Any]) -> NDArray[np.float64]:
     return result
 
 
-def hash_codes(codes: NDArray[np.uint32]) -> NDArray[np.uint32]:
-    return (codes * HASH_MULTIPLIER) >> np.uint32(32 - BUCKET_BITS)
+def hash_order_codes(values: NDArray[Any], stride: int) -> NDArray[np.uint32]:
+    """Hash each window's code, whose bit 4i + lag - 1 is set if sample i > sample i + lag."""
+    count = len(values) - LAGS[-1] * stride
+    nibbles = np.zeros(count, np.uint8)
+    for lag in reversed(LAGS):
+        nibbles += nibbles + (values[:count] > values[lag * stride :][:count]).view(np.uint8)
+    pairs = (nibbles[:-stride] + 16 * nibbles[stride:]).astype(np.uint16)
+    words = (pairs[: -2 * stride] + 256 * pairs[2 * stride :]).astype(np.uint32)
+    hashes = np.zeros(len(values) - (TAG_LENGTH - 1) * stride, np.uint32)
+    for index, multiplier in enumerate(WORD_MULTIPLIERS):
+        hashes += multiplier * words[4 * index * stride :][: len(hashes)]
+    return hashes
 
 
-def compute_order_codes(values: NDArray[Any], stride: int) -> NDArray[np.uint32]:
-    """Return each window's code, whose bit 2i + lag - 1 is set if sample i > sample i + lag."""
-    first = values[: -2 * stride]
-    # The zero padding lets four doublings cover 16 samples, of which the mask keeps 14.
-    codes = np.zeros(len(values), np.uint32)
-    next_bits = (first > values[stride:-stride]).view(np.uint8)
-    codes[: len(first)] = next_bits + 2 * (first > values[2 * stride :]).view(np.uint8)
-    for width in (1, 2, 4, 8):
-        codes = codes[: -width * stride] | codes[width * stride :] << np.uint32(2 * width)
-    return codes & CODE_MASK
-
-
-def list_code_variants(tags: NDArray[np.float64]) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
-    """Return (codes, tag indexes), with both outcomes for each pair that rounding can tie."""
-    codes, indexes = np.zeros(len(tags), np.uint32), np.arange(len(tags))
+def hash_code_variants(tags: NDArray[np.float64]) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
+    """Return (hashes, tag indexes), with both outcomes for each pair that rounding can tie."""
+    hashes, indexes = np.zeros(len(tags), np.uint32), np.arange(len(tags))
     tolerances = np.ptp(tags, axis=1) / MIN_LEVEL_COUNT
-    for bit in range(2 * (TAG_LENGTH - 2)):
-        differences = (tags[:, bit // 2] - tags[:, bit // 2 + bit % 2 + 1])[indexes]
+    bit_weights = (WORD_MULTIPLIERS[:, None] << np.arange(16, dtype=np.uint32)).ravel()
+    comparisons = product(range(TAG_LENGTH - LAGS[-1]), LAGS)
+    for (sample, lag), weight in zip(comparisons, bit_weights, strict=True):
+        differences = (tags[:, sample] - tags[:, sample + lag])[indexes]
         may_tie = (differences > 0) & (differences <= tolerances[indexes])
-        ordered_codes = codes | (differences > 0).astype(np.uint32) << np.uint32(bit)
-        codes = np.concatenate([ordered_codes, codes[may_tie]])
+        hashes = np.concatenate([hashes + weight * (differences > 0), hashes[may_tie]])
         indexes = np.concatenate([indexes, indexes[may_tie]])
-    return codes, indexes
+    return hashes, indexes

@@ -35,6 +35,8 @@ class ValueMatches:
     def __init__(self, index: ValueIndex, *, is_text: bool) -> None:
         self._index = index
         self._is_text = is_text
+        self._pending: list[NDArray[np.uint32]] = []
+        self._pending_count = 0
         self._is_matched = np.zeros((index.tag_count, index.tag_length), bool)
         # For each tag, the number of values seen between its minimum and its maximum.
         self._seen_counts = np.zeros(index.tag_count)
@@ -51,15 +53,25 @@ class ValueMatches:
             # Times and durations are often printed to the millisecond; such numbers are too common.
             is_float32 &= values.round(3) != values
         bits = np.sort(rounded[is_float32].view(np.uint32))
-        bits = bits[np.diff(bits, prepend=-1) != 0]
-        if len(bits):
-            positions = np.searchsorted(bits, index.sorted_bits).clip(max=len(bits) - 1)
-            self._is_matched.flat[index.sample_indexes[bits[positions] == index.sorted_bits]] = True
-            self._seen_counts += np.searchsorted(bits, index.highest, side="right")
-            self._seen_counts -= np.searchsorted(bits, index.lowest)
+        self._pending.append(bits[np.diff(bits, prepend=-1) != 0])
+        self._pending_count += len(self._pending[-1])
+        # A lookup visits the whole index, so it waits for as many values.
+        if self._pending_count >= len(index.sorted_bits):
+            self._look_up_pending()
+
+    def _look_up_pending(self) -> None:
+        if not self._pending_count:
+            return
+        index, bits = self._index, np.sort(np.concatenate(self._pending))
+        self._pending, self._pending_count = [], 0
+        positions = np.searchsorted(bits, index.sorted_bits).clip(max=len(bits) - 1)
+        self._is_matched.flat[index.sample_indexes[bits[positions] == index.sorted_bits]] = True
+        self._seen_counts += np.searchsorted(bits, index.highest, side="right")
+        self._seen_counts -= np.searchsorted(bits, index.lowest)
 
     def find_tags(self) -> dict[int, int]:
         """Return the number of matched values of each tag that has more than chance explains."""
+        self._look_up_pending()
         index = self._index
         chance_counts = index.tag_length * self._seen_counts / (index.highest - index.lowest + 1)
         required_count = next(

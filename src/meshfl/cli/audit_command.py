@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 from rich.console import Console
-from rich.progress import track
 
 from meshfl.checker.files import find_files
 from meshfl.checker.verdict import EXIT_CODES
@@ -19,6 +18,11 @@ from meshfl.synthetic.tags import read_tags
 
 if TYPE_CHECKING:
     from meshfl.checker.audit import AuditReport
+
+# A worker process takes about as long to start as to search this much.
+BYTES_PER_WORKER = 16 << 20
+# Each worker holds its own index of the tags.
+MAX_WORKER_COUNT = 16
 
 
 def run_audit(
@@ -74,17 +78,42 @@ def resolve_inputs(paths: list[Path], state_directory: Path | None) -> list[Path
 def search_inputs(
     fleet_directory: Path, paths: list[Path], metrics_state: Path | None
 ) -> "AuditReport":
+    from joblib import Parallel, cpu_count, delayed
+
     from meshfl.admin.discovery import connect_fleet
+
+    nodes = connect_fleet(metrics_state).nodes if metrics_state else []
+    pages = {f"{node.url}/metrics": node.send_request("GET", "/metrics") for node in nodes}
+    sources = fleet_directory.resolve(), (fleet_directory / "readings").resolve()
+    sizes = {
+        path: path.stat().st_size
+        for path in find_files(paths, "*")
+        if path.resolve().parent not in sources
+    }
+    files = sorted(sizes, key=sizes.__getitem__)
+    worker_count = min(cpu_count(), MAX_WORKER_COUNT, 1 + sum(sizes.values()) // BYTES_PER_WORKER)
+    with Console(stderr=True).status(f"Searching {sum(sizes.values()) / 1e6:,.0f} MB"):
+        reports: list[AuditReport] = Parallel(worker_count)(
+            delayed(search_files)(
+                fleet_directory, files[index::worker_count], {} if index else pages
+            )
+            for index in range(worker_count)
+        )
+    for report in reports[1:]:
+        reports[0].add_report(report)
+    return reports[0]
+
+
+def search_files(
+    fleet_directory: Path, files: list[Path], pages: dict[str, bytes]
+) -> "AuditReport":
+    """`pages` holds further content to search, by its location."""
     from meshfl.checker.audit import Auditor
 
     auditor = Auditor(read_tags(fleet_directory))
-    if metrics_state is not None:
-        for node in connect_fleet(metrics_state).nodes:
-            auditor.search_bytes(f"{node.url}/metrics", node.send_request("GET", "/metrics"))
-    sources = fleet_directory.resolve(), (fleet_directory / "readings").resolve()
-    files = [path for path in find_files(paths, "*") if path.resolve().parent not in sources]
-    console = Console(stderr=True)
-    for path in track(files, "Searching", console=console, disable=not console.is_terminal):
+    for location, content in pages.items():
+        auditor.search_bytes(location, content)
+    for path in files:
         auditor.search_file(path, find_own_device_ids(path))
     return auditor.report
 

@@ -144,8 +144,9 @@ def encode_results(
 ) -> bytes:
     """Return an archive. Times are rounded to milliseconds."""
     archive = Archive(RESULTS_FORMAT_VERSION, settings, split_columns(entries), models)
-    # pb=0 tells xz that the data has no alignment.
-    filters = [{"id": lzma.FILTER_LZMA2, "preset": 6 | lzma.PRESET_EXTREME, "pb": 0}]
+    # pb=0 tells xz that the data has no alignment. The extreme preset, which is `nice_len` with a
+    # `depth` of 512, saves another 0.3% in twice the time.
+    filters = [{"id": lzma.FILTER_LZMA2, "preset": 6, "nice_len": 273, "depth": 16, "pb": 0}]
     return lzma.compress(msgspec.msgpack.encode(archive), filters=filters)
 
 
