@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--days", type=int, default=28)
     parser.add_argument("--scenario", default="regional")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--parquet", action="store_true", help="start from readings.parquet")
     parser.add_argument("--churn", type=float, default=0.05, help="fraction per hour")
     parser.add_argument("--rounds", type=int, default=6, help="rounds to run and to time")
     parser.add_argument("--set", action="append", metavar="NAME=VALUE", help="a fleet setting")
@@ -63,6 +64,7 @@ def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFlee
         days=arguments.days,
         seed=arguments.seed,
         scenario=arguments.scenario,
+        write_readings=arguments.parquet,
     )
     state_directory = directory / "state"
     given = parse_assignments(arguments.set)

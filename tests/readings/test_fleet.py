@@ -81,7 +81,6 @@ def test_topology_needs_no_readings_and_keeps_identifiers_as_text(tmp_path):
         ("links.csv", "source,target\na,z\n", "line 2: 'z' is not a listed device"),
         ("readings/a.csv", "timestamp,load_kw\n2024-01-01 00:00,1\n", "line 2.*with an offset"),
         ("readings/a.csv", "timestamp,load_kw\n2024-01-01T00:00Z,x\n", "line 2.*not a number"),
-        ("readings/a.csv", "timestamp,load_kw\n9999-01-01T00:00Z,1\n", "1970 to 2099"),
         ("readings/a.CSV", "timestamp,load_kw\n", "remove one"),
         ("readings.parquet", "text", "not a readable table"),
         ("fleet.json", '{"format_version": 2}', "format_version 2"),

@@ -8,7 +8,7 @@ import pyarrow.parquet as parquet
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
-from meshfl.readings.series import StepAverager
+from meshfl.readings.averaging import StepAverager
 from meshfl.readings.sources import FileSource
 from tests.readings.files import START, format_series, get_window, open_buffer, write_fleet
 

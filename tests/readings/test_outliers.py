@@ -1,7 +1,16 @@
+import json
+
 import numpy as np
 import pytest
+from numpy.testing import assert_array_equal
 
+from meshfl.errors import InputError
+from meshfl.readings.files import write_fleet_file
+from meshfl.readings.fleet import open_fleet
 from meshfl.readings.outliers import describe_outliers, find_outliers
+from meshfl.readings.posted import build_entries
+from meshfl.synthetic.generator import generate_fleet
+from tests.readings.files import START, format_rows, get_window, open_buffer, write_fleet
 
 
 def build_run(date, day_count=0):
@@ -46,3 +55,55 @@ def test_description_has_the_count_and_the_dates():
     timestamps = np.concatenate([build_run("2090-01-01"), build_run("1970-01-01")])
     assert describe_outliers(timestamps[:1]) == "1 reading with an outlying date (2090-01-01)"
     assert describe_outliers(timestamps).endswith("dates (1970-01-01 to 2090-01-01)")
+
+
+@pytest.mark.parametrize("is_parquet", [False, True])
+@pytest.mark.parametrize("day_count", [7, 400])
+@pytest.mark.parametrize("date", ["1899-12-30", "1970-01-01T00:15", "2019-01-01", "2090", "9999"])
+def test_outlying_row_of_a_file_is_set_aside(tmp_path, is_parquet, day_count, date):
+    timestamps, loads = START + 3600 * np.arange(24 * day_count), np.arange(24.0 * day_count)
+    index = timestamps.searchsorted(build_run(date))
+    columns = {
+        "a": (np.insert(timestamps, index, build_run(date)), np.insert(loads, index, 5)),
+        "b": (build_run(date), loads[:1]),
+    }
+    write_fleet(tmp_path, {name: format_rows(*pair) for name, pair in columns.items()})
+    if is_parquet:
+        devices = [(name, *pair) for name, pair in columns.items()]
+        write_fleet_file(tmp_path / "readings.parquet", devices, "UTC", "double")
+    fleet = open_fleet(tmp_path)
+    assert (fleet.step_seconds, fleet.first_step * 3600) == (3600, START)
+    assert_array_equal(fleet.load_series([0]).values[0], loads)
+    buffer = open_buffer(tmp_path, "a", step_seconds=3600)
+    assert get_window(buffer)[1][-1] == loads[-1]
+    assert f"1 reading with an outlying date ({date[:4]}" in buffer.file_outliers["a"]
+    with pytest.raises(InputError, match="future"):
+        buffer.check_entries(build_entries(0, build_run("2089"), [1]), NOW)
+
+
+def write_files_with_outliers(fleet_path):
+    """Give the first device a row in 2090, and the second one a row in 1970, amid their rows."""
+    fleet = open_fleet(fleet_path)
+    batch = fleet.load_series(range(len(fleet.device_ids)))
+    (fleet_path / "readings").mkdir()
+    for row, (device_id, loads) in enumerate(zip(fleet.device_ids, batch.values, strict=True)):
+        timestamps = 900 * (batch.first_step + np.arange(len(loads)))
+        if row < 2:
+            timestamps[200] = build_run(["2090", "1970"][row])[0]
+        text = "timestamp,load_kw\n" + format_rows(timestamps, loads)
+        (fleet_path / "readings" / f"{device_id}.csv").write_text(text)
+
+
+@pytest.mark.parametrize("command", ["simulate --workers 2", "up --state state"])
+def test_run_reports_outlying_rows(tmp_path, start_command, command):
+    write_files_with_outliers(
+        generate_fleet(tmp_path / "fleet", 9, days=14, scenario="uniform").path
+    )
+    output = start_command(
+        *command.split(), "fleet", "--rounds", 2, "--report", "r.json"
+    ).wait_for_exit()
+    report = json.loads((tmp_path / "r.json").read_text())
+    assert report["error"]["served"] < report["error"]["persistence"]
+    for text in (output, " ".join(event["text"] for event in report["events"])):
+        assert "(2090-01-01) of 'd0000000'" in text
+        assert "(1970-01-01) of 'd0000001'" in text

@@ -21,7 +21,9 @@ from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import read_node_list
 from meshfl.node.files import lock_directory
 from meshfl.protocol.history import Entry, Start
+from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
 from meshfl.readings.fleet import Fleet
+from meshfl.readings.parallel_decoding import decode_fleet_file
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader
 
@@ -63,6 +65,8 @@ class LocalFleet:
         self._started_nodes: set[str] = set()
         self._start_time = 0.0
         self._cleanup = ExitStack()
+        # Closed once every node has started, and so has loaded its readings.
+        self._startup_cleanup = ExitStack()
 
     def __enter__(self) -> Self:
         with ExitStack() as cleanup:
@@ -73,8 +77,10 @@ class LocalFleet:
             self._start_time, self.observer.start_time = time.monotonic(), time.time()
             if orphan_count:
                 self.add_annotation(f"restarting {orphan_count} nodes of an earlier `meshfl up`")
+            decoding = decode_fleet_file(self.fleet, self.settings.step_seconds)
+            decoded_path = cleanup.enter_context(self._startup_cleanup).enter_context(decoding)
             for node in self.nodes:
-                node.start_process()
+                node.start_process({DECODED_PATH_VARIABLE: str(decoded_path or "")})
             self._cleanup = cleanup.pop_all()
         return self
 
@@ -127,6 +133,8 @@ class LocalFleet:
         for entry in merge(*batches, key=attrgetter("time")):
             if isinstance(entry.event, Start):
                 self._started_nodes.add(entry.node)
+                if len(self._started_nodes) == len(self.nodes):
+                    self._startup_cleanup.close()
             for listener in self.entry_listeners:
                 listener(entry)
 

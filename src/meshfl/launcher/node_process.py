@@ -8,7 +8,7 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -43,7 +43,7 @@ class NodeProcess:
         """None before the start, and after `poll_exit_code` or `wait_for_exit` saw the exit."""
         return None if self._process is None else self._process.pid
 
-    def start_process(self) -> None:
+    def start_process(self, variables: Mapping[str, str] | None = None) -> None:
         assert self._process is None
         self._is_powered_off = False
         # -P keeps the working directory off sys.path, as for the installed script.
@@ -55,6 +55,7 @@ class NodeProcess:
                 stdin=subprocess.PIPE if self._fault_control else subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                env={**os.environ, **(variables or {})},
             )
         if self._process.stdin is not None:
             os.set_blocking(self._process.stdin.fileno(), False)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
@@ -11,9 +12,10 @@ from meshfl.node.storage.reading_migration import migrate_readings
 from meshfl.node.storage.reading_writer import ReadingWriter
 from meshfl.node.storage.store import SqliteStore
 from meshfl.node.storage.store_writer import StoreWriter
-from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import ReadingLog
+from meshfl.readings.outliers import summarize_outliers
 from meshfl.readings.reader_process import open_node_source
 from meshfl.readings.sources import TolerantFileSource
 
@@ -55,7 +57,7 @@ class Forecasting:
         if isinstance(source, TolerantFileSource):
             self.file_errors = source.errors
             self.buffer.load_histories(devices)
-            self._log_new_errors(set())
+            self._log_new_problems(set(), {})
         self.workload = PacedWorkload(settings, self.buffer)
         self.reading_writer = ReadingWriter(writer, log, self.buffer, fail_node)
         indexes = list(devices)
@@ -65,6 +67,7 @@ class Forecasting:
     async def reload_changed_files(self) -> None:
         """A device whose file became invalid keeps the readings that it has."""
         known_errors = set(self.file_errors.values())
+        known_outliers = dict(self.buffer.file_outliers)
         try:
             histories = await asyncio.to_thread(self.buffer.read_changed_files)
         except (MeshflError, OSError) as error:
@@ -73,9 +76,23 @@ class Forecasting:
         for device_id in self.file_errors:
             histories.pop(device_id, None)
         self.buffer.replace_histories(histories)
-        self._log_new_errors(known_errors)
+        self._log_new_problems(known_errors, known_outliers)
 
-    def _log_new_errors(self, known_errors: set[str]) -> None:
+    def list_problems(self, spec: DeviceSpec) -> list[str]:
+        """Return why some of a device's readings are not used."""
+        problems = []
+        if error := self.file_errors.get(spec.device_id):
+            problems.append(f"ignoring its reading file: {error}")
+        if outliers := self.buffer.file_outliers.get(spec.device_id):
+            problems.append(f"set aside {outliers} in its reading file")
+        if (timestamp := self.buffer.outlying_posts.get(spec.index)) is not None:
+            year = time.gmtime(timestamp).tm_year
+            problems.append(f"set aside posted readings with outlying dates, such as in {year}")
+        return problems
+
+    def _log_new_problems(self, known_errors: set[str], known_outliers: dict[str, str]) -> None:
+        if outliers := dict(self.buffer.file_outliers.items() - known_outliers.items()):
+            logger.error("%s", summarize_outliers(outliers))
         if errors := set(self.file_errors.values()) - known_errors:
             subject = "a reading file" if len(errors) == 1 else f"{len(errors)} reading files"
             logger.error("ignoring %s: %s", subject, min(errors))

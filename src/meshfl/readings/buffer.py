@@ -79,6 +79,8 @@ class ReadingBuffer:
         # Only devices with posted readings have one. The others' window is a view of the history.
         self._windows: dict[int, Window] = {}
         self._revisions: dict[int, int] = {}
+        # By device_id, a description of the rows of its file that are set aside for their dates.
+        self.file_outliers = source.outliers if isinstance(source, FileSource) else {}
         # By device, the Unix time of a posted reading that is logged, but set aside for its date.
         self.outlying_posts: dict[int, int] = {}
         # Steps that each device has gained since take_changed_devices last returned it.
@@ -323,12 +325,13 @@ def load_buffer(
     train_fraction: float,
     step_seconds: int,
     time_zone: str,
+    decoded_path: Path | None = None,
 ) -> ReadingBuffer:
     """Open the readings of `devices`, which maps device indexes to identifiers.
 
     Files are read now, so that their errors surface at startup. A recipe is expanded on demand.
     """
-    source = open_source(Path(fleet_path))
+    source = open_source(Path(fleet_path), decoded_path)
     buffer = ReadingBuffer(
         source,
         devices,

@@ -108,7 +108,6 @@ def parse_instants(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
             int(parse_instant(table, text).timestamp()) if text else NO_TIMESTAMP for text in texts
         ]
         seconds = np.array(distinct, np.int64)[indexes]
-    check_instants(table, seconds)
     return seconds
 
 

@@ -1,20 +1,22 @@
 """Reads and writes readings.parquet and readings/<device_id>.csv or .parquet."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import replace
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as compute
 import pyarrow.parquet as parquet
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
+from meshfl.readings.averaging import History, StepAverager
 from meshfl.readings.cells import encode_text, parse_readings
 from meshfl.readings.history_cache import Averagers, HistoryCache
-from meshfl.readings.series import Series, StepAverager
 from meshfl.readings.tables import TableFile, open_named_columns
 
 _LINE_ENDINGS = (b"\n", b"\r")
@@ -36,12 +38,12 @@ def open_reading_file(path: Path) -> tuple[TableFile, list[int]]:
     return table, columns
 
 
-def read_series(
+def read_histories(
     path: Path,
     device_ids: Sequence[str] | None,
     step_seconds: int,
     cache_directory: Path | None = None,
-) -> list[Series]:
+) -> list[History]:
     """Average a file's readings in one streaming pass, which resumes at the cached checkpoint.
 
     `device_ids` selects rows of readings.parquet; it is None for a single device's file.
@@ -55,7 +57,7 @@ def read_series(
     else:
         device_columns = [] if device_ids is None else [table.require_column("device_id")]
         _scan_parquet(table, columns + device_columns, averagers, cache)
-    return [averagers[name].build_series() for name in names]
+    return [averagers[name].build_history() for name in names]
 
 
 def _scan_csv(
@@ -96,11 +98,37 @@ def _add_parquet_chunk(table: TableFile, chunk: list[pa.Array], averagers: Avera
     if len(chunk) == 2:
         averagers[table.path.stem].add_readings(*parse_readings(table, *chunk))
         return
-    names, codes = encode_text(chunk[2])
-    rows = np.flatnonzero(np.array([name in averagers for name in names])[codes])
-    timestamps, loads = parse_readings(table, chunk[0].take(rows), chunk[1].take(rows))
-    for code, indexes in group_indexes(codes[rows]):
-        averagers[names[code]].add_readings(timestamps[indexes], loads[indexes])
+    for device_id, timestamps, loads in split_devices(table, chunk, averagers):
+        averagers[device_id].add_readings(timestamps, loads)
+
+
+def split_devices(
+    table: TableFile, chunk: list[pa.Array], device_ids: Container[str] | None = None
+) -> Iterator[tuple[str, NDArray[np.int64], NDArray[np.float64]]]:
+    """Parse the timestamp, load_kw and device_id columns, only for `device_ids` if given."""
+    timestamp_column, load_column, identifiers = chunk
+    if not len(identifiers):
+        return
+    # A sorted file has few runs of equal identifiers, so only each run's first is made text.
+    keys = identifiers.indices if pa.types.is_dictionary(identifiers.type) else identifiers
+    is_change = compute.not_equal(keys[1:], keys[:-1]).fill_null(True)
+    starts = np.append(0, compute.indices_nonzero(is_change).to_numpy().astype(np.intp) + 1)
+    first_cells = identifiers.take(starts)
+    names, codes = encode_text(first_cells.cast(pa.string()))
+    lengths = np.diff(starts, append=len(identifiers))
+    is_selected = np.array([device_ids is None or name in device_ids for name in names])[codes]
+    if len(starts) > len(names) or not is_selected.all():
+        rows = np.flatnonzero(is_selected.repeat(lengths))
+        row_codes = codes[is_selected].repeat(lengths[is_selected])
+        rows = rows[np.argsort(row_codes, kind="stable")]
+        timestamp_column, load_column = timestamp_column.take(rows), load_column.take(rows)
+        lengths = np.bincount(row_codes)
+        codes = np.arange(len(lengths), dtype=np.int32)
+    timestamps, loads = parse_readings(table, timestamp_column, load_column)
+    bounds = pairwise([0, *lengths.cumsum().tolist()])
+    for code, (start, stop) in zip(codes.tolist(), bounds, strict=True):
+        if start < stop:
+            yield names[code], timestamps[start:stop], loads[start:stop]
 
 
 def _find_group_end(table: TableFile, group: int) -> int:

@@ -11,9 +11,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from meshfl.readings.series import Series, StepAverager
+from meshfl.readings.averaging import EncodedBlock, StepAverager
 
-CACHE_FORMAT_VERSION = 1
+CACHE_FORMAT_VERSION = 2
 # With fewer readings per device, parsing the file again takes under 20 ms per device.
 MIN_CACHED_READINGS = 100_000
 _FINGERPRINT_BLOCK_COUNT = 64
@@ -27,8 +27,8 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     # The devices' state after the file's first `offset` bytes, which `fingerprint` samples.
     offset: int
     fingerprint: bytes
-    # First step, float32 means and uint32 counts, by device_id.
-    devices: dict[str, tuple[int, bytes, bytes]]
+    # By device_id.
+    devices: dict[str, list[EncodedBlock]]
 
 
 class _CacheFile(msgspec.Struct):
@@ -64,9 +64,8 @@ class HistoryCache:
         ]
         if not checkpoints:
             return 0
-        for device_id, (first_step, means, counts) in checkpoints[-1].devices.items():
-            self._averagers[device_id].means = Series(first_step, np.frombuffer(means, "<f4"))
-            self._averagers[device_id].counts = np.frombuffer(counts, "<u4")
+        for device_id, blocks in checkpoints[-1].devices.items():
+            self._averagers[device_id].add_encoded_blocks(blocks)
         return checkpoints[-1].offset
 
     def save_checkpoint(self, offset: int) -> None:
@@ -74,17 +73,10 @@ class HistoryCache:
         averagers, checkpoints = self._averagers, self._content.checkpoints
         if self._cache_path is None or (checkpoints and checkpoints[-1].offset >= offset):
             return
-        reading_count = sum(int(averager.counts.sum()) for averager in averagers.values())
+        reading_count = sum(averager.count_readings() for averager in averagers.values())
         if reading_count < MIN_CACHED_READINGS * len(averagers):
             return
-        devices = {
-            device_id: (
-                averager.means.first_step,
-                averager.means.values.astype("<f4").tobytes(),
-                averager.counts.astype("<u4").tobytes(),
-            )
-            for device_id, averager in averagers.items()
-        }
+        devices = {name: averager.encode_blocks() for name, averager in averagers.items()}
         checkpoints.append(_Checkpoint(offset, self._compute_fingerprint(offset), devices))
         del checkpoints[:-2]
         body = msgspec.msgpack.encode(self._content)

@@ -1,16 +1,18 @@
 """Finds readings with outlying dates: a clock that was reset, or a mistyped year.
 
-A device's timestamps are split into runs at long gaps. The longest run with plausible dates is the
+A device's timestamps are split into runs at long gaps. The largest run with plausible dates is the
 main one. Another run is outlying if its dates are implausible, or if it is very short compared with
 its distance from the main run. Files, imports and a fleet's time range all use this rule.
 """
 
 import time
+from collections.abc import Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
-DAY_SECONDS = 86_400
+from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
+
 # 2002-01-01. A clock without a battery restarts in 1970, 1980, 2000 or 2001.
 MIN_PLAUSIBLE_TIMESTAMP = 1_009_843_200
 # Covers a sender whose clock missed a change to winter time.
@@ -21,6 +23,7 @@ MAX_RUN_GAP_SECONDS = 60 * DAY_SECONDS
 MAX_DISTANCE_PER_DURATION = 100
 # Implausible dates are a device's own time scale if it has no others, and enough of them to train.
 MIN_IMPLAUSIBLE_DURATION_SECONDS = DAY_SECONDS
+_MAX_NAMED_DEVICES = 3
 
 
 def find_outliers(
@@ -28,27 +31,34 @@ def find_outliers(
 ) -> NDArray[np.bool_]:
     """Return the mask of the outlying `timestamps`, which are Unix seconds in any order.
 
+    Any outside the years 1970 to 2099 is outlying.
     With `keeps_current`, a run that ends shortly before `now` is never outlying: the device has
     resumed after an outage. `now` defaults to this machine's clock.
     """
     if not len(timestamps):
         return np.zeros(0, np.bool_)
-    now = time.time() if now is None else now
-    limit = now + MAX_CLOCK_SKEW_SECONDS if now >= MIN_PLAUSIBLE_TIMESTAMP else np.inf
+    limit = get_future_limit(now)
     firsts, lasts = _split_runs(np.sort(timestamps, kind="stable"), limit)
     durations = lasts - firsts
     is_plausible = (lasts >= MIN_PLAUSIBLE_TIMESTAMP) & (firsts <= limit)
     if not is_plausible.any():
         is_plausible = durations >= MIN_IMPLAUSIBLE_DURATION_SECONDS
+    is_invalid = (timestamps < 0) | (timestamps >= MAX_TIMESTAMP)
     if len(firsts) == 1:
-        return np.full(len(timestamps), not is_plausible[0])
-    main = np.lexsort((durations, is_plausible))[-1]
+        return np.asarray(is_invalid | ~is_plausible[0])
+    runs = np.searchsorted(lasts, timestamps)
+    main = np.lexsort((np.bincount(runs) * (durations + 1.0), is_plausible))[-1]
     distances = np.maximum(firsts - lasts[main], firsts[main] - lasts)
     is_kept = distances <= MAX_DISTANCE_PER_DURATION * durations
     if keeps_current:
         is_kept |= lasts >= limit - MAX_RUN_GAP_SECONDS
-    runs = np.searchsorted(lasts, timestamps)
-    return np.asarray(~(is_kept & is_plausible)[runs])
+    return np.asarray(is_invalid | ~(is_kept & is_plausible)[runs])
+
+
+def get_future_limit(now: float | None = None) -> float:
+    """Return the latest plausible Unix time, which is infinite if the clock was never set."""
+    now = time.time() if now is None else now
+    return now + MAX_CLOCK_SKEW_SECONDS if now >= MIN_PLAUSIBLE_TIMESTAMP else np.inf
 
 
 def describe_outliers(timestamps: NDArray[np.int64], reading_count: int | None = None) -> str:
@@ -61,12 +71,23 @@ def describe_outliers(timestamps: NDArray[np.int64], reading_count: int | None =
     return f"{count:,} readings with outlying dates ({dates})"
 
 
+def summarize_outliers(descriptions: Mapping[str, str]) -> str:
+    """Return one message for the results of describe_outliers, which are keyed by device_id."""
+    device_ids = sorted(descriptions)
+    phrases = [f"{descriptions[name]} of {name!r}" for name in device_ids[:_MAX_NAMED_DEVICES]]
+    if len(device_ids) > len(phrases):
+        phrases.append(f"such readings of {len(device_ids) - len(phrases):,} more devices")
+    return f"set aside {'; '.join(phrases)}"
+
+
 def _split_runs(
     ordered: NDArray[np.int64], limit: float
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return each run's first and last timestamp. A jump past `limit` also ends a run."""
-    gaps = np.diff(ordered)
+    gaps = ordered[1:] - ordered[:-1]
     (ends,) = (gaps > DAY_SECONDS).nonzero()
+    if not len(ends):
+        return ordered[:1], ordered[-1:]
     is_jump = (ordered[ends] <= limit) & (ordered[ends + 1] > limit)
     ends = ends[is_jump | (gaps[ends] > MAX_RUN_GAP_SECONDS)]
     return ordered[np.append(0, ends + 1)], ordered[np.append(ends, -1)]

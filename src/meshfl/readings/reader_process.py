@@ -4,6 +4,7 @@ The child is this module. Both sides run the same installation, and exchange one
 request and one reply through pipes.
 """
 
+import os
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -13,6 +14,7 @@ import msgspec
 import numpy as np
 
 from meshfl.errors import InputError, MeshflError
+from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
 from meshfl.readings.series import EMPTY_SERIES, Series
 from meshfl.readings.sources import FileSource, ReadingSource, TolerantFileSource, open_source
 
@@ -32,6 +34,7 @@ class _Reply(msgspec.Struct):
     time_range: tuple[int, int] | None = None
     series: tuple[tuple[int, bytes], ...] = ()
     file_errors: dict[str, str] = {}
+    outliers: dict[str, str] = {}
     error: str | None = None
 
 
@@ -45,6 +48,9 @@ class SubprocessFileSource(TolerantFileSource):
         reply = self._run_child(list(device_ids), step_seconds)
         self.clear_errors(device_ids)
         self.errors.update(reply.file_errors)
+        for device_id in device_ids:
+            self.outliers.pop(device_id, None)
+        self.outliers.update(reply.outliers)
         return [Series(step, np.frombuffer(values, np.float32)) for step, values in reply.series]
 
     def _run_child(self, device_ids: list[str] | None, step_seconds: int) -> _Reply:
@@ -68,13 +74,21 @@ def open_node_source(fleet_path: Path, device_count: int, cache_directory: Path)
     source = open_source(fleet_path)
     if not isinstance(source, FileSource):
         return source
-    is_small = device_count <= MAX_SUBPROCESS_DEVICES
-    return (SubprocessFileSource if is_small else TolerantFileSource)(fleet_path, cache_directory)
+    if device_count <= MAX_SUBPROCESS_DEVICES:
+        return SubprocessFileSource(fleet_path, cache_directory)
+    return _open_file_source(fleet_path, cache_directory)
+
+
+def _open_file_source(fleet_path: Path, cache_directory: Path | None) -> TolerantFileSource:
+    decoded_path = os.environ.get(DECODED_PATH_VARIABLE)
+    return TolerantFileSource(
+        fleet_path, cache_directory, Path(decoded_path) if decoded_path else None
+    )
 
 
 def _answer_request(request: _Request) -> _Reply:
     cache_directory = Path(request.cache_directory) if request.cache_directory else None
-    source = TolerantFileSource(Path(request.fleet_path), cache_directory)
+    source = _open_file_source(Path(request.fleet_path), cache_directory)
     try:
         if request.device_ids is None:
             return _Reply(time_range=source.find_time_range())
@@ -82,7 +96,7 @@ def _answer_request(request: _Request) -> _Reply:
     except (InputError, OSError) as error:
         return _Reply(error=str(error))
     series = tuple((step, values.tobytes()) for step, values in histories)
-    return _Reply(series=series, file_errors=source.errors)
+    return _Reply(series=series, file_errors=source.errors, outliers=source.outliers)
 
 
 if __name__ == "__main__":

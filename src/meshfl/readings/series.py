@@ -59,56 +59,6 @@ class Series(NamedTuple):
 EMPTY_SERIES = Series(0, np.empty(0, np.float32))
 
 
-class StepAverager:
-    """Averages one device's readings per step, in any order and any number of chunks."""
-
-    def __init__(self, step_seconds: int) -> None:
-        self.step_seconds = step_seconds
-        self.means = EMPTY_SERIES
-        self.counts: NDArray[np.unsignedinteger] = np.empty(0, np.uint8)
-
-    def add_readings(self, timestamps: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
-        """Add readings at Unix seconds. A load that is not a finite float32 is a gap."""
-        is_valid = np.abs(loads) <= MAX_LOAD_KW
-        steps, loads = timestamps[is_valid] // self.step_seconds, loads[is_valid]
-        if not len(steps):
-            return
-        first_step = int(steps.min())
-        steps -= first_step
-        counts, sums = np.bincount(steps), np.bincount(steps, loads)
-        if len(self.counts):
-            self._extend_range(first_step, first_step + len(counts))
-        else:
-            self.means = Series(first_step, np.zeros(len(counts), np.float32))
-            self.counts = np.zeros(len(counts), np.uint8)
-        start = first_step - self.means.first_step
-        part = slice(start, start + len(counts))
-        known_counts = self.counts[part].astype(np.int64)
-        sums += np.where(known_counts, self.means.values[part], 0) * known_counts
-        counts += known_counts
-        with np.errstate(invalid="ignore"):
-            self.means.values[part] = sums / counts
-        # One byte per step suffices unless readings are much finer than the step.
-        count_type = np.promote_types(self.counts.dtype, np.min_scalar_type(int(counts.max())))
-        self.counts = self.counts.astype(count_type)
-        self.counts[part] = counts
-
-    def build_series(self) -> Series:
-        """Return the means. A device with a coarser interval, up to an hour, fills its steps."""
-        intervals = np.diff(np.flatnonzero(self.counts))
-        stride = int(intervals.min()) if len(intervals) >= 24 else 1
-        if stride == 1 or stride * self.step_seconds > 3600 or (intervals % stride).any():
-            return self.means
-        return Series(self.means.first_step, np.repeat(self.means.values[::stride], stride))
-
-    def _extend_range(self, first_step: int, end_step: int) -> None:
-        """Replace the means and counts by writable copies that include [first_step, end_step)."""
-        old = self.means
-        self.means = old.copy_range(min(first_step, old.first_step), max(end_step, old.end_step))
-        padding = (old.first_step - self.means.first_step, self.means.end_step - old.end_step)
-        self.counts = np.pad(self.counts, padding)
-
-
 def measure_interval(timestamps: NDArray[np.int64]) -> int | None:
     """Return the usual number of seconds between one device's readings, despite gaps."""
     intervals = np.diff(np.sort(timestamps))

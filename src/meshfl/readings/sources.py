@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Iterable, Sequence
-from contextlib import suppress
 from itertools import chain, compress
 from pathlib import Path
 from typing import Protocol
@@ -10,6 +9,8 @@ from typing import Protocol
 import msgspec
 
 from meshfl.errors import InputError
+from meshfl.readings.averaging import History
+from meshfl.readings.decoded_file import open_decoded_file
 from meshfl.readings.file_errors import redact_error
 from meshfl.readings.series import EMPTY_SERIES, STEP_CHOICES_SECONDS, Series
 from meshfl.readings.time_zones import load_zone
@@ -44,9 +45,20 @@ class ReadingSource(Protocol):
 class FileSource:
     """readings.parquet if it exists, otherwise the files under readings/."""
 
-    def __init__(self, fleet_path: Path, cache_directory: Path | None = None) -> None:
+    # A file that raises one of these does not count for the time range.
+    _ignored_errors: tuple[type[Exception], ...] = ()
+
+    def __init__(
+        self,
+        fleet_path: Path,
+        cache_directory: Path | None = None,
+        decoded_path: Path | None = None,
+    ) -> None:
         self.fleet_path = fleet_path
         self.cache_directory = cache_directory
+        # By device_id, the readings that the latest read set aside for their dates.
+        self.outliers: dict[str, str] = {}
+        self._decoded_path = decoded_path
         self._fleet_file = fleet_path / "readings.parquet"
         self._directory = fleet_path / "readings"
 
@@ -77,8 +89,12 @@ class FileSource:
         return infer_step_and_zone(self.list_paths())
 
     def find_time_range(self) -> tuple[int, int] | None:
-        bounds = [bound for path in self.list_paths() for bound in self._read_time_bounds(path)]
-        return (min(bounds), max(bounds)) if bounds else None
+        with open_decoded_file(self._decoded_path, self._fleet_file) as decoded:
+            if decoded:
+                return decoded.header.time_range
+        from meshfl.readings.time_range import find_time_range
+
+        return find_time_range(self.list_paths(), self._ignored_errors)
 
     def load_series(self, device_ids: Sequence[str], step_seconds: int) -> list[Series]:
         if self._fleet_file.exists():
@@ -88,23 +104,31 @@ class FileSource:
             for device_id, paths in zip(device_ids, self.find_paths(device_ids), strict=True)
         ]
 
-    def _read_time_bounds(self, path: Path) -> list[int]:
-        from meshfl.readings.time_survey import read_time_bounds
-
-        return read_time_bounds(path)
-
     def _read_series(
         self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
     ) -> list[Series]:
-        from meshfl.readings.files import read_series
-
         path, *duplicates = paths
         if duplicates:
             raise InputError(
                 f"{self._directory} has both {path.name} and {duplicates[0].name}; remove one"
             )
+        histories = self._read_histories(path, device_ids, step_seconds)
+        for device_id, (_, outliers) in zip(device_ids, histories, strict=True):
+            self.outliers.pop(device_id, None)
+            if outliers:
+                self.outliers[device_id] = outliers
+        return [history.series for history in histories]
+
+    def _read_histories(
+        self, path: Path, device_ids: Sequence[str], step_seconds: int
+    ) -> list[History]:
+        with open_decoded_file(self._decoded_path, path) as decoded:
+            if decoded and decoded.header.step_seconds == step_seconds:
+                return decoded.read_histories(device_ids)
+        from meshfl.readings.files import read_histories
+
         selection = device_ids if path == self._fleet_file else None
-        return read_series(path, selection, step_seconds, self.cache_directory)
+        return read_histories(path, selection, step_seconds, self.cache_directory)
 
     def _list_file_names(self) -> dict[str, list[str]]:
         """Return the names of the files under readings/ by device_id."""
@@ -120,8 +144,15 @@ class FileSource:
 class TolerantFileSource(FileSource):
     """A node's source: an unreadable file counts as empty, so that the other devices run."""
 
-    def __init__(self, fleet_path: Path, cache_directory: Path | None = None) -> None:
-        super().__init__(fleet_path, cache_directory)
+    _ignored_errors = InputError, OSError
+
+    def __init__(
+        self,
+        fleet_path: Path,
+        cache_directory: Path | None = None,
+        decoded_path: Path | None = None,
+    ) -> None:
+        super().__init__(fleet_path, cache_directory, decoded_path)
         # By device_id, why the latest read of its file failed. No message quotes the file.
         self.errors: dict[str, str] = {}
 
@@ -134,17 +165,12 @@ class TolerantFileSource(FileSource):
         for device_id in device_ids:
             self.errors.pop(device_id, None)
 
-    def _read_time_bounds(self, path: Path) -> list[int]:
-        with suppress(InputError, OSError):
-            return super()._read_time_bounds(path)
-        return []
-
     def _read_series(
         self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
     ) -> list[Series]:
         try:
             histories = super()._read_series(paths, device_ids, step_seconds)
-        except (InputError, OSError) as error:
+        except self._ignored_errors as error:
             self.errors.update(dict.fromkeys(device_ids, redact_error(error)))
             return [EMPTY_SERIES] * len(device_ids)
         self.clear_errors(device_ids)
@@ -190,9 +216,9 @@ def write_metadata(
     (fleet_path / METADATA_FILE_NAME).write_bytes(text + b"\n")
 
 
-def open_source(fleet_path: Path) -> ReadingSource:
+def open_source(fleet_path: Path, decoded_path: Path | None = None) -> ReadingSource:
     """Return the fleet's readings. Reading files take precedence over a recipe."""
-    files, recipe = FileSource(fleet_path), read_metadata(fleet_path).recipe
+    files, recipe = FileSource(fleet_path, None, decoded_path), read_metadata(fleet_path).recipe
     return files if recipe is None or files.list_paths() else RecipeSource(fleet_path, recipe)
 
 

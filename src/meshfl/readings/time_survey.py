@@ -1,10 +1,8 @@
-"""Infers the step, zone and time range of reading files from small samples of them."""
+"""Infers the step and zone of reading files from small samples of them."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -12,12 +10,12 @@ from numpy.typing import NDArray
 
 from meshfl.readings.cells import (
     NO_TIMESTAMP,
-    check_instants,
     encode_text,
     parse_instant,
     parse_instants,
 )
-from meshfl.readings.files import group_indexes, open_reading_file, read_statistics
+from meshfl.readings.files import group_indexes, open_reading_file
+from meshfl.readings.outliers import MIN_PLAUSIBLE_TIMESTAMP, get_future_limit
 from meshfl.readings.series import choose_step, measure_interval
 from meshfl.readings.tables import TableFile
 from meshfl.readings.time_zones import infer_zone
@@ -36,10 +34,10 @@ def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
         del columns[1:]
         if (device_column := table.find_column("device_id")) is not None:
             columns.append(device_column)
-        for column, *identifiers in _read_samples(table, columns, SAMPLES_PER_FILE):
+        for column, *identifiers in read_samples(table, columns, SAMPLES_PER_FILE):
             seconds = parse_instants(table, column)
             codes = encode_text(identifiers[0])[1] if identifiers else np.zeros(len(column), int)
-            rows = np.flatnonzero(seconds != NO_TIMESTAMP)
+            rows = _select_rows(seconds)
             intervals += [
                 _measure_sample_interval(seconds[rows[i]]) for _, i in group_indexes(codes[rows])
             ]
@@ -52,69 +50,23 @@ def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
     return choose_step(intervals), declared_zone or infer_zone(instants)
 
 
-def read_time_bounds(path: Path) -> list[int]:
-    """Return Unix seconds that include the file's first and last timestamp; none without rows."""
-    return [
-        int(bound)
-        for seconds in _read_extremes(path)
-        if len(seconds)
-        for bound in (seconds.min(), seconds.max())
-    ]
+def _select_rows(seconds: NDArray[np.int64]) -> NDArray[np.intp]:
+    """Return the rows with plausible dates; without any, all rows that have a timestamp."""
+    is_plausible = (seconds >= MIN_PLAUSIBLE_TIMESTAMP) & (seconds <= get_future_limit())
+    return np.flatnonzero(is_plausible if is_plausible.any() else seconds != NO_TIMESTAMP)
 
 
 def _measure_sample_interval(seconds: NDArray[np.int64]) -> int | None:
     # Rows sampled from an unsorted file are not neighbors in time, but they lie on its grid.
-    return (
-        measure_interval(seconds) if _is_sorted(seconds) else int(np.gcd.reduce(np.diff(seconds)))
-    )
+    return measure_interval(seconds) if is_sorted(seconds) else int(np.gcd.reduce(np.diff(seconds)))
 
 
-def _is_sorted(seconds: NDArray[np.int64]) -> bool:
+def is_sorted(seconds: NDArray[np.int64]) -> bool:
     differences = np.diff(seconds)
     return bool((differences >= 0).all() or (differences <= 0).all())
 
 
-def _read_extremes(path: Path) -> Iterator[NDArray[np.int64]]:
-    """Yield timestamps that include the file's first and last, scanning it only if necessary."""
-    table, (column, _) = open_reading_file(path)
-    if table.delimiter is None:
-        for group, statistics in enumerate(read_statistics(table, column)):
-            if (bounds := _convert_bounds(statistics)) is None:
-                yield from _parse_chunks(table, table.read_row_groups([column], [group]))
-            else:
-                check_instants(table, bounds)
-                yield bounds
-        return
-    samples = list(_parse_chunks(table, _read_samples(table, [column], 3)))
-    is_sorted = any(map(len, samples)) and _is_sorted(np.concatenate(samples))
-    yield from samples if is_sorted else _parse_chunks(table, table.read_chunks([column]))
-
-
-def _convert_bounds(statistics: Any) -> NDArray[np.int64] | None:
-    """Return a row group's first and last Unix second, if its statistics determine them."""
-    if statistics is None:
-        return None
-    if statistics.logical_type.type == "TIMESTAMP":
-        unit = str(statistics.logical_type)
-        divisor = 10**3 if "milli" in unit else 10**6 if "micro" in unit else 10**9
-        return np.array([statistics.min_raw // divisor, statistics.max_raw // divisor])
-    with suppress(TypeError, ValueError):
-        first, last = map(datetime.fromisoformat, (statistics.min, statistics.max))
-        # ISO 8601 text with one offset sorts in the order of time.
-        if first.tzinfo is not None and first.tzinfo == last.tzinfo:
-            return np.array([first.timestamp(), last.timestamp()]).astype(np.int64)
-    return None
-
-
-def _parse_chunks(
-    table: TableFile, chunks: Iterator[list[pa.Array]]
-) -> Iterator[NDArray[np.int64]]:
-    for (column,) in chunks:
-        seconds = parse_instants(table, column)
-        yield seconds[seconds != NO_TIMESTAMP]
-
-
-def _read_samples(table: TableFile, columns: list[int], count: int) -> Iterator[list[pa.Array]]:
+def read_samples(table: TableFile, columns: list[int], count: int) -> Iterator[list[pa.Array]]:
     """Yield up to `count` runs of consecutive rows; for CSV they include the first and last row."""
     if table.delimiter is None:
         for group in _spread_indexes(table.metadata.num_row_groups, count):

@@ -3,6 +3,7 @@
 import math
 import os
 from collections.abc import Callable
+from contextlib import ExitStack, closing
 from functools import partial
 from typing import Any
 
@@ -11,8 +12,9 @@ from meshfl.errors import MeshflError
 from meshfl.faults.observation import report_action
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
+from meshfl.readings.outliers import summarize_outliers
 from meshfl.report.observer import RunObserver
-from meshfl.simulator.node_data import FleetData
+from meshfl.simulator.node_data import FleetData, SharedReadings
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan
 from meshfl.simulator.simulation import Simulation
 
@@ -49,14 +51,28 @@ class FleetSimulation(Simulation):
     ) -> None:
         node_count = node_count or choose_node_count(len(fleet.device_ids))
         placement = plan_placement(fleet, range(node_count))
-        load_node_data = partial(FleetData, fleet.path, settings, replay_steps)
+        self._readings = SharedReadings(fleet, settings.step_seconds)
+        load_node_data = partial(FleetData, self._readings, settings, replay_steps)
         plan = SimulationPlan(placement, settings, load_node_data, options)
-        super().__init__(plan, keep_history=keep_history)
+        with ExitStack() as cleanup:
+            cleanup.callback(self._readings.close)
+            super().__init__(plan, keep_history=keep_history)
+            cleanup.pop_all()
         self.observer = RunObserver(fleet.device_ids, fleet.links, start_time=0.0)
         self.entry_listeners.append(self.observer.add_entry)
         self.action_listeners.append(
             lambda action: report_action(self.observer, placement, action, self.time)
         )
+
+    def __exit__(self, exception_type: object, *details: object) -> None:
+        with closing(self._readings):
+            super().__exit__(exception_type, *details)
+
+    def _publish_entries(self) -> None:
+        # The first window starts every node, so all of them have loaded their readings.
+        if outliers := self._readings.close():
+            self.observer.add_annotation(summarize_outliers(outliers), 0.0)
+        super()._publish_entries()
 
     def run_rounds(
         self, round_number: int | None, should_stop: Callable[[], bool] = lambda: False

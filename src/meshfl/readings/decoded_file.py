@@ -1,0 +1,86 @@
+"""The step means of readings.parquet, decoded once for all nodes of a machine.
+
+If identifiers are unrelated to position, every node has devices in every row group, and would
+decode the whole file. `meshfl up` and `meshfl simulate` therefore decode it first, into a file in
+memory. That file is only a shortcut: a node that finds it absent or outdated reads the original.
+
+It holds the header's length, the header, an index sorted by key, and the encoded blocks.
+"""
+
+import hashlib
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+from msgspec import DecodeError, Struct, msgpack
+from numpy.typing import NDArray
+
+from meshfl.readings.averaging import EncodedBlock, History, StepAverager
+
+# Tells a node the path of the decoded file.
+DECODED_PATH_VARIABLE = "MESHFL_DECODED_READINGS"
+# A device has one entry for each task that met its rows.
+INDEX_TYPE = np.dtype([("key", "S16"), ("offset", "<i8"), ("length", "<i8")])
+_MAGIC = b"meshfl-decoded"
+_LENGTH_BYTES = 2
+_BLOCKS_DECODER = msgpack.Decoder(list[EncodedBlock])
+
+
+class Header(Struct):
+    source_version: tuple[int, ...]
+    step_seconds: int
+    time_range: tuple[int, int] | None
+    entry_count: int
+
+
+class DecodedFile:
+    def __init__(self, file: BinaryIO, header: Header) -> None:
+        self.header, self._file = header, file
+
+    def read_histories(self, device_ids: Sequence[str]) -> list[History]:
+        index = np.memmap(self._file, INDEX_TYPE, "r", self._file.tell(), self.header.entry_count)
+        keys = np.array(list(map(compute_key, device_ids)), INDEX_TYPE["key"])
+        starts, stops = index["key"].searchsorted(keys), index["key"].searchsorted(keys, "right")
+        entries, histories = np.asarray(index), []
+        for start, stop in zip(starts.tolist(), stops.tolist(), strict=True):
+            averager = StepAverager(self.header.step_seconds)
+            for _, offset, length in entries[start:stop].tolist():
+                content = os.pread(self._file.fileno(), length, offset)
+                averager.add_encoded_blocks(_BLOCKS_DECODER.decode(content))
+            histories.append(averager.build_history())
+        return histories
+
+
+@contextmanager
+def open_decoded_file(path: Path | None, source_path: Path) -> Iterator[DecodedFile | None]:
+    """Yield None unless `path` holds the present content of `source_path`."""
+    with ExitStack() as stack:
+        decoded = None
+        with suppress(OSError, DecodeError):
+            # The path names a file descriptor, whose number can have been reused.
+            if path is not None and path.is_file():
+                file = stack.enter_context(path.open("rb"))
+                if file.read(len(_MAGIC)) == _MAGIC:
+                    content = file.read(int.from_bytes(file.read(_LENGTH_BYTES)))
+                    header = msgpack.decode(content, type=Header)
+                    if header.source_version == read_source_version(source_path):
+                        decoded = DecodedFile(file, header)
+        yield decoded
+
+
+def encode_head(header: Header, index: NDArray[np.void]) -> bytes:
+    content = msgpack.encode(header)
+    ordered = index.take(index["key"].argsort(kind="stable"))
+    return _MAGIC + len(content).to_bytes(_LENGTH_BYTES) + content + ordered.tobytes()
+
+
+def compute_key(device_id: str) -> bytes:
+    return hashlib.blake2b(device_id.encode(), digest_size=INDEX_TYPE["key"].itemsize).digest()
+
+
+def read_source_version(path: Path) -> tuple[int, ...]:
+    status = path.stat()
+    return status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns

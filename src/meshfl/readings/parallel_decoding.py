@@ -1,0 +1,112 @@
+"""Decodes readings.parquet on all cores, into the file that decoded_file.py describes."""
+
+import multiprocessing
+import os
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from msgspec import msgpack
+from numpy.typing import NDArray
+
+from meshfl.errors import InputError
+from meshfl.readings.averaging import StepAverager
+from meshfl.readings.decoded_file import (
+    INDEX_TYPE,
+    Header,
+    compute_key,
+    encode_head,
+    read_source_version,
+)
+from meshfl.readings.files import open_reading_file, split_devices
+from meshfl.readings.fleet import Fleet
+from meshfl.readings.history_cache import MIN_CACHED_READINGS
+from meshfl.readings.tables import TableFile
+from meshfl.readings.time_range import find_time_range
+
+# A task takes about 0.2 s and 40 MB.
+ROWS_PER_TASK = 4_000_000
+# Each task writes at its own multiple of this offset. The holes between them take no memory.
+_TASK_STRIDE_BYTES = 1 << 40
+
+# In a worker process: the table, its columns, the step, and the output's file descriptor.
+_worker_input: tuple[TableFile, list[int], int, int]
+
+
+@contextmanager
+def decode_fleet_file(fleet: Fleet, step_seconds: int) -> Iterator[Path | None]:
+    """Yield a path that this user's processes can read until the exit, or None.
+
+    The file has no name on any disk, so no raw reading outlives a launcher that is killed.
+    """
+    with ExitStack() as stack:
+        decoded_path, source_path = None, fleet.path / "readings.parquet"
+        # Each node reports an invalid file by itself.
+        with suppress(InputError, OSError, BrokenExecutor):
+            if hasattr(os, "memfd_create") and source_path.exists():
+                descriptor = os.memfd_create("meshfl-readings")
+                stack.callback(os.close, descriptor)
+                if _write_file(source_path, len(fleet.device_ids), step_seconds, descriptor):
+                    decoded_path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
+        yield decoded_path
+
+
+def _write_file(source_path: Path, device_count: int, step_seconds: int, descriptor: int) -> bool:
+    version = read_source_version(source_path)
+    table, columns = open_reading_file(source_path)
+    row_count, group_count = table.metadata.num_rows, table.metadata.num_row_groups
+    # A node caches a longer history, and finds it in row groups that hold little else.
+    if not 0 < row_count < MIN_CACHED_READINGS * device_count:
+        return False
+    tasks = np.array_split(np.arange(group_count), min(row_count // ROWS_PER_TASK + 1, group_count))
+    with ProcessPoolExecutor(
+        min(len(tasks), len(os.sched_getaffinity(0))),
+        multiprocessing.get_context("fork"),
+        _initialize_worker,
+        ((table, [*columns, table.require_column("device_id")], step_seconds, descriptor),),
+    ) as executor:
+        results = executor.map(_decode_row_groups, range(1, len(tasks) + 1), tasks)
+        time_range = find_time_range([table])
+        index = np.concatenate(list(results))
+    header = Header(version, step_seconds, time_range, len(index))
+    _write_content(descriptor, encode_head(header, index), 0)
+    return True
+
+
+def _initialize_worker(worker_input: tuple[TableFile, list[int], int, int]) -> None:
+    global _worker_input
+    _worker_input = worker_input
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    """An executor's worker would otherwise wait forever after its parent was killed."""
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)
+
+
+def _decode_row_groups(task_number: int, groups: NDArray[np.int64]) -> NDArray[np.void]:
+    """Write the blocks of each device in `groups`, and return their index entries."""
+    table, columns, step_seconds, descriptor = _worker_input
+    averagers: dict[str, StepAverager] = defaultdict(partial(StepAverager, step_seconds))
+    for chunk in table.read_row_groups(columns, groups.tolist(), columns[2:]):
+        for device_id, timestamps, loads in split_devices(table, chunk):
+            averagers[device_id].add_readings(timestamps, loads)
+    entries, offset = [], task_number * _TASK_STRIDE_BYTES
+    for device_id, averager in averagers.items():
+        content = msgpack.encode(averager.encode_blocks())
+        _write_content(descriptor, content, offset)
+        entries.append((compute_key(device_id), offset, len(content)))
+        offset += len(content)
+    return np.array(entries, INDEX_TYPE)
+
+
+def _write_content(descriptor: int, content: bytes, offset: int) -> None:
+    if os.pwrite(descriptor, content, offset) != len(content):
+        raise OSError(f"cannot write {len(content)} bytes of decoded readings at offset {offset}")
