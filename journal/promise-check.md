@@ -13,7 +13,8 @@ A run passes only if each was exercised.
 |---|---|
 | Read it back | No such request exists, by design |
 | The forecast's origin | Kept, but it proves only a device's newest reading: a later post hides a lost one |
-| Post another load for the same timestamp | Kept. 409 proves that this reading is there. Every acknowledged reading is probed after a final blackout |
+| Post another load for the same timestamp | Used for the runs below: 409 proved that the reading was there. That response also let a client recover the load, and is gone |
+| List the readings on each node's disk after the run | Replaces the probe, and compares the load as well |
 
 The first client posted its own forecasts back, and no device changed cluster in a local run. It now
 posts a new load pattern at Zipf-distributed rates, which causes moves and repartitions under faults.

@@ -42,7 +42,7 @@ class AvailabilityChecker:
         if is_settled:
             self._settled_phases.add(phase)
         if is_settled or phase.kind == "cut":
-            other_status = {"probe": 409, "model": 404}.get(exchange.operation)
+            other_status = 404 if exchange.operation == "model" else None
             self._check("available", exchange.status in (200, other_status), exchange)
         match exchange.operation, exchange.status:
             case "fleet", 200:

@@ -6,6 +6,7 @@ python -m benchmarks.promise_check.check RECORD LOG_DIRECTORY
 import argparse
 import sys
 from collections import Counter
+from itertools import chain
 from pathlib import Path
 
 from benchmarks.promise_check.availability import SETTLING_SECONDS, AvailabilityChecker
@@ -41,12 +42,17 @@ def check_record(exchanges, fault_events, settling_seconds=SETTLING_SECONDS):
     return results
 
 
+def check_files(record_path, log_directory):
+    paths = [record_path, *log_directory.rglob("*.stored")]
+    return check_record(chain.from_iterable(map(read_record, paths)), read_events(log_directory))
+
+
 def main():
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("record_path", type=Path)
-    parser.add_argument("log_directory", type=Path, help="searched recursively for fault logs")
+    parser.add_argument("log_directory", type=Path, help="holds fault logs and stored readings")
     arguments = parser.parse_args()
-    results = check_record(read_record(arguments.record_path), read_events(arguments.log_directory))
+    results = check_files(arguments.record_path, arguments.log_directory)
     sys.exit(results.get_exit_code())
 
 

@@ -5,6 +5,8 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from datetime import datetime
 
+import numpy as np
+
 # A forecast can equal the last reading by chance, but not this many times in a row.
 MAX_ECHO_COUNT = 3
 
@@ -21,8 +23,9 @@ class DurabilityChecker:
         # By (device identifier, disk number).
         self._newest_readings = {}
         self._echo_counts = Counter()
-        # By (device identifier, timestamp), for the readings acknowledged on a final disk.
-        self._probe_statuses = {}
+        # (device identifier, Unix microseconds, load), acknowledged by and found on a final disk.
+        self._acknowledged_readings = set()
+        self._stored_readings = set()
         self.saved_versions = set()
         self._listed_versions = defaultdict(set)
         self._final_versions = defaultdict(set)
@@ -40,10 +43,14 @@ class DurabilityChecker:
             case "post", 200:
                 self._newest_readings[exchange.subject, disk_number] = exchange.request[0]
                 if is_final_disk:
-                    self._probe_statuses[exchange.subject, exchange.request[0]["timestamp"]] = []
-            case "probe", status:
-                key = exchange.subject, exchange.request[0]["timestamp"]
-                self._probe_statuses.get(key, []).append(status)
+                    reading = exchange.request[0]
+                    time_us = round(datetime.fromisoformat(reading["timestamp"]).timestamp() * 1e6)
+                    load_kw = float(np.float32(reading["load_kw"]))
+                    self._acknowledged_readings.add((exchange.subject, time_us, load_kw))
+            case "stored", 200:
+                self._stored_readings.update(
+                    (exchange.subject, *pair) for pair in exchange.response
+                )
             case "forecast", 200:
                 if reading := self._newest_readings.get((exchange.subject, disk_number)):
                     self._check_forecast(exchange, reading)
@@ -55,8 +62,8 @@ class DurabilityChecker:
                 self._fetched_models.add((exchange.node, exchange.subject))
 
     def finish_checks(self):
-        for key, statuses in self._probe_statuses.items():
-            self._check("reading_kept", set(statuses) == {409}, *key, statuses)
+        for reading in self._acknowledged_readings:
+            self._check("reading_kept", reading in self._stored_readings, *reading)
         for node, names in self._listed_versions.items():
             for name in names:
                 self._check("version_kept", name in self._final_versions[node], node, *name)

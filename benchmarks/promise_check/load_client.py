@@ -2,10 +2,7 @@
 
     python -m benchmarks.promise_check.load_client RECORD URL... [--token-file F --ca-file F]
 
-The i-th URL is node-<i>. After SIGTERM, a final sweep asks for everything that was acknowledged.
-
-No request reads a reading back, but a node refuses another load for a timestamp that it holds. A
-probe therefore posts a conflicting load: 409 proves that the reading survived, 2xx that it is lost.
+The i-th URL is node-<i>. After SIGTERM, a final sweep asks for every saved version.
 """
 
 import argparse
@@ -27,7 +24,6 @@ from benchmarks.promise_check.record import Exchange
 
 REQUEST_TIMEOUT_SECONDS = 5
 WRITERS_PER_NODE = 2
-PROBES_PER_WRITER = 5
 READING_INTERVAL = timedelta(minutes=15)
 
 
@@ -95,7 +91,7 @@ class LoadClient:
         """Post each device's next reading, at Zipf-distributed rates. Retry until acknowledged."""
         random = Random(device_ids[0])
         weights = [1 / rank for rank in range(1, len(device_ids) + 1)]
-        acknowledged, pending = [], {}
+        pending = {}
         while not self.should_stop.is_set():
             await asyncio.sleep(random.expovariate(1 / self._post_interval_seconds))
             [device_id] = random.choices(device_ids, weights)
@@ -104,14 +100,7 @@ class LoadClient:
                 continue
             reading = pending.setdefault(device_id, draw_reading(device_id, forecast))
             if await self._send_request(node, "post", "devices/{}/readings", device_id, [reading]):
-                acknowledged.append((device_id, pending.pop(device_id)))
-        queue = iter(acknowledged)
-        await asyncio.gather(*(self._probe_readings(node, queue) for _ in range(PROBES_PER_WRITER)))
-
-    async def _probe_readings(self, node, queue):
-        for device_id, reading in queue:
-            conflicting = [reading | {"load_kw": reading["load_kw"] + 1}]
-            await self._send_request(node, "probe", "devices/{}/readings", device_id, conflicting)
+                del pending[device_id]
 
     async def _fetch_witnessed_models(self, node):
         for model_hash, witnesses in self._witnesses.items():

@@ -15,9 +15,9 @@ from pathlib import Path
 from random import Random
 
 from benchmarks.promise_check.availability import SETTLING_SECONDS
-from benchmarks.promise_check.check import check_record
-from benchmarks.promise_check.fault_log import log_event, prepare_node, read_events
-from benchmarks.promise_check.record import read_record
+from benchmarks.promise_check.check import check_files
+from benchmarks.promise_check.fault_log import log_event, prepare_node
+from benchmarks.promise_check.stored_readings import record_stored_readings
 from meshfl.launcher.fault_commands import BlockPeers, encode_command
 
 NODE_NAMES = [f"node-{index}" for index in range(9)]
@@ -105,7 +105,10 @@ def main():
     ):
         subprocess.run([sys.executable, "-m", "meshfl", *command], check=True)
     run_load(directory, arguments.faults, Random(arguments.seed))
-    results = check_record(read_record(directory / "requests.record"), read_events(directory))
+    for name in NODE_NAMES:
+        config_path = directory / "state" / name / "node.toml"
+        record_stored_readings(directory, config_path, directory / name / "data")
+    results = check_files(directory / "requests.record", directory)
     sys.exit(results.get_exit_code())
 
 

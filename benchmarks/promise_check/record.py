@@ -8,7 +8,7 @@ import msgspec
 
 class Exchange(msgspec.Struct, omit_defaults=True):
     node: str
-    # devices, fleet, versions, all_versions, model, served_model, forecast, post or probe.
+    # devices, fleet, versions, all_versions, model, served_model, forecast, post or stored.
     operation: str
     # The device identifier or model hash in the path.
     subject: str

@@ -9,6 +9,7 @@ from benchmarks.promise_check.results import PROMISES
 
 EVENTS = [FaultEvent(0.5, "healthy"), FaultEvent(100, "cut", ("node-0",))]
 READING = {"timestamp": "2025-02-03T00:00:00+00:00", "load_kw": 5.0}
+READING_US = 1_738_540_800_000_000
 
 
 def build_poll(epoch, state="training", reason=None):
@@ -33,7 +34,7 @@ def build_record():
         for operation, body in poll.items():
             exchanges.append(Exchange("node-0", operation, "a", time, time + 0.1, 200, None, body))
     versions = [poll["versions"][0].copy() for poll in polls.values()]
-    exchanges.append(Exchange("node-0", "probe", "a", 121, 121.1, 409, [READING]))
+    exchanges.append(Exchange("node-0", "stored", "a", 121, 121.1, 200, None, [[READING_US, 5.0]]))
     exchanges.append(Exchange("node-0", "all_versions", "", 122, 122.1, 200, None, versions))
     for time, version in enumerate(versions, 123):
         model_hash = version["model_hash"]
@@ -58,7 +59,7 @@ DEFECTS = {
     "lag": ([20], "devices", {"serving": build_poll(10)["forecast"]["serving"]}),
     "no_echo": ([5, 6, 7], "forecast", {"load_kw": [5.0]}),
     "reading_used": ([5], "forecast", {"origin": "2025-02-02T23:45:00Z"}),
-    "reading_kept": ([121], "probe", 200),
+    "reading_kept": ([121], "stored", [[READING_US, 6.0]]),
     "forecast": ([120], "forecast", 503),
     "available": ([18], "fleet", 0),
     "progress": (range(4, 21), "versions", []),
@@ -88,6 +89,6 @@ def test_defect_is_found(promise):
 )
 def test_only_a_later_disk_replacement_excuses_a_lost_reading(time, disk, is_violation):
     record = build_record()
-    record[121, "probe"].status = 200
+    record[121, "stored"].response = []
     results = check_record(record.values(), sorted([*EVENTS, FaultEvent(time, disk, ("node-0",))]))
     assert ("reading_kept" in results.violations) == is_violation
