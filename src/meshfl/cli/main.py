@@ -28,6 +28,7 @@ COMMAND_NAMES = (
     "verify",
     "audit",
     "device",
+    "backup",
     "recover",
 )
 EXIT_ERROR = 2

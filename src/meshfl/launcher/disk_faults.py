@@ -5,8 +5,8 @@ from pathlib import Path
 
 from meshfl.errors import CorruptStoreError
 from meshfl.faults.actions import StartNode
+from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE
-from meshfl.node.storage.export import copy_database
 from meshfl.node.storage.store import PAGE_BYTES, SqliteStore
 
 CORRUPTED_PAGE_STRIDE = 3

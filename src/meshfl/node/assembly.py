@@ -24,6 +24,7 @@ from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
+from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.data_directory import Stores
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.stream import Transport
@@ -49,6 +50,7 @@ class Node:
         workload_factory: WorkloadFactory | None,
     ) -> None:
         self.config, self.store = config, stores.state
+        self._stores = stores
         self.stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.state_writer = StoreWriter(stores.state, self.request_stop)
         self.readings_writer = StoreWriter(stores.readings, self.request_stop)
@@ -86,6 +88,8 @@ class Node:
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             self.credentials.reload_certificate()
+            for store in self._stores:
+                store.are_checkpoints_paused = is_being_copied(store.path)
             await self.store_changes()
 
     async def follow_reading_files(self, forecasting: Forecasting) -> None:

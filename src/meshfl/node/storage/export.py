@@ -1,10 +1,9 @@
 """Reads saved versions from a data directory without a node, and without modifying it."""
 
 import logging
-import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -12,12 +11,11 @@ from meshfl.client.schema import SavedVersion
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.archive import StoredVersion, list_versions, read_model
 from meshfl.host.store import Store
+from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE
 from meshfl.node.storage.salvage import salvage_rows
 from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.records import Version, compute_hash
-
-MAX_COPY_ATTEMPTS = 20
 
 logger = logging.getLogger(__name__)
 
@@ -81,17 +79,3 @@ def open_snapshot(data_directory: Path, file_name: str = STATE_FILE) -> Iterator
             store = stack.enter_context(SqliteStore(copy_directory / "salvaged.sqlite"))
             store.write_batch(rows)
         yield store
-
-
-def copy_database(database_path: Path, copy_directory: Path) -> None:
-    """Copy the database and its log; repeat if a running node checkpoints meanwhile."""
-    log_name = f"{database_path.name}-wal"
-    for _ in range(MAX_COPY_ATTEMPTS):
-        modification_time_ns = database_path.stat().st_mtime_ns
-        shutil.copyfile(database_path, copy_directory / database_path.name)
-        (copy_directory / log_name).unlink(missing_ok=True)
-        with suppress(FileNotFoundError):
-            shutil.copyfile(database_path.with_name(log_name), copy_directory / log_name)
-        if database_path.stat().st_mtime_ns == modification_time_ns:
-            return
-    raise StorageError(f"{database_path} changes too often to be copied; stop its node first")

@@ -32,6 +32,8 @@ KEY_SUFFIX_BOUND = b"\xff" * 1025
 # SQLite allows 32,766 parameters in a statement.
 MAX_STATEMENT_ROWS = 10_000
 PAGE_BYTES = 4096
+# SQLite's default for wal_autocheckpoint.
+DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
 # Result codes that are no evidence against the file's content.
 ENVIRONMENT_ERROR_CODES = {
     sqlite3.SQLITE_BUSY,
@@ -62,6 +64,9 @@ class SqliteStore:
         self.path = path
         self._connections: list[sqlite3.Connection] = []
         self._has_schema = False
+        # While this is true, writes only append to the log, so that the files can be copied.
+        self.are_checkpoints_paused = False
+        self._checkpoint_page_count = self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
         self._deferred_rows: dict[bytes, bytes | None] = {}
         # After a crash, the log can hold a commit that is readable but was never synced.
         with suppress(FileNotFoundError):
@@ -108,6 +113,10 @@ class SqliteStore:
         batch = {**self._deferred_rows, **batch}
         rows = ((key, _compute_checksum(key, value or b""), value) for key, value in batch.items())
         with self._translate_errors(), self._writer:
+            page_count = 0 if self.are_checkpoints_paused else self._checkpoint_page_count
+            if page_count != self._applied_page_count:
+                self._writer.execute(f"PRAGMA wal_autocheckpoint={page_count}").fetchall()
+                self._applied_page_count = page_count
             if len(batch) > MAX_STATEMENT_ROWS:
                 self._writer.execute("BEGIN")
             while chunk := list(islice(rows, MAX_STATEMENT_ROWS)):
@@ -125,8 +134,8 @@ class SqliteStore:
 
     def limit_log_size(self, size_bytes: int) -> None:
         """Checkpoint and truncate the write-ahead log at this size, instead of at 4 MB."""
+        self._checkpoint_page_count = size_bytes // PAGE_BYTES
         with self._translate_errors():
-            self._writer.execute(f"PRAGMA wal_autocheckpoint={size_bytes // PAGE_BYTES}").fetchall()
             self._writer.execute(f"PRAGMA journal_size_limit={size_bytes}").fetchall()
 
     def reclaim_space(self) -> None:

@@ -1,0 +1,92 @@
+"""Consistent copies of stores that a running node keeps locked against other SQLite clients.
+
+A checkpoint changes only pages that are in the write-ahead log. A copy of the database followed by
+one of the log is therefore consistent, unless the log was restarted meanwhile, which changes its
+header. A busy node restarts its log more often than a large store can be copied, so a backup locks
+the log, and the node pauses its checkpoints when it next sees that lock.
+"""
+
+import fcntl
+import shutil
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from meshfl.errors import InputError, StorageError
+from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
+from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
+from meshfl.node.storage.store import SqliteStore
+
+LOG_HEADER_BYTES = 32
+# Attempts end when both limits are passed. A node looks for the lock every 2 s.
+MIN_COPY_ATTEMPT_COUNT = 5
+COPY_TIMEOUT_SECONDS = 30.0
+
+
+def back_up_directory(node_name: str, data_directory: Path, output_directory: Path) -> int:
+    """Write a verified data directory, completely or not at all. Return its size in bytes."""
+    if not (data_directory / STATE_FILE).is_file():
+        raise InputError(f"{data_directory} has no {STATE_FILE}; pass the node's --data-dir")
+    if output_directory.exists() and (
+        output_directory.is_file() or any(output_directory.iterdir())
+    ):
+        raise InputError(f"--output {output_directory} is not an empty directory; choose another")
+    output_directory.mkdir(PRIVATE_DIRECTORY_MODE, parents=True, exist_ok=True)
+    output_directory.chmod(PRIVATE_DIRECTORY_MODE)
+    names = [name for name in (READINGS_FILE, STATE_FILE) if (data_directory / name).exists()]
+    with tempfile.TemporaryDirectory(prefix="incomplete-", dir=output_directory) as staging_path:
+        staging_directory = Path(staging_path)
+        for name in names:
+            copy_database(data_directory / name, staging_directory)
+            with SqliteStore(staging_directory / name) as store:
+                store.verify_content()
+                if (owner := read_identity(store)) and owner.node != node_name:
+                    raise InputError(f"{data_directory} belongs to {owner.node}, not {node_name}")
+        sync_trees([staging_directory])
+        # STATE_FILE is moved last, and marks the backup as complete.
+        for path in sorted(staging_directory.iterdir(), key=lambda path: path.name == STATE_FILE):
+            path.rename(output_directory / path.name)
+    sync_directory(output_directory)
+    sync_directory(output_directory.absolute().parent)
+    return sum((output_directory / name).stat().st_size for name in names)
+
+
+def copy_database(database_path: Path, copy_directory: Path) -> None:
+    """Copy a database and its log, with every write that was acknowledged before the call."""
+    log_path = _get_log_path(database_path)
+    deadline, attempt_count = time.monotonic() + COPY_TIMEOUT_SECONDS, 0
+    with ExitStack() as stack:
+        with suppress(FileNotFoundError):
+            fcntl.flock(stack.enter_context(log_path.open("rb")), fcntl.LOCK_SH)
+        while attempt_count < MIN_COPY_ATTEMPT_COUNT or time.monotonic() < deadline:
+            attempt_count += 1
+            revision = _read_revision(database_path)
+            shutil.copyfile(database_path, copy_directory / database_path.name)
+            (copy_directory / log_path.name).unlink(missing_ok=True)
+            with suppress(FileNotFoundError):
+                shutil.copyfile(log_path, copy_directory / log_path.name)
+            if _read_revision(database_path) == revision:
+                return
+    raise StorageError(f"{database_path} changes too often to be copied; stop its node first")
+
+
+def is_being_copied(database_path: Path) -> bool:
+    with suppress(OSError), _get_log_path(database_path).open("rb") as log:
+        try:
+            fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def _get_log_path(database_path: Path) -> Path:
+    return database_path.with_name(f"{database_path.name}-wal")
+
+
+def _read_revision(database_path: Path) -> bytes | int:
+    """Return the log's header, or the database's modification time if there is none."""
+    with suppress(FileNotFoundError), _get_log_path(database_path).open("rb") as log:
+        if header := log.read(LOG_HEADER_BYTES):
+            return header
+    return database_path.stat().st_mtime_ns

@@ -1,0 +1,69 @@
+import shutil
+from datetime import timedelta
+
+import pytest
+
+from meshfl.errors import CorruptStoreError, InputError
+from meshfl.node.storage.backup import copy_database, is_being_copied
+from meshfl.node.storage.store import SqliteStore
+from tests.support.commands import run_command
+from tests.support.running_fleet import post_next_reading
+
+
+def test_backup_of_a_running_node_restores_its_readings_and_versions(create_fleet, tmp_path):
+    fleet = create_fleet(15, 3)
+    fleet.start_all()
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    timestamp = post_next_reading(client, device_id)
+    versions = client.list_versions()
+    command = ["backup", fleet.get_entry(0).config, "--output", tmp_path / "backup"]
+    assert run_command(*command).exit_code == 0
+    assert (tmp_path / "backup").stat().st_mode & 0o077 == 0
+    with pytest.raises(InputError, match="not an empty directory"):
+        run_command(*command)
+    assert post_next_reading(client, device_id) == timestamp + timedelta(minutes=15)
+    fleet.wait_for_new_version(0)
+
+    fleet.stop_node(0)
+    shutil.rmtree(fleet.get_directory(0) / "data")
+    shutil.copytree(tmp_path / "backup", fleet.get_directory(0) / "data")
+    fleet.start_node(0)
+    fleet.wait_for_new_version(0, 1, 2)
+    assert client.get_forecast(device_id).origin == timestamp
+    assert versions
+    assert all(client.get_model(version.model_hash) for version in versions)
+    fleet.check_histories()
+
+
+def test_wrong_or_corrupt_directory_leaves_no_backup(create_fleet, tmp_path):
+    fleet = create_fleet(6, 2)
+    command = ["backup", fleet.get_entry(0).config, "--output", tmp_path]
+    with pytest.raises(InputError, match="belongs to node-1"):
+        run_command(*command, "--data-dir", fleet.get_directory(1) / "data")
+    path = fleet.get_directory(0) / "data/state.sqlite"
+    path.write_bytes(path.read_bytes().replace(b"node-0", b"node-9"))
+    with pytest.raises(CorruptStoreError):
+        run_command(*command)
+    assert not any(tmp_path.iterdir())
+
+
+def test_copy_is_consistent_while_the_log_is_restarted(tmp_path, monkeypatch):
+    copy_file, written_keys = shutil.copyfile, []
+
+    def copy_then_write(source, target):
+        copy_file(source, target)
+        # The node notices the copy only after two attempts.
+        store.are_checkpoints_paused = len(written_keys) >= 40 and is_being_copied(store.path)
+        for _ in range(10):
+            written_keys.append(b"%04d" % len(written_keys))
+            store.write_batch({written_keys[-1]: bytes(5000)})
+
+    (tmp_path / "copy").mkdir()
+    monkeypatch.setattr(shutil, "copyfile", copy_then_write)
+    with SqliteStore(tmp_path / "store", sync_writes=False) as store:
+        store.limit_log_size(16 << 10)
+        copy_database(store.path, tmp_path / "copy")
+        assert not is_being_copied(store.path)
+    with SqliteStore(tmp_path / "copy/store") as copy:
+        copy.verify_content()
+        assert [key for key, _ in copy.scan_prefix(b"")] == written_keys[:-10]
