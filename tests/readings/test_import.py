@@ -1,41 +1,19 @@
-from datetime import datetime
+from functools import partial
 
-import pyarrow.parquet as parquet
 import pytest
 from numpy.testing import assert_array_equal
 
 from meshfl.errors import InputError
 from meshfl.readings.fleet import open_fleet
 from meshfl.synthetic.generator import generate_fleet
-from tests.support.commands import run_command
+from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, run_import
 
 HEADER = "device_id,timestamp,load_kw\n"
-UTC = "--time-zone UTC"
-ZURICH = "--time-zone Europe/Zurich"
-
-
-def run_import(*arguments):
-    return run_command("import", *arguments).output
-
-
-def build_rows(device_id, start, interval_minutes, loads):
-    first = datetime.fromisoformat(start).timestamp()
-    return [
-        (device_id, first + 60 * interval_minutes * index, pytest.approx(load))
-        for index, load in enumerate(loads)
-        if load is not None
-    ]
 
 
 @pytest.fixture
 def import_text(tmp_path):
-    def import_rows(text, flags=""):
-        (tmp_path / "export.csv").write_text(text, "utf-8")
-        run_import(tmp_path / "export.csv", "--output", tmp_path / "fleet", *flags.split())
-        rows = parquet.read_table(tmp_path / "fleet/readings.parquet").to_pylist()
-        return [(row["device_id"], row["timestamp"].timestamp(), row["load_kw"]) for row in rows]
-
-    return import_rows
+    return partial(import_csv, tmp_path)
 
 
 def test_untidy_long_table_of_energy(import_text):
@@ -163,7 +141,7 @@ def test_duplicate_policies(import_text, policy, expected):
         ("", "no header"),
         ("meter,date,8:00,0:00,16:00\na,2024-01-01,1,2,3\n", "--interval-label"),
         ("meter,time,kwh\na,2024-01-01T00:00Z,1\n", "--interval-minutes"),
-        ("meter,time,import_kw,export_kw\na,2024-01-01T00:00Z,1,2\n", "--value-column"),
+        ("meter,time,inside_kw,outside_kw\na,2024-01-01T00:00Z,1,2\n", "--value-column"),
         ("meter,time,value,unit\na,2024-01-01T00:00Z,1,kvar\n", "--unit"),
     ],
 )

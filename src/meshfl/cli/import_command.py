@@ -11,33 +11,65 @@ from meshfl.readings.importing.options import (
     DuplicatePolicy,
     ImportOptions,
     IntervalLabel,
+    MissingChannelPolicy,
     Unit,
 )
 
 
 def run_import(
-    files: Annotated[list[Path], Argument(help="CSV, Parquet or NEM12 meter exports.")],
+    files: Annotated[
+        list[Path], Argument(help="CSV, xlsx, Parquet or NEM12 files, or zip archives.")
+    ],
     output: Annotated[Path, Option("--output", "-o", help="Fleet directory to write.")],
     device_column: Annotated[str | None, Option(help="Column that names the meter.")] = None,
     timestamp_column: Annotated[str | None, Option(help="Column of timestamps or dates.")] = None,
     time_column: Annotated[str | None, Option(help="Column of times of day, beside dates.")] = None,
-    value_column: Annotated[str | None, Option(help="Column of readings in a long table.")] = None,
+    value_column: Annotated[
+        list[str] | None, Option(help="Column of readings. Repeat it to add columns.")
+    ] = None,
+    subtract_column: Annotated[
+        list[str] | None, Option(help="Column of export or generation to subtract. Repeatable.")
+    ] = None,
+    meter_columns: Annotated[
+        bool, Option("--meter-columns", help="Each numeric column is a meter.")
+    ] = False,
     channel_column: Annotated[
-        str | None, Option(help="Column of channels to sum per meter.")
+        str | None, Option(help="Column of channels to net per meter.")
+    ] = None,
+    add_channel: Annotated[
+        list[str] | None, Option(help="Channel that measures consumption. Repeatable.")
     ] = None,
     subtract_channel: Annotated[
-        list[str] | None, Option(help="Channel that measures generation. Repeatable.")
+        list[str] | None, Option(help="Channel that measures export or generation. Repeatable.")
+    ] = None,
+    ignore_channel: Annotated[list[str] | None, Option(help="Channel to skip. Repeatable.")] = None,
+    missing_channel: Annotated[
+        MissingChannelPolicy | None, Option(help="What a channel without a value counts as.")
     ] = None,
     ignore_column: Annotated[list[str] | None, Option(help="Column to skip. Repeatable.")] = None,
     unit: Annotated[
         Unit | None, Option(case_sensitive=False, help="Mean power, or energy per interval.")
     ] = None,
-    time_zone: Annotated[
-        str | None,
+    register_totals: Annotated[
+        bool | None,
         Option(
-            "--time-zone", "--timezone", help="IANA zone of the fleet and of times without offset."
+            "--register-totals/--interval-values",
+            help="Whether values are a meter's running totals of energy.",
         ),
     ] = None,
+    time_zone: Annotated[
+        str | None, Option("--time-zone", "--timezone", help="IANA zone of the fleet.")
+    ] = None,
+    clock_zone: Annotated[
+        str | None, Option(help="IANA zone of times without offset, if not the fleet's.")
+    ] = None,
+    encoding: Annotated[
+        str | None, Option(help="Encoding of text files, if not UTF-8: windows-1252, utf-16, ...")
+    ] = None,
+    sheet: Annotated[list[str] | None, Option(help="Workbook sheet to read. Repeatable.")] = None,
+    meter_sheets: Annotated[
+        bool, Option("--meter-sheets", help="Each sheet is a meter, named after the sheet.")
+    ] = False,
     day_first: Annotated[
         bool | None, Option("--day-first/--month-first", help="How to read 01/02/2025.")
     ] = None,
@@ -64,12 +96,22 @@ def run_import(
         device_column=device_column,
         timestamp_column=timestamp_column,
         time_column=time_column,
-        value_column=value_column,
+        value_columns=tuple(value_column or ()),
+        subtract_columns=tuple(subtract_column or ()),
+        has_meter_columns=meter_columns,
         channel_column=channel_column,
         subtract_channels=tuple(subtract_channel or ()),
+        add_channels=tuple(add_channel or ()),
+        ignore_channels=tuple(ignore_channel or ()),
+        missing_channel=missing_channel,
         ignore_columns=tuple(ignore_column or ()),
         unit=unit,
+        has_register_totals=register_totals,
         time_zone=time_zone,
+        clock_zone=clock_zone,
+        encoding=encoding,
+        sheets=tuple(sheet or ()),
+        has_meter_sheets=meter_sheets,
         day_first=day_first,
         decimal_mark=decimal,
         interval_label=interval_label,

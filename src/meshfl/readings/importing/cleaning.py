@@ -1,83 +1,110 @@
 """Turns raw series into one sorted series of net load in kW per meter."""
 
-import re
 from collections import defaultdict
-from functools import reduce
 from statistics import median_low
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.importing.local_time import Localized, Localizer
-from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel
-from meshfl.readings.importing.records import RawReadings, RawSeries, SeriesKey
-from meshfl.readings.importing.units import ENERGY_UNITS, KILO_FACTORS
+from meshfl.readings.importing.channels import net_channels
+from meshfl.readings.importing.intervals import IntervalLocator, apply_interval_changes
+from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel, Unit
+from meshfl.readings.importing.records import (
+    EMPTY_VALUES,
+    Channel,
+    Meter,
+    RawReadings,
+    RawSeries,
+    SeriesKey,
+)
+from meshfl.readings.importing.registers import convert_totals, resembles_register
+from meshfl.readings.importing.units import ENERGY_UNITS, KILO_FACTORS, MissingUnit
+from meshfl.readings.outliers import describe_outliers, find_outliers
 from meshfl.readings.series import MAX_LOAD_KW, measure_interval
 from meshfl.readings.time_zones import format_timestamp
-
-_GENERATION_CHANNEL = re.compile(r"gg|b\d|export|generation|solar|pv", re.IGNORECASE)
-# This many equal distances in a row are a change of the meter's interval, and not gaps.
-_MIN_INTERVAL_RUN = 12
-
-
-class Meter(NamedTuple):
-    timestamps: NDArray[np.int64]
-    loads: NDArray[np.float64]
 
 
 class Cleaner:
     def __init__(self, readings: RawReadings, options: ImportOptions) -> None:
         self._readings = readings
         self._options = options
-        self._localizer = Localizer(options.time_zone or "UTC")
+        self._locator = IntervalLocator(options, readings)
+        self._outlying_timestamps: list[NDArray[np.int64]] = []
 
     def build_meters(self) -> dict[str, Meter]:
         """Return the meters in the order of their identifiers."""
-        pending = dict(self._readings.take_series())
+        pending = self._select_series(dict(self._readings.take_series()))
         given_interval = (self._options.interval_minutes or 0) * 60
         intervals = {
             key: given_interval or key.interval_seconds or measure_interval(series.seconds)
             for key, series in pending.items()
         }
         usual_interval = median_low(list(filter(None, intervals.values())) or [0])
-        parts: dict[str, dict[str, list[Meter]]] = defaultdict(lambda: defaultdict(list))
+        parts: dict[str, dict[Channel, list[Meter]]] = defaultdict(lambda: defaultdict(list))
         for key, interval in intervals.items():
             part = self._convert_series(key, pending.pop(key), interval or usual_interval)
             parts[key.device_id][key.channel].append(part)
-        channels = {key.channel for key in intervals}
-        if unknown := set(self._options.subtract_channels) - channels:
-            raise InputError(
-                f"--subtract-channel {min(unknown)!r} is not among the channels "
-                f"{sorted(channels)[:12]}; check it and --channel-column"
-            )
-        return {name: self._combine_channels(name, parts.pop(name)) for name in sorted(parts)}
+        self._locator.check_clock()
+        meters = {name: self._build_meter(name, parts.pop(name)) for name in sorted(parts)}
+        if self._outlying_timestamps:
+            outliers = describe_outliers(np.concatenate(self._outlying_timestamps))
+            self._readings.findings.append(f"{outliers}, set aside")
+        return meters
+
+    def _select_series(self, series: dict[SeriesKey, RawSeries]) -> dict[SeriesKey, RawSeries]:
+        """Drop the ignored channels, and the series that are not active power or energy."""
+        options, names = self._options, {key.channel.name for key in series}
+        for flag, given in (
+            ("--subtract-channel", options.subtract_channels),
+            ("--add-channel", options.add_channels),
+            ("--ignore-channel", options.ignore_channels),
+        ):
+            if unknown := set(given) - names:
+                raise InputError(
+                    f"{flag} {min(unknown)!r} is not among the channels "
+                    f"{sorted(names)[:12]}; check it and --channel-column"
+                )
+        keys = [key for key in series if key.channel.name not in options.ignore_channels]
+        others = {key for key in keys if key.unit == MissingUnit.OTHER_QUANTITY}
+        if len(others) < len(keys):
+            count = sum(len(series[key].values) for key in others)
+            self._readings.counts["values skipped because they are not active load"] += count
+            keys = [key for key in keys if key not in others]
+        return {key: series[key] for key in keys}
 
     def _convert_series(self, key: SeriesKey, series: RawSeries, interval: int) -> Meter:
-        if series.clocks.any() and self._options.time_zone is None:
+        """Return kW by interval start, or with --register-totals kWh by the instant of reading."""
+        options = self._options
+        unit = self._choose_unit(key, interval)
+        loads = series.values * KILO_FACTORS[unit]
+        may_be_register = unit in ENERGY_UNITS or not (options.unit or isinstance(key.unit, Unit))
+        if (
+            options.has_register_totals is None
+            and may_be_register
+            and resembles_register(series.seconds, loads, key.is_named_register)
+        ):
             raise InputError(
-                f"{key.path}: the timestamps have no offset; pass --time-zone with the zone of "
-                "their clock, such as --time-zone Europe/Lisbon or --time-zone UTC"
+                f"{key.source}: the values of meter {key.device_id!r} accumulate like register "
+                "totals; pass --register-totals, or --interval-values if each is one interval's"
             )
-        loads = series.values * KILO_FACTORS[key.unit]
-        is_energy, is_end = key.unit in ENERGY_UNITS, key.label == IntervalLabel.END
+        is_energy = unit in ENERGY_UNITS and not options.has_register_totals
+        is_end = key.label == IntervalLabel.END and not options.has_register_totals
         intervals = np.full(len(loads), interval)
         if is_energy or is_end:
             if not interval:
                 raise InputError(
-                    f"{key.path}: too few rows show the interval; pass --interval-minutes"
+                    f"{key.source}: too few rows show the interval; pass --interval-minutes"
                 )
-            if not (self._options.interval_minutes or key.interval_seconds):
-                _apply_interval_changes(intervals, series.seconds, is_end)
+            if not (options.interval_minutes or key.interval_seconds):
+                apply_interval_changes(intervals, series.seconds, is_end)
         if is_energy:
-            self._check_not_cumulative(key, series)
             loads *= 3600 / intervals
-            self._readings.add_note(f"Converted {key.unit} per {interval / 60:g} minutes to kW.")
-        localized = self._localize_starts(series, intervals if is_end else None)
+            self._readings.add_note(f"Converted {unit} per {interval / 60:g} minutes to kW.")
+        localized = self._locator.locate_starts(key, series, intervals if is_end else None)
         is_valid = np.abs(loads) <= MAX_LOAD_KW
         for description, is_counted in (
-            ("empty or infinite values, left as gaps", ~is_valid),
+            (EMPTY_VALUES, ~is_valid),
             ("values dropped from the hour that the clock skips", is_valid & localized.is_skipped),
             (
                 "values in the hour that the clock repeats, taken in file order",
@@ -85,56 +112,45 @@ class Cleaner:
             ),
         ):
             self._readings.counts[description] += int(is_counted.sum())
-        is_kept = is_valid & ~localized.is_skipped & (localized.timestamps >= 0)
+        is_kept = is_valid & ~localized.is_skipped
         return Meter(localized.timestamps[is_kept], loads[is_kept])
 
-    def _check_not_cumulative(self, key: SeriesKey, series: RawSeries) -> None:
-        changes = np.diff(series.values[np.isfinite(series.values)])
-        if len(changes) >= 96 and (changes >= 0).all() and (changes > 0).mean() > 0.5:
-            self._readings.add_note(
-                f"Some meters in {key.path.name} only ever increase. If these are register "
-                "totals, convert them to energy per interval first."
-            )
+    def _choose_unit(self, key: SeriesKey, interval: int) -> Unit:
+        given, stated = self._options.unit, key.unit if isinstance(key.unit, Unit) else None
+        if stated and given and stated != given:
+            self._readings.add_note(f"A file says {stated}, but --unit {given} was applied.")
+        unit = given or stated
+        if self._options.has_register_totals and unit not in ENERGY_UNITS:
+            problem = "--register-totals needs a unit of energy"
+        elif unit:
+            return unit
+        elif key.unit == MissingUnit.OTHER_QUANTITY:
+            problem = "the values are not active power or energy; check --value-column"
+        # kWh per hour equal kW.
+        elif key.unit == MissingUnit.UNSTATED_ENERGY and interval != 3600:
+            problem = "the header names energy, but no unit"
+        else:
+            self._readings.add_note("No unit is named, so kW was assumed; pass --unit otherwise.")
+            return Unit.KW
+        raise InputError(f"{key.source}: {problem}; pass --unit with one of {', '.join(Unit)}")
 
-    def _localize_starts(self, series: RawSeries, intervals: NDArray[np.int64] | None) -> Localized:
-        """Return interval starts, given `intervals` if `series` is labeled by interval ends."""
-        labels = self._localizer.localize_series(series)
-        if intervals is None:
-            return labels
-        # An interval that ends at a clock change may be labeled by the old clock or the new one.
-        candidates = (
-            self._localizer.localize_series(series._replace(seconds=series.seconds - intervals)),
-            labels._replace(timestamps=labels.timestamps - intervals),
-        )
-        return max(candidates, key=_count_distinct_instants)
+    def _build_meter(self, device_id: str, channels: dict[Channel, list[Meter]]) -> Meter:
+        meters = {}
+        for channel, parts in channels.items():
+            timestamps, loads = (np.concatenate(arrays) for arrays in zip(*parts, strict=True))
+            is_outlier = find_outliers(timestamps) | (timestamps < 0)
+            if is_outlier.any():
+                self._outlying_timestamps.append(timestamps[is_outlier])
+            meter = Meter(timestamps[~is_outlier], loads[~is_outlier])
+            meters[channel] = self._merge_duplicates(device_id, meter)
+            if self._options.has_register_totals:
+                self._readings.add_note("Converted the increases of register totals to kW.")
+                meters[channel] = convert_totals(meters[channel], self._readings)
+        return net_channels(device_id, meters, self._options, self._readings)
 
-    def _combine_channels(self, device_id: str, channels: dict[str, list[Meter]]) -> Meter:
-        """Return the signed sum. A gap within a channel's own time range is a gap in the sum."""
-        meters = {name: self._merge_duplicates(device_id, part) for name, part in channels.items()}
-        if list(meters) == [""]:
-            return meters[""]
-        timestamps = reduce(np.union1d, (meter.timestamps for meter in meters.values()))
-        total = np.zeros(len(timestamps))
-        for name, meter in meters.items():
-            is_subtracted = name in self._options.subtract_channels or (
-                not self._options.subtract_channels and _GENERATION_CHANNEL.fullmatch(name)
-            )
-            verb = "subtracted from" if is_subtracted else "added to"
-            self._readings.add_note(f"Channel {name!r} is {verb} net load (--subtract-channel).")
-            rows = np.searchsorted(timestamps, meter.timestamps)
-            if len(rows):
-                loads = np.zeros(len(timestamps))
-                loads[rows[0] : rows[-1]] = np.nan
-                loads[rows] = -meter.loads if is_subtracted else meter.loads
-                total += loads
-        is_gap = np.isnan(total)
-        self._readings.counts["intervals that lack a channel, left as gaps"] += int(is_gap.sum())
-        return Meter(timestamps[~is_gap], total[~is_gap])
-
-    def _merge_duplicates(self, device_id: str, parts: list[Meter]) -> Meter:
-        timestamps, loads = (np.concatenate(arrays) for arrays in zip(*parts, strict=True))
-        order = np.argsort(timestamps, kind="stable")
-        timestamps, loads = timestamps[order], loads[order]
+    def _merge_duplicates(self, device_id: str, meter: Meter) -> Meter:
+        order = np.argsort(meter.timestamps, kind="stable")
+        timestamps, loads = meter.timestamps[order], meter.loads[order]
         is_first = np.diff(timestamps, prepend=-1) != 0
         if is_first.all():
             return Meter(timestamps, loads)
@@ -146,7 +162,7 @@ class Cleaner:
                 f"meter {device_id!r} has both {loads[row]:g} kW and {loads[row + 1]:g} kW at "
                 f"{format_timestamp(timestamps[row])}; pass --duplicates first, last or mean. "
                 "If the rows are different meters or channels, pass --device-column or "
-                "--channel-column; if the clock went back then, check --time-zone"
+                "--channel-column; if the clock went back then, check --clock-zone"
             )
         counts["exact duplicates dropped"] += int((~is_first).sum()) - len(conflicts)
         counts[f"conflicting duplicates resolved by --duplicates {policy}"] += len(conflicts)
@@ -156,22 +172,3 @@ class Cleaner:
             return Meter(timestamps[starts], np.add.reduceat(loads, starts) / lengths)
         rows = starts + lengths - 1 if policy == DuplicatePolicy.LAST else starts
         return Meter(timestamps[rows], loads[rows])
-
-
-def _count_distinct_instants(localized: Localized) -> int:
-    timestamps = np.sort(localized.timestamps[~localized.is_skipped])
-    return int(np.count_nonzero(np.diff(timestamps, prepend=-1)))
-
-
-def _apply_interval_changes(
-    intervals: NDArray[np.int64], seconds: NDArray[np.int64], is_end: bool
-) -> None:
-    """Set `intervals` in place from the nearest long run of equal distances, if runs differ."""
-    ordered = np.sort(seconds)
-    ordered = ordered[np.diff(ordered, prepend=-1) != 0]
-    distances = np.diff(ordered)
-    starts = np.flatnonzero(np.diff(distances, prepend=0))
-    starts = starts[np.diff(starts, append=len(distances)) >= _MIN_INTERVAL_RUN]
-    if len(set(distances[starts].tolist())) > 1:
-        runs = np.searchsorted(ordered[starts], seconds, "left" if is_end else "right") - 1
-        intervals[:] = distances[starts][np.maximum(runs, 0)]

@@ -10,13 +10,14 @@ from meshfl.errors import InputError
 from meshfl.readings.files import write_fleet_file
 from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
 from meshfl.readings.importing.cleaning import Cleaner
-from meshfl.readings.importing.nem12 import is_nem12, read_nem12
+from meshfl.readings.importing.containers import unpack_exports
+from meshfl.readings.importing.nem12 import Nem12Reader, find_nem12_delimiter
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.quality import ImportSummary, summarize_import
 from meshfl.readings.importing.records import RawReadings
 from meshfl.readings.importing.table_reader import TableReader
 from meshfl.readings.sources import write_metadata
-from meshfl.readings.tables import write_csv
+from meshfl.readings.tables import MissingHeaderError, write_csv
 from meshfl.readings.time_zones import infer_zone
 from meshfl.readings.topology import (
     find_summary_label,
@@ -47,27 +48,55 @@ def import_fleet(
     with create_fleet_directory(output, options.overwrite) as directory:
         for number, path in enumerate(files, 1):
             report_progress(f"Reading file {number} of {len(files)}")
-            if is_nem12(path):
-                read_nem12(path, readings)
-            else:
-                TableReader(path, options, readings).read_rows()
+            _read_file(path, options, readings)
         report_progress("Converting times and units")
         meters = cleaner.build_meters()
         if not any(len(meter.loads) for meter in meters.values()):
-            raise InputError(f"no readings in {', '.join(map(str, files[:3]))}")
+            problem = f"no readings in {', '.join(map(str, files[:3]))}"
+            raise InputError("; ".join([problem, *readings.findings]))
         if label := find_summary_label(meters):
             readings.add_note(
                 f"{label!r} was imported as a meter. If it summarizes the others, delete its "
                 "rows, or pass --ignore-column for its column."
             )
         report_progress("Writing the fleet")
-        time_zone = options.time_zone or _choose_zone(readings)
+        time_zone = options.time_zone or _choose_zone(readings, options.clock_zone)
         _write_mesh(directory, list(meters), options, readings)
         summary = summarize_import(meters, readings, time_zone)
         rows = ((device_id, *meter) for device_id, meter in meters.items())
         write_fleet_file(directory / "readings.parquet", rows, time_zone, "float64")
         write_metadata(directory, summary.step_seconds, time_zone)
     return summary
+
+
+def _read_file(path: Path, options: ImportOptions, readings: RawReadings) -> None:
+    """Read every table in `path`. Among several sheets, those without a header are skipped."""
+    table_count, unnamed_sheet_count = 0, 0
+    empty_error = InputError(f"{path} holds no table")
+    for export in unpack_exports(path, options):
+        if delimiter := find_nem12_delimiter(export):
+            Nem12Reader(export, bool(options.clock_zone), readings).read_records(delimiter)
+            table_count += 1
+            continue
+        try:
+            reader = TableReader(export, options, readings)
+        except MissingHeaderError as error:
+            if export.sheet_count < 2 or options.sheets:
+                raise
+            readings.add_note(f"Skipped {export.display_name}, which has no timestamp column.")
+            empty_error = error
+            continue
+        unnamed_sheet_count += bool(export.sheet_count) and not reader.has_meter_identifiers
+        is_explained = options.sheets or options.has_meter_sheets or export.sheet_count < 2
+        if unnamed_sheet_count > 1 and not is_explained:
+            raise InputError(
+                f"{path}: several sheets name no meter; pass --meter-sheets if each is a meter, "
+                "or --sheet for each sheet of one meter"
+            )
+        reader.read_rows()
+        table_count += 1
+    if not table_count:
+        raise empty_error
 
 
 def _check_inputs(paths: list[Path | None], output_directory: Path) -> None:
@@ -79,8 +108,8 @@ def _check_inputs(paths: list[Path | None], output_directory: Path) -> None:
             raise InputError(f"the import would replace its input {path}; choose another --output")
 
 
-def _choose_zone(readings: RawReadings) -> str:
-    zones = readings.declared_zones
+def _choose_zone(readings: RawReadings, clock_zone: str | None) -> str:
+    zones = {clock_zone} if clock_zone else readings.declared_zones
     time_zone = min(zones) if len(zones) == 1 else infer_zone(readings.offset_samples)
     readings.add_note(
         f"Calendar features use {time_zone}, taken from the timestamps; "

@@ -37,6 +37,11 @@ class Localizer:
         timestamps = series.seconds - np.where(is_second, after, before)
         return Localized(timestamps, before < after, before > after)
 
+    def localize_midnights(self, day: int) -> NDArray[np.int64]:
+        """Return the Unix seconds at which the local `day` since 1970 starts and ends."""
+        midnights = np.array([day, day + 1]) * DAY_SECONDS
+        return np.asarray(midnights - self._look_up_offsets(midnights)[:, 0])
+
     def _find_offsets(self, seconds: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the offsets by [reading, fold]. Only days with a change are searched by time."""
         days, indexes = np.unique(seconds // DAY_SECONDS, return_inverse=True)

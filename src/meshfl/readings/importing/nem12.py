@@ -1,61 +1,114 @@
-"""Reads NEM12, the interval meter format of the Australian electricity market."""
+"""Reads NEM12, the interval meter format of the Australian electricity market.
+
+journal/importer.md compares this reader with two libraries.
+"""
 
 import csv
 import re
 from datetime import UTC, datetime
-from pathlib import Path
 
 import numpy as np
 
 from meshfl.errors import InputError
+from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.options import IntervalLabel
-from meshfl.readings.importing.records import Clock, RawReadings, RawSeries, SeriesKey
-from meshfl.readings.importing.units import find_unit
-from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
+from meshfl.readings.importing.records import Channel, Clock, RawReadings, RawSeries, SeriesKey
+from meshfl.readings.importing.units import MissingUnit, find_unit
+from meshfl.readings.series import DAY_SECONDS
 
 # Market time is UTC+10 throughout the year.
 _MARKET_ZONE = "Etc/GMT-10"
 _MARKET_OFFSET_SECONDS = 36_000
+# Retailers' portals omit the 100 record, so a file may start with a meter's 200 record.
+_FIRST_RECORD = re.compile(
+    rb'\W*(?:100"?(?P<delimiter>[,;\t])\W*NEM(?P<version>1[23])|200"?([,;\t]).*[\r\n]\W*300\b)',
+    re.IGNORECASE,
+)
+_EXPECTED_FIELDS = {
+    "200": "a meter, a unit and an interval length that divides a day",
+    "300": "a date and one value per interval, after a 200 record",
+    "400": "a range of intervals and a quality flag, after a 300 record",
+}
 
 
-def is_nem12(path: Path) -> bool:
-    with path.open("rb") as file:
-        return re.match(rb'\W*100"?,"?NEM12', file.read(32)) is not None
+def find_nem12_delimiter(export: Export) -> str | None:
+    """Return None unless the file is NEM12. A spreadsheet may have changed its commas."""
+    with export.path.open("rb") as file:
+        match = _FIRST_RECORD.match(file.read(4096))
+    if match and match["version"] == b"13":
+        raise InputError(
+            f"{export.display_name} is NEM13, which has no interval readings; request NEM12"
+        )
+    return (match["delimiter"] or match[3]).decode() if match else None
 
 
-def read_nem12(path: Path, readings: RawReadings) -> None:
-    readings.add_note("Layout: NEM12, in market time (UTC+10).")
-    readings.declared_zones.add(_MARKET_ZONE)
-    meter_record: list[str] = []
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        records = csv.reader(file)
-        try:
-            for record in records:
-                if record[:1] == ["200"]:
-                    meter_record = record
-                elif record[:1] == ["300"]:
-                    _read_day(path, meter_record, record, readings)
-        except (ValueError, IndexError, ZeroDivisionError, csv.Error) as error:
-            raise InputError(
-                f"{path}, line {records.line_num}: expected a 300 record with a date and one value "
-                f"per interval, after a 200 record with meter, unit and interval length ({error})"
-            ) from None
+class Nem12Reader:
+    def __init__(self, export: Export, has_clock_zone: bool, readings: RawReadings) -> None:
+        self._export = export
+        self._has_clock_zone = has_clock_zone
+        self._readings = readings
+        self._key: SeriesKey | None = None
+        # The last 300 record, which 400 records may still amend.
+        self._day: RawSeries | None = None
 
+    def read_records(self, delimiter: str) -> None:
+        clock = "the --clock-zone" if self._has_clock_zone else "market time (UTC+10)"
+        self._readings.add_note(f"Layout: NEM12, in {clock}.")
+        self._readings.declared_zones.add(_MARKET_ZONE)
+        handlers = {"200": self._read_meter, "300": self._read_day, "400": self._read_quality}
+        with self._export.path.open(encoding="utf-8-sig", newline="") as file:
+            records, kind = csv.reader(file, delimiter=delimiter), "200"
+            try:
+                for record in records:
+                    if record and record[0].strip() in handlers:
+                        kind = record[0].strip()
+                        handlers[kind]([cell.strip() for cell in record])
+            except (ValueError, IndexError, csv.Error) as error:
+                raise InputError(
+                    f"{self._export.display_name}, line {records.line_num}: expected a {kind} "
+                    f"record with {_EXPECTED_FIELDS[kind]} ({error})"
+                ) from None
+        self._finish_day()
 
-def _read_day(path: Path, meter: list[str], day: list[str], readings: RawReadings) -> None:
-    unit, interval = find_unit(meter[7]), int(meter[8]) * 60
-    count = DAY_SECONDS // interval
-    if unit is None:
-        readings.counts["values skipped because they are not active energy"] += count
-        return
-    midnight = int(datetime.strptime(day[1], "%Y%m%d").replace(tzinfo=UTC).timestamp())
-    if not 0 < midnight < MAX_TIMESTAMP:
-        raise ValueError(f"date {day[1]} is outside the years 1970 to 2099")
-    values = np.array([float(day[2 + index] or "nan") for index in range(count)])
-    # Quality flag N marks a day without data.
-    if day[2 + count : 3 + count] == ["N"]:
-        values[:] = np.nan
-    seconds = midnight - _MARKET_OFFSET_SECONDS + interval * np.arange(count)
-    key = SeriesKey(path, meter[1], meter[4], unit, IntervalLabel.START, interval)
-    clocks = np.array(Clock.UTC, np.int8)
-    readings.add_chunk([key], np.zeros(1, np.intp), RawSeries(seconds, clocks, values))
+    def _read_meter(self, record: list[str]) -> None:
+        self._finish_day()
+        interval = int(record[8]) * 60
+        if interval <= 0 or DAY_SECONDS % interval:
+            raise ValueError(f"got {record[8]} minutes")
+        unit = find_unit(record[7]) or MissingUnit.OTHER_QUANTITY
+        source, channel = self._export.display_name, Channel(record[4])
+        self._key = SeriesKey(source, record[1], channel, unit, IntervalLabel.START, interval)
+
+    def _read_day(self, record: list[str]) -> None:
+        self._finish_day()
+        if self._key is None or not (interval := self._key.interval_seconds):
+            raise ValueError("no 200 record precedes it")
+        cells, count = record[2:], DAY_SECONDS // interval
+        # The quality flag, which starts with a letter, follows the values.
+        length = next((i for i, cell in enumerate(cells) if cell[:1].isalpha()), None)
+        if length is None:
+            length = len(cells) if any(cells[count:]) else min(count, len(cells))
+        if length != count:
+            raise ValueError(
+                f"got {length} values for {count} intervals of {interval // 60} minutes"
+            )
+        values = np.array([float(cell or "nan") for cell in cells[:count]])
+        if "".join(cells[count : count + 1]).upper().startswith("N"):
+            values[:] = np.nan
+        midnight = int(datetime.strptime(record[1], "%Y%m%d").replace(tzinfo=UTC).timestamp())
+        clock = Clock.LOCAL if self._has_clock_zone else Clock.UTC
+        start = midnight if self._has_clock_zone else midnight - _MARKET_OFFSET_SECONDS
+        self._day = RawSeries(start + interval * np.arange(count), np.array(clock, np.int8), values)
+
+    def _read_quality(self, record: list[str]) -> None:
+        first, last = int(record[1]), int(record[2])
+        if self._day is None or not 1 <= first <= last <= len(self._day.values):
+            raise ValueError(f"no day has the intervals {first} to {last}")
+        # Quality flag N marks null data, for which the 300 record holds zeros.
+        if record[3].upper().startswith("N"):
+            self._day.values[first - 1 : last] = np.nan
+
+    def _finish_day(self) -> None:
+        if self._key and self._day:
+            self._readings.add_chunk([self._key], np.zeros(1, np.intp), self._day)
+        self._day = None

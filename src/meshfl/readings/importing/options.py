@@ -35,19 +35,38 @@ class DuplicatePolicy(StrEnum):
     MEAN = "mean"
 
 
+class MissingChannelPolicy(StrEnum):
+    """What an interval becomes in which only some of a meter's channels have a value."""
+
+    GAP = "gap"
+    ZERO = "zero"
+
+
 @dataclass(frozen=True, kw_only=True)
 class ImportOptions:
     device_column: str | None = None
     timestamp_column: str | None = None
     # The time of day, where `timestamp_column` holds only the date.
     time_column: str | None = None
-    value_column: str | None = None
-    # A meter's channels are added, except that `subtract_channels` are subtracted.
+    # Net load is the sum of `value_columns` minus the sum of `subtract_columns`.
+    value_columns: tuple[str, ...] = ()
+    subtract_columns: tuple[str, ...] = ()
+    has_meter_columns: bool = False
+    # A channel in none of the three lists is added or subtracted by the direction in its name.
     channel_column: str | None = None
+    add_channels: tuple[str, ...] = ()
     subtract_channels: tuple[str, ...] = ()
+    ignore_channels: tuple[str, ...] = ()
+    missing_channel: MissingChannelPolicy | None = None
     ignore_columns: tuple[str, ...] = ()
     unit: Unit | None = None
+    has_register_totals: bool | None = None
+    # The fleet's zone, and the zone of timestamps without an offset where that differs.
     time_zone: str | None = None
+    clock_zone: str | None = None
+    encoding: str | None = None
+    sheets: tuple[str, ...] = ()
+    has_meter_sheets: bool = False
     day_first: bool | None = None
     decimal_mark: DecimalMark | None = None
     interval_label: IntervalLabel | None = None

@@ -5,8 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from meshfl.readings.importing.cleaning import Meter
-from meshfl.readings.importing.records import RawReadings
+from meshfl.readings.importing.records import Meter, RawReadings
 from meshfl.readings.series import DAY_SECONDS, choose_step, measure_interval
 from meshfl.readings.time_zones import format_timestamp
 
@@ -24,6 +23,7 @@ class ImportSummary:
     # Fraction of the steps of all meters in the time range that have a reading.
     coverage: float
     reading_counts: dict[str, int]
+    other_findings: list[str]
     meters_by_finding: dict[str, list[str]]
     notes: list[str]
 
@@ -38,6 +38,7 @@ class ImportSummary:
             f"Gaps       {1 - self.coverage:.2%} of all steps",
         ]
         findings = [f"{count:,} {text}" for text, count in self.reading_counts.items()]
+        findings += self.other_findings
         for finding, device_ids in self.meters_by_finding.items():
             examples = ", ".join(map(repr, device_ids[:3])) + ", ..." * (len(device_ids) > 3)
             noun = "meter" if len(device_ids) == 1 else "meters"
@@ -67,6 +68,7 @@ def summarize_import(
         time_zone=time_zone,
         coverage=covered_steps / len(meters) / (last // step_seconds - first // step_seconds + 1),
         reading_counts=dict(+readings.counts),
+        other_findings=readings.findings,
         meters_by_finding=dict(meters_by_finding),
         notes=readings.notes,
     )

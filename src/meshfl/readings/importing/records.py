@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from enum import IntEnum
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +11,9 @@ from numpy.typing import NDArray
 
 from meshfl.readings.files import group_indexes
 from meshfl.readings.importing.options import IntervalLabel, Unit
+from meshfl.readings.importing.units import MissingUnit
+
+EMPTY_VALUES = "empty or infinite values, left as gaps"
 
 
 class Clock(IntEnum):
@@ -21,17 +23,39 @@ class Clock(IntEnum):
     LOCAL = 1
     # Marked as the second occurrence of the hour that repeats when the clock goes back.
     LOCAL_REPEATED = 2
+    # In the 25th hour of a day whose intervals are numbered, so the seconds fall on the next date.
+    LOCAL_OVERFLOW = 3
+
+
+class Channel(NamedTuple):
+    """One term of a meter's net load."""
+
+    # The cell of the channel column.
+    name: str = ""
+    # The header, where several value columns are netted.
+    column: str = ""
+    is_subtracted_column: bool = False
 
 
 class SeriesKey(NamedTuple):
     """What the readings of one meter channel in one file have in common."""
 
-    path: Path
+    # The file's display name.
+    source: str
     device_id: str
-    channel: str
-    unit: Unit
+    channel: Channel
+    unit: Unit | MissingUnit
     label: IntervalLabel
     interval_seconds: int | None = None
+    # Times are positions within a day: the columns of a row per day, or interval numbers.
+    counts_from_midnight: bool = False
+    # The header suggests register totals.
+    is_named_register: bool = False
+
+
+class Meter(NamedTuple):
+    timestamps: NDArray[np.int64]
+    loads: NDArray[np.float64]
 
 
 class RawSeries(NamedTuple):
@@ -46,6 +70,7 @@ class RawReadings:
     def __init__(self) -> None:
         # Number of readings by what happened to them.
         self.counts: Counter[str] = Counter()
+        self.findings: list[str] = []
         self.notes: list[str] = []
         # Evidence of the time zone.
         self.declared_zones: set[str] = set()

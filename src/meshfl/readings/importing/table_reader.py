@@ -1,35 +1,56 @@
 """Reads a table of any layout into RawReadings."""
 
 import re
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
+from meshfl.errors import InputError
 from meshfl.readings.cells import NO_TIMESTAMP, check_present, encode_text, parse_text
+from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.layouts import detect_layout
 from meshfl.readings.importing.numbers import NumberParser
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
-from meshfl.readings.importing.records import Clock, RawReadings, RawSeries, SeriesKey
-from meshfl.readings.importing.timestamps import TimestampParser
-from meshfl.readings.importing.units import find_unit, split_unit_suffix
-from meshfl.readings.series import measure_interval
+from meshfl.readings.importing.records import (
+    EMPTY_VALUES,
+    Channel,
+    RawReadings,
+    RawSeries,
+    SeriesKey,
+)
+from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overflow
+from meshfl.readings.importing.units import (
+    MissingUnit,
+    find_declared_unit,
+    find_unit,
+    names_other_quantity,
+    strip_unit_suffix,
+)
+from meshfl.readings.importing.vocabulary import ENERGY_WORDS, REGISTER_WORDS, has_word
+from meshfl.readings.series import DAY_SECONDS, measure_interval
+from meshfl.readings.topology import find_summary_label
 
-Chunk = dict[int | None, pa.Array]
+_ROUNDED_IDENTIFIER = re.compile(r"\d([.,]\d+)?e\+\d\d", re.IGNORECASE)
 
 
 class TableReader:
-    def __init__(self, path: Path, options: ImportOptions, readings: RawReadings) -> None:
+    def __init__(self, export: Export, options: ImportOptions, readings: RawReadings) -> None:
+        self._export = export
         self._options = options
         self._readings = readings
-        self._layout = layout = detect_layout(path, options)
+        self._layout = layout = detect_layout(export, options)
         self._table = table = layout.table
-        self._timestamps = TimestampParser(table, layout.timestamp, options.day_first, readings)
-        self._numbers = NumberParser(table, layout.values, options.decimal_mark)
-        self._offsets = np.array(layout.time_offsets or [0])
-        self._interval = measure_interval(self._offsets)
+        self._times = RowTimeParser(layout, options, readings)
+        self._numbers = NumberParser(table, layout.values.indexes, options.decimal_mark)
+        self._offsets = np.array(list((layout.times.offsets or {0: 0}).values()))
+        self._interval = layout.times.numbered_seconds or measure_interval(self._offsets)
+        self._keys: dict[tuple[str, str, str], list[SeriesKey]] = {}
+
+    @property
+    def has_meter_identifiers(self) -> bool:
+        return self._layout.device is not None or self._layout.values.are_meters
 
     def read_rows(self) -> None:
         layout = self._layout
@@ -43,45 +64,68 @@ class TableReader:
             chunk[None] = pa.repeat("", len(arrays[0]))
             if len(arrays[0]):
                 self._read_chunk(chunk)
-        example = self._timestamps.end_of_day_example
-        if example and layout.label == IntervalLabel.START and not self._options.interval_label:
-            raise self._table.build_value_error(
-                example,
-                "suggests that times label the interval's end; "
-                "pass --interval-label end or --interval-label start",
-            )
+        self._times.check_label()
 
     def _read_chunk(self, chunk: Chunk) -> None:
         layout = self._layout
-        seconds, clocks = self._parse_times(chunk)
-        values = self._numbers.parse_columns([chunk[index] for index in layout.values])
+        values = self._numbers.parse_columns([chunk[index] for index in layout.values.indexes])
+        if footer_rows := self._find_footer_rows(chunk, values):
+            rows = np.delete(np.arange(len(values)), footer_rows)
+            chunk, values = (
+                {index: cells.take(rows) for index, cells in chunk.items()},
+                values[rows],
+            )
+        seconds, clocks = self._times.parse_chunk(chunk)
         is_blank = seconds == NO_TIMESTAMP
         check_present(self._table, is_blank[:, None], values, "timestamp")
         if layout.device is not None:
             is_blank |= np.asarray(compute.equal(parse_text(chunk[layout.device]), ""))
             check_present(self._table, is_blank[:, None], values, "meter identifier")
+        if layout.times.offsets:
+            values = self._remove_placeholders(values)
         rows = np.flatnonzero(~is_blank)
-        keys, key_indexes = self._build_keys(chunk, rows)
+        if not len(rows):
+            return
+        keys, key_indexes = self._index_series(chunk, rows)
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
+        is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
+        if is_overflow.any():
+            # The columns of a 25th hour are padding on all days but one.
+            is_kept = ~is_overflow | (np.nan_to_num(series.values) != 0)
+            clocks = mark_overflow(series.clocks, is_overflow)
+            series = RawSeries(series.seconds[is_kept], clocks[is_kept], series.values[is_kept])
+            key_indexes = np.broadcast_to(key_indexes, is_kept.shape)[is_kept]
         self._readings.add_chunk(keys, key_indexes, series)
 
-    def _parse_times(self, chunk: Chunk) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
-        layout = self._layout
-        column = chunk[layout.timestamp]
-        if layout.time_of_day is not None:
-            dates = compute.replace_substring_regex(parse_text(column), r"[ T]0?0:00[:.0]*$", "")
-            times = parse_text(chunk[layout.time_of_day])
-            column = compute.binary_join_element_wise(dates, times, " ")
-        seconds, clocks = self._timestamps.parse_column(column)
-        if re.search(r"(?<![a-z])(utc|gmt)(?![a-z]|\s*[+-]\d)", self._get_time_headers()):
-            clocks[:] = Clock.UTC
-        return seconds, clocks
+    def _find_footer_rows(self, chunk: Chunk, values: NDArray[np.float64]) -> list[int]:
+        """Return the rows without a date that hold no value, or that are labeled as totals."""
+        dates, devices = chunk[self._layout.times.timestamp], chunk[self._layout.device]
+        if not pa.types.is_string(dates.type):
+            return []
+        has_digit = compute.match_substring_regex(dates, r"\d").fill_null(False)
+        rows = np.flatnonzero(~np.asarray(has_digit))
+        labels = (parse_text(cells.take(rows)).to_pylist() for cells in (dates, devices))
+        return [
+            row
+            for row, *cells in zip(rows.tolist(), *labels, strict=True)
+            if np.isnan(values[row]).all() or find_summary_label(cells)
+        ]
 
-    def _get_time_headers(self) -> str:
-        indexes = (self._layout.timestamp, self._layout.time_of_day)
-        return " ".join(self._table.names[i].lower() for i in indexes if i is not None)
+    def _remove_placeholders(self, days: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Blank the zeros of a mostly empty day, and a zero at either end that adjoins a gap."""
+        is_empty, is_zero = np.isnan(days), days == 0
+        is_placeholder = is_zero & (is_empty | is_zero).all(axis=1, keepdims=True)
+        is_placeholder &= is_empty.mean(axis=1, keepdims=True) > 0.5
+        order = self._offsets.argsort()
+        for column, neighbor in (order[:2], order[:-3:-1]):
+            is_only_zero = is_zero[:, column] & (is_zero.sum(axis=1) == 1)
+            is_placeholder[:, column] |= is_only_zero & is_empty[:, neighbor]
+        count = int(is_placeholder.sum())
+        self._readings.counts["placeholder zeros beside empty cells, left as gaps"] += count
+        self._readings.counts[EMPTY_VALUES] -= count
+        return np.where(is_placeholder, np.nan, days)
 
-    def _build_keys(
+    def _index_series(
         self, chunk: Chunk, rows: NDArray[np.intp]
     ) -> tuple[list[SeriesKey], NDArray[np.intp]]:
         """Return the distinct series in `rows`, and their indexes by [row, value column]."""
@@ -94,33 +138,64 @@ class TableReader:
         combinations, indexes = np.unique(
             np.ravel_multi_index(codes, shape)[rows], return_inverse=True
         )
-        headers = [self._table.names[index] for index in layout.values]
-        meters = [(self._table.path.stem, find_unit(headers[0]))]
-        if layout.has_meter_columns:
-            meters = list(map(split_unit_suffix, headers))
-        keys = [
-            SeriesKey(
-                self._table.path,
-                devices[device] or meter,
-                channels[channel],
-                self._choose_unit(units[unit], header_unit),
-                layout.label,
-                self._interval,
-            )
-            for device, channel, unit in zip(*np.unravel_index(combinations, shape), strict=True)
-            for meter, header_unit in meters
-        ]
-        return keys, indexes[:, None] * len(meters) + np.arange(len(meters))
+        keys = []
+        for device, channel, unit in zip(*np.unravel_index(combinations, shape), strict=True):
+            cells = devices[device], channels[channel], units[unit]
+            if cells not in self._keys:
+                self._keys[cells] = self._build_keys(*cells)
+            keys += self._keys[cells]
+        width = 1 if layout.times.offsets else len(layout.values.indexes)
+        return keys, indexes[:, None] * width + np.arange(width)
 
-    def _choose_unit(self, cell: str, header_unit: Unit | None) -> Unit:
-        stated, given = find_unit(cell) if cell else header_unit, self._options.unit
-        if stated and given and stated != given:
-            self._readings.add_note(f"A file says {stated}, but --unit {given} was applied.")
-        if unit := given or stated:
-            return unit
-        if cell:
+    def _build_keys(self, device_cell: str, channel_cell: str, unit_cell: str) -> list[SeriesKey]:
+        """Return the series of each value column, or the one series of a row per day."""
+        if _ROUNDED_IDENTIFIER.fullmatch(device_cell):
+            raise self._table.build_value_error(
+                device_cell,
+                "is a meter identifier that a spreadsheet has rounded; export that column as "
+                "text, or pass another --device-column",
+            )
+        values, times = self._layout.values, self._layout.times
+        indexes = values.indexes[:1] if times.offsets else values.indexes
+        keys = []
+        for index in indexes:
+            header = self._table.names[index]
+            meter = strip_unit_suffix(header) if values.are_meters else device_cell
+            column = header if len(indexes) > 1 and not values.are_meters else ""
+            key = SeriesKey(
+                source=self._table.display_name,
+                device_id=meter or self._export.default_device_id,
+                channel=Channel(channel_cell, column, index in values.subtracted),
+                unit=self._find_stated_unit(unit_cell, channel_cell, header),
+                label=times.label,
+                interval_seconds=self._interval,
+                counts_from_midnight=bool(times.offsets or times.numbered_seconds),
+                is_named_register=has_word(header, REGISTER_WORDS),
+            )
+            keys.append(key)
+        return keys
+
+    def _find_stated_unit(self, cell: str, channel: str, header: str) -> Unit | MissingUnit:
+        if any(map(names_other_quantity, (f"({cell})", channel))):
+            return MissingUnit.OTHER_QUANTITY
+        if cell and not (find_unit(cell) or self._options.unit):
             raise self._table.build_value_error(
                 cell, f"is not one of the units {', '.join(Unit)}; remove those rows or pass --unit"
             )
-        self._readings.add_note("No unit is named, so kW was assumed; pass --unit otherwise.")
-        return Unit.KW
+        if unit := find_unit(cell) or find_declared_unit(channel):
+            return unit
+        if names_other_quantity(header) and not self._layout.values.are_meters:
+            return MissingUnit.OTHER_QUANTITY
+        if unit := find_unit(header):
+            return unit
+        units = sorted(self._layout.title_units)
+        if len(units) > 1 and not self._options.unit:
+            raise InputError(
+                f"{self._table.display_name}: the title lines name {' and '.join(units)}; "
+                "pass --unit"
+            )
+        if len(units) == 1:
+            self._readings.add_note(f"A title line names the unit {units[0]} (--unit).")
+            return units[0]
+        is_energy = has_word(header, ENERGY_WORDS)
+        return MissingUnit.UNSTATED_ENERGY if is_energy else MissingUnit.UNSTATED

@@ -7,23 +7,35 @@ from functools import cached_property, lru_cache
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as compute
 from numpy.typing import NDArray
 
-from meshfl.readings.cells import NO_TIMESTAMP, cast_instants, check_instants, encode_text
+from meshfl.readings.cells import NO_TIMESTAMP, cast_instants, encode_text
 from meshfl.readings.importing.records import Clock, RawReadings
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.tables import TableFile
 
-_TIME = r"(\d{1,2}):(\d\d)(?::(\d\d)(?:[.,]\d+)?)?\s*(?:([ap])\.?m\.?)?"
+_TIME = r"(\d{1,2})[:h](\d\d)(?::(\d\d)(?:[.,]\d+)?)?\s*(?:([ap])\.?m\.?)?"
 _TIMESTAMP_PATTERN = re.compile(
-    rf"(?P<date>.{{6,40}}?)(?:(?:t|[\s,:_]+)(?P<time>{_TIME})\s*"
+    rf"(?P<date>.{{5,40}}?)(?:(?:t|[\s,:_]+)(?P<time>{_TIME})\s*"
     r"(?:(?P<utc>z|utc|gmt)?\s*(?P<offset>[+-]\d\d?(?::?\d\d)?)?|(?P<occurrence>[ab])))?"
+)
+# A start with its time, a separator, and an end with its time. In a date and time, a hyphen without
+# spaces starts an offset from UTC, unless a date follows it.
+_PERIOD_PATTERN = re.compile(
+    r"(?:(.*?\d[:h]\d\d.{0,16}?)"
+    r"(?:\s+(?:-|to|until|bis|à|au?|al|hasta|tot|till?)\s+|\s*[\u2013\u2014~/]\s*|-(?=\d+[./-]\d))"
+    r"|(\d\d?[:h][\d:]+\s*(?:[ap]m)?)\s*-\s*)"
+    r".*\d[:h]\d\d(?::\d\d)?(?:\s*\(?(utc|gmt)\)?|.*)",
+    re.IGNORECASE,
 )
 _YEAR_LAST_PATTERN = re.compile(r"(\d{1,2})([/.-])\s*(\d{1,2})\2\s*(\d{4}|\d\d)(?!\d)")
 _IGNORED_WORDS = re.compile(r"^(mon|tue|wed|thu|fri|sat|sun)[a-z]*[\s,.]*|(?<=\d)(st|nd|rd|th)")
 _DATE_FORMATS = ("%Y %m %d", "%d %b %Y", "%d %b %y", "%b %d %Y", "%Y %b %d")
 # Day number of 1970-01-01 in spreadsheets.
 _SPREADSHEET_EPOCH_DAYS = 25_569
+# 0001-01-03 to 9999-12-29, in which a placeholder date can be localized and then set aside.
+_DATETIME_RANGE = (-62_135_424_000, 253_402_041_600)
 
 
 def parse_time_of_day(text: str) -> int | None:
@@ -38,12 +50,26 @@ def parse_time_of_day(text: str) -> int | None:
     return total if minutes < 60 and seconds < 60 and total <= DAY_SECONDS else None
 
 
+def strip_period_end(text: str) -> str:
+    """Return the start of a period such as "2025-01-31 08:00 to 09:00", or else `text`."""
+    match = _PERIOD_PATTERN.fullmatch(text[:120])
+    return " ".join(filter(None, match.groups())) if match else text
+
+
+def has_time_of_day(text: str) -> bool:
+    """Return whether the timestamp `text` has a time other than midnight."""
+    if serial := _parse_serial_number(text):
+        return serial[0] % DAY_SECONDS != 0
+    match = _match_timestamp(text)
+    return bool(match and match["time"] and parse_time_of_day(match["time"]))
+
+
 def is_date_like(text: str) -> bool:
     """Return whether `text` starts with a date that has separators or a month name."""
     if _YEAR_LAST_PATTERN.match(text):
         return True
-    match = _TIMESTAMP_PATTERN.fullmatch(text.lower()[:80])
-    return match is not None and not text.isdigit() and _parse_date(match["date"]) is not None
+    match = None if re.fullmatch(r"[-+]?\d*[.,]?\d*", text) else _match_timestamp(text)
+    return match is not None and _parse_date(match["date"]) is not None
 
 
 class TimestampParser:
@@ -56,12 +82,17 @@ class TimestampParser:
         self._column = column
         self._day_first = day_first
         self._readings = readings
+        self._has_hyphenated_periods = False
         self._parse_cached = lru_cache(1 << 18)(self._parse_text)
         # The first timestamp at 24:00, which suggests that timestamps label interval ends.
         self.end_of_day_example: str | None = None
 
     def parse_column(self, column: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
         """Return each cell's seconds, or NO_TIMESTAMP, and the Clock that they refer to."""
+        if pa.types.is_string(column.type):
+            self._has_hyphenated_periods |= _are_hyphenated_periods(column)
+            if self._has_hyphenated_periods:
+                column = compute.replace_substring_regex(column, r"-(\d+:\d\d\s*)$", r" - \1")
         try:
             seconds, clock = self._cast_column(column)
             clocks = np.full(len(column), clock, np.int8)
@@ -69,8 +100,7 @@ class TimestampParser:
             texts, indexes = encode_text(column)
             parsed = np.array(list(map(self._parse_cached, texts)), np.int64).reshape(-1, 2)
             seconds, clocks = parsed[indexes, 0], parsed[indexes, 1].astype(np.int8)
-        check_instants(self._table, seconds)
-        return seconds, clocks
+        return np.where(seconds == NO_TIMESTAMP, seconds, seconds.clip(*_DATETIME_RANGE)), clocks
 
     def _cast_column(self, column: pa.Array) -> tuple[NDArray[np.int64], Clock]:
         """Convert typed timestamps and uniform ISO 8601 text without a Python loop."""
@@ -89,7 +119,7 @@ class TimestampParser:
             return NO_TIMESTAMP, Clock.UTC
         if parsed := _parse_serial_number(text):
             return parsed
-        match = _TIMESTAMP_PATTERN.fullmatch(_expand_compact_form(text.lower()[:80]))
+        match = _match_timestamp(text)
         date = self._parse_any_date(match["date"]) if match else None
         time = parse_time_of_day(match["time"] or "0:00") if match else None
         if not match or date is None or time is None:
@@ -102,7 +132,7 @@ class TimestampParser:
             self.end_of_day_example = self.end_of_day_example or text
         if not (match["utc"] or match["offset"]):
             return date + time, Clock.LOCAL_REPEATED if match["occurrence"] == "b" else Clock.LOCAL
-        offset = _parse_offset(match["offset"] or "+0")
+        offset = parse_offset(match["offset"] or "+0")
         if abs(offset) > 14 * 3600:
             raise self._table.build_value_error(text, "has an offset beyond 14 hours")
         if time % 3600 < 60 or not self._readings.offset_samples:
@@ -114,7 +144,8 @@ class TimestampParser:
     def _parse_any_date(self, text: str) -> int | None:
         match = _YEAR_LAST_PATTERN.fullmatch(text)
         if not match:
-            return _parse_date(text)
+            serial = _parse_serial_number(text)
+            return serial[0] if serial else _parse_date(text)
         first, separator, second, year = match.groups()
         day_first = self._day_first
         if day_first is None:
@@ -137,6 +168,22 @@ class TimestampParser:
         raise self._table.build_value_error(
             example, "may start with the day or with the month; pass --day-first or --month-first"
         )
+
+
+def _are_hyphenated_periods(column: pa.Array) -> bool:
+    """Tell "08:00-08:30" from a time and its offset: a period's end moves with its start."""
+    pattern = re.compile(r"(?<![\d:])(\d\d?):(\d\d)-(\d\d?):(\d\d)$")
+    if not any(map(pattern.search, encode_text(column[:100])[0])):
+        return False
+    matches = filter(None, map(pattern.search, encode_text(column)[0]))
+    periods = {(60 * int(m[1]) + int(m[2]), 60 * int(m[3]) + int(m[4])) for m in matches}
+    durations = {(end - start) % (24 * 60) for start, end in periods}
+    return len(durations) < len({end for _, end in periods})
+
+
+def _match_timestamp(text: str) -> re.Match[str] | None:
+    start = re.sub(r"(utc|gmt) \1$", r"\1", strip_period_end(text).lower()[:80])
+    return _TIMESTAMP_PATTERN.fullmatch(_expand_compact_form(start))
 
 
 @lru_cache(1 << 16)
@@ -170,7 +217,7 @@ def _expand_compact_form(text: str) -> str:
     )
 
 
-def _parse_offset(text: str) -> int:
+def parse_offset(text: str) -> int:
     digits = text[1:].replace(":", "")
     hours, minutes = divmod(int(digits), 100) if len(digits) > 2 else (int(digits), 0)
     return (-1 if text[0] == "-" else 1) * (hours * 3600 + minutes * 60)

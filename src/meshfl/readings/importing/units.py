@@ -1,8 +1,21 @@
 """Units in headers and cells."""
 
 import re
+from enum import Enum, auto
 
 from meshfl.readings.importing.options import Unit
+from meshfl.readings.importing.vocabulary import OTHER_QUANTITY_WORDS, has_word
+
+
+class MissingUnit(Enum):
+    """Why a series has no `Unit`."""
+
+    UNSTATED = auto()
+    # The header names energy, but no unit.
+    UNSTATED_ENERGY = auto()
+    # The stated unit or quantity is not active power or energy.
+    OTHER_QUANTITY = auto()
+
 
 KILO_FACTORS = {
     Unit.W: 1e-3,
@@ -14,17 +27,48 @@ KILO_FACTORS = {
 }
 ENERGY_UNITS = (Unit.WH, Unit.KWH, Unit.MWH)
 _UNITS_BY_NAME = {unit.lower(): unit for unit in Unit}
-_UNIT_PATTERN = re.compile(r"(?<![a-z0-9])[km]?wh?(?![a-z0-9])|[km]wh?$", re.IGNORECASE)
+_SPELLED_UNIT = re.compile(
+    r"(?:(k)ilo|(m)ega|(?<![a-z]))[ -]?watt(?:s?[ _-]?(hours?|stunden?|heures?|ora|uur)|s?)",
+    re.IGNORECASE,
+)
+# A symbol is a word, follows a lowercase word as in "energyWh", or has a prefix and ends the text.
+_UNIT_SYMBOL = re.compile(
+    r"(?i:(?<![^\W_])[km]?wh?(?![^\W_])|[km]wh?$|[km]wh)|(?<=[a-z]{2})[kKM]?W[hH]?(?![a-z\d])"
+)
 _SUFFIX_PATTERN = re.compile(r"\s*[(\[][km]?wh?[)\]]$|[_ ][km]wh?$", re.IGNORECASE)
+_OTHER_UNIT = re.compile(
+    r"(?<![^\W_])([km]?varh?|[km]vah?|gwh?|hz|m[3³]|therms?|ccf)(?![^\W_])|[%°€$£]|/\s*[km]wh",
+    re.IGNORECASE,
+)
+# These also occur in names, so they count only in brackets and without a unit of load.
+_SHORT_OTHER_UNIT = re.compile(r"[(\[](k?v|m?a|vah?)[)\]]", re.IGNORECASE)
 
 
 def find_unit(text: str) -> Unit | None:
-    """Return the unit that a text such as "KWH/hh (per half hour)" or "load_kw" names."""
-    match = _UNIT_PATTERN.search(text)
-    return _UNITS_BY_NAME[match[0].lower()] if match else None
+    """Return the unit that a text such as "KWH/hh", "load_kw" or "in kilowatt-hours" names."""
+    text = _SPELLED_UNIT.sub(lambda m: f" {m[1] or m[2] or ''}w{'h' if m[3] else ''} ", text)
+    text = re.sub(r"(?i)\b([km]?w)[ .·*-]h\b", r"\1h", text)
+    # Energy per hour is power.
+    text = re.sub(r"(?i)wh\s*/\s*h\b", "w", text)
+    # In "Feeder W (kWh)", the longest symbol is the unit.
+    symbol = max((match[0] for match in _UNIT_SYMBOL.finditer(text)), key=len, default="")
+    return _UNITS_BY_NAME.get(symbol.lower())
 
 
-def split_unit_suffix(header: str) -> tuple[str, Unit | None]:
-    """Split a header such as "Meter 7 (kWh)" into its name and its unit."""
-    match = _SUFFIX_PATTERN.search(header)
-    return (header[: match.start()], find_unit(match[0])) if match else (header, None)
+def find_declared_unit(text: str) -> Unit | None:
+    """Return the unit of a remark such as "Values in kWh", but not of "6 kW" or "EUR/kWh"."""
+    is_amount = re.search(r"\d\s*[km]?wh?\b", text, re.IGNORECASE)
+    return None if is_amount or names_other_quantity(text) else find_unit(text)
+
+
+def names_other_quantity(text: str) -> bool:
+    """Return whether `text` names something other than active load, such as voltage or a price."""
+    if _OTHER_UNIT.search(text) or has_word(text, r"rea[ck]tiv\w*|blind\w*|gas|price|costs?"):
+        return True
+    is_named = _SHORT_OTHER_UNIT.search(text) or has_word(text, OTHER_QUANTITY_WORDS)
+    return bool(is_named) and find_unit(text) is None
+
+
+def strip_unit_suffix(header: str) -> str:
+    """Return "Meter 7" for "Meter 7 (kWh)"."""
+    return _SUFFIX_PATTERN.sub("", header)

@@ -1,0 +1,101 @@
+"""Nets the channels of one meter: imports minus exports, over any tariff registers."""
+
+from collections.abc import Collection, Iterable
+from functools import reduce
+
+import numpy as np
+
+from meshfl.errors import InputError
+from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
+from meshfl.readings.importing.records import Channel, Meter, RawReadings
+from meshfl.readings.importing.vocabulary import (
+    PART_WORDS,
+    UNDIRECTED_WORDS,
+    Direction,
+    find_direction,
+    has_word,
+)
+
+# Tariff registers alternate, but both can have a row for the interval in which the tariff changes.
+_MAX_OVERLAP_SHARE = 0.1
+# A channel that lacks more of a meter's intervals may have rows only while it is not zero.
+_MAX_GAP_SHARE = 0.2
+
+
+def net_channels(
+    device_id: str, channels: dict[Channel, Meter], options: ImportOptions, readings: RawReadings
+) -> Meter:
+    """Return the signed sum. A gap within a channel's own time range is a gap in the sum."""
+    if list(channels) == [Channel()]:
+        return channels[Channel()]
+    subtracted = _select_subtracted(device_id, {channel.name for channel in channels}, options)
+    imports: list[Meter] = []
+    exports: list[Meter] = []
+    for channel, meter in channels.items():
+        if channel.is_subtracted_column or channel.name in subtracted:
+            exports.append(meter._replace(loads=0.0 - meter.loads))
+            verb = "subtracted from"
+        else:
+            imports.append(meter)
+            verb = "added to"
+        noun, name = ("column", channel.column) if channel.column else ("channel", channel.name)
+        readings.add_note(f"{noun.title()} {name!r} is {verb} net load (--subtract-{noun}).")
+    terms = _join_alternating([*_join_alternating(imports), *_join_alternating(exports)])
+    total = _add_meters(terms)
+    is_gap = np.zeros(len(total.timestamps), np.bool_)
+    for term in terms if options.missing_channel != MissingChannelPolicy.ZERO else ():
+        rows = np.searchsorted(total.timestamps, term.timestamps)
+        is_gap[np.setdiff1d(np.arange(rows[0], rows[-1]), rows, assume_unique=True)] = True
+    if options.missing_channel is None and is_gap.sum() > _MAX_GAP_SHARE * len(is_gap):
+        raise InputError(
+            f"meter {device_id!r} lacks a channel in {is_gap.sum():,} of {len(is_gap):,} "
+            "intervals; pass --missing-channel zero or --missing-channel gap"
+        )
+    description = "intervals that lack a channel, left as gaps (--missing-channel)"
+    readings.counts[description] += int(is_gap.sum())
+    return Meter(total.timestamps[~is_gap], total.loads[~is_gap])
+
+
+def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) -> set[str]:
+    """Return the channels to subtract. Options decide first, then the direction in a name."""
+    unlisted = sorted(names.difference(options.subtract_channels, options.add_channels, [""]))
+    directions = {name: find_direction(name) for name in unlisted}
+    unknown = [
+        name
+        for name in unlisted
+        if not directions[name]
+        and (has_word(name, UNDIRECTED_WORDS) or not has_word(name, PART_WORDS))
+    ]
+    subtracted = {name for name in unlisted if directions[name] not in (None, Direction.IMPORT)}
+    if unknown and len(names) > 1 and not options.subtract_channels:
+        problem = f"the channel {unknown[0]!r} of unknown direction"
+    elif subtracted and {Direction.EXPORT, Direction.GENERATION} <= set(map(find_direction, names)):
+        problem = "both export and generation, which may count the same energy"
+    else:
+        return subtracted.union(options.subtract_channels)
+    raise InputError(
+        f"meter {device_id!r} has {problem}; pass --add-channel, --subtract-channel or "
+        f"--ignore-channel for each of {sorted(names)[:12]}"
+    )
+
+
+def _join_alternating(meters: Iterable[Meter]) -> list[Meter]:
+    """Join the series that take turns, as day and night registers do. Drop empty ones."""
+    groups: list[Meter] = []
+    for meter in (meter for meter in meters if len(meter.loads)):
+        for index, group in enumerate(groups):
+            overlap = len(np.intersect1d(group.timestamps, meter.timestamps, assume_unique=True))
+            if overlap <= _MAX_OVERLAP_SHARE * min(len(group.loads), len(meter.loads)):
+                groups[index] = _add_meters([group, meter])
+                break
+        else:
+            groups.append(meter)
+    return groups
+
+
+def _add_meters(meters: Collection[Meter]) -> Meter:
+    timestamps = reduce(np.union1d, (meter.timestamps for meter in meters), np.empty(0, np.int64))
+    loads = np.zeros(len(timestamps))
+    for meter in meters:
+        loads[np.searchsorted(timestamps, meter.timestamps)] += meter.loads
+    return Meter(timestamps, loads)

@@ -1,0 +1,139 @@
+"""Finds an export's header, and samples each column so that its role can be recognized."""
+
+import io
+import re
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+
+import pyarrow as pa
+
+from meshfl.errors import InputError
+from meshfl.readings.cells import NULL_WORDS, encode_text
+from meshfl.readings.importing.containers import Export
+from meshfl.readings.importing.options import ImportOptions
+from meshfl.readings.importing.timestamps import is_date_like
+from meshfl.readings.importing.units import find_declared_unit
+from meshfl.readings.importing.vocabulary import TIMESTAMP_NAMES, fold_name
+from meshfl.readings.tables import TableFile, open_table, split_line
+
+# Distinct cells sampled per column: more than a day has intervals of 5 minutes.
+_SAMPLE_SIZE = 300
+
+
+class Columns:
+    """The columns of a table that have no role yet."""
+
+    def __init__(self, table: TableFile, options: ImportOptions) -> None:
+        self.table = table
+        self.names = dict(enumerate(table.names))
+        self._first_chunk = next(table.read_chunks(list(self.names)), None)
+        self._samples: dict[int, list[str]] = {}
+        for name in (
+            *(options.device_column, options.timestamp_column, options.time_column),
+            *(*options.value_columns, *options.subtract_columns),
+            *(options.channel_column, *options.ignore_columns),
+        ):
+            if name is not None:
+                self.names.pop(self.get_index(name), None)
+
+    def get_index(self, name: str) -> int:
+        """Return the column that an option names. "A+" and "A-" differ only in punctuation."""
+        if self.table.names.count(name) == 1:
+            return self.table.names.index(name)
+        return self.table.require_column(name)
+
+    def get_sample(self, index: int) -> list[str]:
+        """Return the column's first distinct cells, without those that stand for a gap."""
+        if index not in self._samples:
+            column = self._first_chunk[index] if self._first_chunk else pa.array([], pa.string())
+            texts = [] if pa.types.is_nested(column.type) else _list_distinct_cells(column)
+            self._samples[index] = [text for text in texts if text.lower() not in NULL_WORDS]
+        return self._samples[index]
+
+    def take_column(self, given: str | None, patterns: Iterable[str], flag: str) -> int | None:
+        """Return the column named `given`, or else the match of the earliest of `patterns`."""
+        if given is not None:
+            return self.get_index(given)
+        return self.take_single(next(filter(None, map(self.find_by_name, patterns)), []), flag)
+
+    def take_single(self, candidates: list[int], flag: str) -> int | None:
+        if len(candidates) > 1:
+            raise self.build_choice_error(candidates, flag)
+        for index in candidates:
+            del self.names[index]
+        return candidates[0] if candidates else None
+
+    def find_by_name(self, pattern: str) -> list[int]:
+        return [i for i, name in self.names.items() if re.fullmatch(pattern, fold_name(name))]
+
+    def find_by_content(self, predicate: Callable[[str], object]) -> list[int]:
+        """Return the columns in which most of the first few distinct cells satisfy `predicate`."""
+        samples = {index: self.get_sample(index)[:9] for index in self.names}
+        return [
+            index
+            for index, cells in samples.items()
+            if cells and 2 * sum(bool(predicate(cell)) for cell in cells) >= len(cells)
+        ]
+
+    def build_choice_error(self, candidates: list[int], flag: str) -> InputError:
+        names = [self.table.names[index] for index in candidates] or self.table.names
+        return InputError(
+            f"{self.table.display_name}: cannot choose among the columns {names[:12]}; pass {flag}"
+        )
+
+
+def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list[str]]:
+    """Return the table, and the title lines above its header."""
+    given = options.timestamp_column
+    table = open_table(
+        export.path,
+        lambda cells, following: _is_header(cells, following, given),
+        f"with the --timestamp-column {given!r}"
+        if given
+        else "that names a timestamp column; add a header line or pass --timestamp-column",
+        export.display_name,
+    )
+    if table.delimiter is None:
+        return table, []
+    with table.path.open("rb") as file:
+        title_lines = file.read(table.data_offset).decode().splitlines()[:-1]
+        first_line = io.TextIOWrapper(file, "utf-8", newline="").readline()
+    return replace(_merge_unit_row(table, first_line), allows_short_rows=True), title_lines
+
+
+def _merge_unit_row(table: TableFile, line: str) -> TableFile:
+    """If `line`, the first below the header, holds only units, append them to the column names."""
+    cells = split_line(line, table.delimiter or ",")
+    if re.search(r"\d\d|\b\d", line) or not any(map(find_declared_unit, cells)):
+        return table
+    units = dict(enumerate(cell.strip("()[]") for cell in cells))
+    names = [f"{name} ({units[i]})" if units.get(i) else name for i, name in enumerate(table.names)]
+    return replace(table, names=names, data_offset=table.data_offset + len(line.encode()))
+
+
+def _list_distinct_cells(column: pa.Array) -> list[str]:
+    try:
+        return encode_text(column.unique()[:_SAMPLE_SIZE])[0]
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        # Binary data has no text form, and so no role.
+        return []
+
+
+def _is_header(cells: list[str], following: list[str], timestamp_column: str | None) -> bool:
+    names = [fold_name(cell) for cell in cells if cell]
+    if len(cells) < 2 or any(map(is_date_like, cells[:20])):
+        return False
+    if timestamp_column:
+        return fold_name(timestamp_column) in names
+    if len(names) >= 2 and any(re.fullmatch("|".join(TIMESTAMP_NAMES), name) for name in names):
+        return True
+    while following and not following[-1] and len(following) > len(names):
+        following = following[:-1]
+    return (
+        len(names) >= len(following) - 1
+        and all(cells[1 : len(following)])
+        and any(map(is_date_like, following[:20]))
+        and any(
+            re.fullmatch(r"[-+\d.,]+", cell) or cell.lower() in NULL_WORDS for cell in following
+        )
+    )

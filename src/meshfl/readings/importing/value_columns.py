@@ -1,0 +1,132 @@
+"""Decides which columns of an export hold load: one, several to net, or one per meter."""
+
+import re
+from dataclasses import dataclass
+
+from meshfl.readings.importing import vocabulary
+from meshfl.readings.importing.headers import Columns
+from meshfl.readings.importing.options import ImportOptions
+from meshfl.readings.importing.timestamps import is_date_like
+from meshfl.readings.importing.units import find_unit, names_other_quantity, strip_unit_suffix
+from meshfl.readings.importing.vocabulary import Direction, find_direction, fold_name, has_word
+
+_VALUE_FLAGS = "--value-column for the load, and --subtract-column for any export"
+# One meter has fewer quantities than this, so more columns are meters despite a name like "Solar".
+_MAX_QUANTITY_COLUMNS = 12
+
+
+@dataclass(frozen=True)
+class ValueColumns:
+    indexes: list[int]
+    # The part of `indexes` that is subtracted from the rest.
+    subtracted: tuple[int, ...] = ()
+    are_meters: bool = False
+
+
+def take_value_columns(
+    columns: Columns, has_device_column: bool, options: ImportOptions
+) -> ValueColumns:
+    subtracted = tuple(map(columns.get_index, options.subtract_columns))
+    if options.value_columns:
+        added = [i for i in map(columns.get_index, options.value_columns) if i not in subtracted]
+        return ValueColumns(list(dict.fromkeys([*added, *subtracted])), subtracted)
+    numeric = _find_numeric_columns(columns)
+    if options.has_meter_columns and numeric:
+        return ValueColumns(list(numeric), are_meters=True)
+    if not (has_device_column or subtracted) and _are_meters(columns, numeric):
+        return ValueColumns(list(numeric), are_meters=True)
+    loads = {
+        index: name
+        for index, name in numeric.items()
+        if not names_other_quantity(name) and not _holds_identifier(columns, index)
+    }
+    loads = {index: name for index, name in loads.items() if columns.get_sample(index)} or loads
+    named = {i: name for i, name in loads.items() if _names_load(name) or find_unit(name)}
+    has_usual_name = any(
+        re.fullmatch(vocabulary.VALUE_NAME, fold_name(strip_unit_suffix(name)))
+        for name in named.values()
+    )
+    # Otherwise a column of unknown meaning may be another meter, and must not be dropped.
+    if has_device_column or has_usual_name:
+        loads = named or loads
+    candidates = columns.find_by_name("loadkw") or list(loads)
+    # Among several quantities of one meter, the load must have a usual name or state its unit.
+    is_evident = has_device_column or has_usual_name or any(map(find_unit, loads.values()))
+    if len(candidates) == 1 and (is_evident or len(numeric) == 1):
+        return ValueColumns([*candidates, *subtracted], subtracted)
+    if not subtracted and (exports := _find_export_columns(loads)):
+        return ValueColumns(candidates, exports)
+    meter_flag = "" if has_device_column else ", or --meter-columns if each is a meter"
+    raise columns.build_choice_error(candidates or list(numeric), _VALUE_FLAGS + meter_flag)
+
+
+def _find_numeric_columns(columns: Columns) -> dict[int, str]:
+    """Return the columns with a number or without any cell, except those of the calendar."""
+    calendar_names = (*vocabulary.TIMESTAMP_NAMES, vocabulary.CALENDAR_NAME, vocabulary.TIME_WORDS)
+    excluded = {
+        *columns.find_by_name("|".join(calendar_names)),
+        *columns.find_by_content(lambda cell: ":" in cell or is_date_like(cell)),
+    }
+    remaining = {index: name for index, name in columns.names.items() if index not in excluded}
+    samples = {index: columns.get_sample(index) for index in remaining}
+    return {
+        index: remaining[index]
+        for index, cells in samples.items()
+        if any(re.match(r"\W*\d", cell) for cell in cells)
+        or not (cells or has_word(remaining[index], r"notes?|remarks?|comments?|events?"))
+    } or remaining
+
+
+def _names_load(name: str) -> bool:
+    words = vocabulary.LOAD_WORDS, vocabulary.REGISTER_WORDS, vocabulary.UNDIRECTED_WORDS
+    # B1 and E1 are channels of a NEM12 file, but as headers they may also name two meters.
+    has_direction = find_direction(name) and not has_word(name, r"[be]\d")
+    return bool(
+        has_direction or has_word(name, *words) or re.fullmatch("[km]?wh?", fold_name(name))
+    )
+
+
+def _holds_identifier(columns: Columns, index: int) -> bool:
+    """Return whether the column holds only integers that are too long for a load in kW."""
+    name, cells = columns.names[index], columns.get_sample(index)
+    if not cells or find_unit(name) or _names_load(name):
+        return False
+    is_named = has_word(name, r"id|no|nr|number|\w*nummer|numero|code|serial")
+    pattern = r"\d+" if is_named and not re.search(r"\d", name) else r"\d{8,}|0\d{3,}"
+    return all(re.fullmatch(pattern, cell) for cell in cells)
+
+
+def _are_meters(columns: Columns, names: dict[int, str]) -> bool:
+    """Return whether the headers name meters, and not quantities of one meter."""
+    if not names or any(_holds_identifier(columns, index) for index in names):
+        return False
+    stems = [strip_unit_suffix(name) for name in names.values()]
+    # "Load 1" and "Load 2" are meters, unlike "Load L1" and "Load L2".
+    is_numbered = len(stems) > 1 and len({re.sub(r"\d+", "0", stem) for stem in stems}) == 1
+    has_one_direction = len(set(map(find_direction, stems))) == 1
+    quantity_count = sum(
+        names_other_quantity(name)
+        or has_word(name, vocabulary.PART_WORDS, vocabulary.STATISTIC_WORDS)
+        or (_names_load(name) and not (is_numbered and has_one_direction))
+        for name in names.values()
+    )
+    if len(names) > _MAX_QUANTITY_COLUMNS and not any(map(names_other_quantity, names.values())):
+        return 2 * quantity_count < len(names)
+    # A plain word with a unit is more likely a quantity in an unknown language than a meter.
+    has_only_words = all(
+        find_unit(name) and not re.search(r"\d|[A-Z]{2}|(\b|_)[A-Za-z]$", stem)
+        for name, stem in zip(names.values(), stems, strict=True)
+    )
+    return not quantity_count and not has_only_words and len(set(stems)) == len(stems)
+
+
+def _find_export_columns(names: dict[int, str]) -> tuple[int, ...]:
+    """Return the columns to subtract, if `names` are one import and one export, by any tariffs."""
+    directions = {index: find_direction(name) for index, name in names.items()}
+    families = {(directions[i], re.sub(r"[1-9]", "1", name)) for i, name in names.items()}
+    kinds = set(directions.values())
+    if len(families) != 2 or len(kinds - {None}) != 2 or Direction.IMPORT not in kinds:
+        return ()
+    if len({find_unit(name) is None for name in names.values()}) > 1:
+        return ()
+    return tuple(index for index in names if directions[index] != Direction.IMPORT)

@@ -1,0 +1,165 @@
+"""Which columns and channels of an export are load, and in which unit."""
+
+import numpy as np
+import pytest
+
+from meshfl.errors import InputError
+from tests.readings.exports import UTC, build_rows, import_csv
+
+START = "2024-02-20T00:00Z"
+
+
+def build_table(header, *rows):
+    """Return each of `rows` at two times, 30 minutes apart."""
+    lines = [f"2024-02-20 00:{minute}0;{row}" for minute in (0, 3) for row in rows]
+    return "\n".join([f"time;{header}", *lines])
+
+
+def build_series(header, values, minutes=60):
+    times = np.datetime64(START[:-1]) + np.arange(len(values)) * minutes
+    return f"time,{header}\n" + "".join(map("{},{}\n".format, times, values))
+
+
+@pytest.mark.parametrize(
+    ("header", "row", "flags", "expected"),
+    [
+        ("Wirkenergie Wh (A+)", "500", "", 1),
+        ("energyWh", "500", "", 1),
+        ("Usage in kilowatt-hours", "2", "", 4),
+        ("Verbrauch in Kilowattstunden", "2", "", 4),
+        ("Potencia (watts)", "2000", "", 2),
+        ("Effekt kWh/h", "2", "", 2),
+        ("Tüketim (kW h)", "2", "", 4),
+        ("Spannung (V);Strom (A);Wirkleistung (W);Blindleistung (var)", "230;9;2000;50", "", 2),
+        ("U [V];P [kW];Q [kvar];f [Hz]", "230;2;1;50", "", 2),
+        ("Usage (kWh);Cost;Price (EUR/kWh)", "2;7;3", "", 4),
+        ("Anlage;Bezug kWh", "123456789012;2", "", 4),
+        ("Wert;Einheit;Status", "500;Wh;W", "", 1),
+        ("Value;Kind", "2;Interval energy (kWh)", "", 4),
+        ("Netzbezug (kWh);Einspeisung (Wh)", "2;500", "", 3),
+        ("Teruglevering kW;Afname kW", "3;1", "", -2),
+        ("1.29.0 [kWh];2.29.0 [kWh]", "2;3", "", -2),
+        ("Consumption (kW);Production (kW)", "2;3", "", -1),
+        ("Import T1 kW;Import T2 kW;Export T1 kW;Export T2 kW", "1;2;4;8", "", -9),
+        ("A+;A-", "5;2", "--value-column A+ --subtract-column A-", 3),
+        ("L1 (W);L2 (W)", "500;1500", "--value-column 'L1 (W)' --value-column 'L2 (W)'", 2),
+    ],
+)
+def test_columns_of_one_meter(tmp_path, header, row, flags, expected):
+    rows = import_csv(tmp_path, build_table(header, row), f"{UTC} {flags}")
+    assert rows == build_rows("export", START, 30, [expected] * 2)
+
+
+@pytest.mark.parametrize(
+    ("header", "flags", "expected"),
+    [
+        ("North;South", "", ["North", "South"]),
+        ("Load 1 (kW);Load 2 (kW)", "", ["Load 1", "Load 2"]),
+        ("house_a_kw;house_b_kw", "", ["house_a", "house_b"]),
+        ("B1;B2", "", ["B1", "B2"]),
+        ("10000001;10000002", "", ["10000001", "10000002"]),
+        ("Gas works;Solar farm", "--meter-columns", ["Gas works", "Solar farm"]),
+    ],
+)
+def test_columns_of_several_meters(tmp_path, header, flags, expected):
+    assert import_csv(tmp_path, build_table(header, "1;2"), f"{UTC} {flags}") == [
+        *build_rows(expected[0], START, 30, [1, 1]),
+        *build_rows(expected[1], START, 30, [2, 2]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("header", "rows", "flags"),
+    [
+        ("Kind;Value", ["Active Import (kWh);2", "Active Export (kWh);0,5"], ""),
+        ("OBIS;Wert;Einheit", ["1-1:1.29.0;2;kWh", "1-1:2.29.0;0,5;kWh", "1-1:3.29.0;9;kvarh"], ""),
+        ("Sens;Valeur (kW)", ["Prélèvement;4", "Injection;1", "Energie réactive;9"], ""),
+        ("Channel;kW", ["1;4", "2;1"], "--subtract-channel 2"),
+        ("Channel;kW", ["1;2", "2;1"], "--add-channel 1 --add-channel 2"),
+        ("Channel;kW", ["import;4", "export;1", "solar;7"], "--ignore-channel solar"),
+    ],
+)
+def test_channels_are_netted(tmp_path, header, rows, flags):
+    text = build_table(f"Zählpunkt;{header}", *(f'="007";{row}' for row in rows))
+    assert import_csv(tmp_path, text, f"{UTC} {flags}") == build_rows("007", START, 30, [3, 3])
+
+
+@pytest.mark.parametrize(
+    ("header", "rows", "message"),
+    [
+        ("Total_active_power;Voltage;Sub_metering_1", ["1;230;0"], "--value-column"),
+        ("Moc;Napięcie", ["1;230"], "--value-column"),
+        ("Voltage (V)", ["230"], "--value-column"),
+        ("P L1 (W);P L2 (W)", ["1;2"], "--value-column"),
+        ("Delivered (kWh);Received (kWh)", ["1;2"], "--subtract-column"),
+        ("Tüketim (kWh);Üretim (kWh)", ["1;2"], "--meter-columns"),
+        ("Import kWh;Export kWh;Solar kWh", ["1;2;3"], "--subtract-column"),
+        ("Energy", ["1"], "--unit"),
+        ("Channel;kW", ["1;1", "2;1"], "--subtract-channel"),
+        ("Channel;kW", ["import;4", "export;1", "solar;7"], "--ignore-channel"),
+        ("Meter;kW", ["5,4E+17;1"], "rounded"),
+    ],
+)
+def test_ambiguous_columns_name_the_flag(tmp_path, header, rows, message):
+    with pytest.raises(InputError, match=message):
+        import_csv(tmp_path, build_table(header, *rows), UTC)
+
+
+@pytest.mark.parametrize(
+    "head", ["Contract: 6 kW\nValues in Wh\ntime,value\n", "time,value\n,[Wh]\n"]
+)
+def test_unit_above_or_below_the_header(tmp_path, head):
+    text = head + "2024-02-20 00:00,500\n2024-02-20 00:30,250\nTotal,750\nEnd of report\n"
+    assert import_csv(tmp_path, text, UTC) == build_rows("export", START, 30, [1, 0.5])
+
+
+def test_tariff_registers_take_turns(tmp_path):
+    lines = [
+        f"2024-02-20 {hour}:00,{direction} {'Dag' if 7 <= hour < 22 else 'Nacht'},{value}\n"
+        for hour in range(24)
+        for direction, value in (("Afname", 3), ("Injectie", 1))
+        if (hour, direction) != (9, "Injectie")
+    ]
+    rows = import_csv(tmp_path, "Van,Register,kWh\n" + "".join(lines), UTC)
+    assert rows == build_rows("export", START, 60, [2] * 9 + [None] + [2] * 14)
+
+
+def test_sparse_channel_needs_a_policy(tmp_path):
+    text = build_series("Import kW,Export kW", ["3,1", "3,", "3,", "3,1"])
+    with pytest.raises(InputError, match=r"2 of 4 intervals.*--missing-channel"):
+        import_csv(tmp_path, text, UTC)
+    for policy, load in (("zero", 3), ("gap", None)):
+        rows = import_csv(tmp_path, text, f"{UTC} --missing-channel {policy}")
+        assert rows == build_rows("export", START, 60, [2, load, load, 2])
+
+
+@pytest.mark.parametrize(
+    ("header", "totals"),
+    [
+        ("kWh", [7000, 7001, 7003]),
+        ("Zählerstand (kWh)", [0, 2]),
+        ("reading", range(72)),
+        ("Wh", np.cumsum([1, 0, 3] * 8)),
+        ("Energy today (kWh)", np.tile(np.cumsum([1, 2, 3] * 8), 3)),
+    ],
+)
+@pytest.mark.parametrize("direction", [1, -1])
+def test_register_totals_need_the_flag(tmp_path, header, totals, direction):
+    first, *lines = build_series(header, totals).splitlines()
+    text = "\n".join([first, *lines[::direction]])
+    with pytest.raises(InputError, match="--register-totals"):
+        import_csv(tmp_path, text, UTC)
+    assert len(import_csv(tmp_path, text, f"{UTC} --interval-values")) == len(totals)
+
+
+def test_register_resets_and_dropouts_are_gaps(tmp_path):
+    text = build_series("kWh", [500, 501, 0, 0, 504, 506, 1, 4, "", "", "", 9, 9], 30)
+    expected = [2, None, None, None, 4, None, 6, None, None, None, None, 0]
+    rows = import_csv(tmp_path, text, f"{UTC} --register-totals")
+    assert rows == build_rows("export", START, 30, expected)
+
+
+def test_import_and_export_registers_are_netted(tmp_path):
+    text = build_series("1.8.0 (kWh),2.8.0 (kWh)", ["900,40", "901,40", "901,42"], 15)
+    rows = import_csv(tmp_path, text, f"{UTC} --register-totals")
+    assert rows == build_rows("export", START, 15, [4, -8])
