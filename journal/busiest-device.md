@@ -44,7 +44,7 @@ Seed 0, mean of the 3 meshes, as a difference from the version in the second col
 | B | A | -0.7 kB | -1.4 kB | -1.5 kB | 0 |
 | C. Above load 22, shed large subtrees if small ones cannot move | A, B | +0.6 kB | -2.5 kB | -4.1 kB | +5.9 s |
 | D. As C, but never the largest subtree | A, B | +0.4 kB | -0.8 kB | -4.6 kB | +5.5 s |
-| D above load 25, seeds 1 to 3 (`experiments/shed_large_subtrees.py`) | A | +0.5 kB | +2.7 kB | -0.7 kB | +0.9 s |
+| D above load 25, seeds 1 to 3 (an experiment in commit `d512fb0`) | A | +0.5 kB | +2.7 kB | -0.7 kB | +0.9 s |
 | E. A beacon triggers no head request for an accepted epoch | A, B | 0 | +0.2 kB | +2.0 kB | 0 |
 | F. A beacon triggers no head request during a tree build | A, B | 0 | +1.1 kB | 0 | 0 |
 | G. Shed children during an open wave | A, B, F | +2.6 kB | +0.6 kB | -1.5 kB | +1.9 s |

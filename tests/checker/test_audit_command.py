@@ -69,7 +69,7 @@ def test_leak_between_devices_of_one_process_is_found(fleet, tmp_path, monkeypat
     def send_readings(device):
         start_proposing(device)
         scaled = np.array(tag.load_kw, np.float16) / 7
-        device.port.multicast(device.tree.neighbor_depths, ModelTransfer(scaled.tobytes()))
+        device.port.multicast(device.tree.links, ModelTransfer(scaled.tobytes()))
 
     monkeypatch.setattr(Device, "start_proposing", send_readings)
     options = SimulationOptions(capture_directory=tmp_path)

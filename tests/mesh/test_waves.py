@@ -50,7 +50,7 @@ def test_gossip_and_the_tree_count_every_update_exactly_once(seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.xfail(reason="the tree does not yet handle silent failures and costly links")
+@pytest.mark.xfail(run=False, reason="sums sent to a silently dead parent are lost")
 def test_losing_the_busiest_relay_during_a_wave_does_not_cost_its_subtree_the_round(seed):
     with start_simulation(seed) as simulation:
         run_to_round(simulation, 2)
@@ -69,7 +69,6 @@ def test_losing_the_busiest_relay_during_a_wave_does_not_cost_its_subtree_the_ro
     assert waves[-1].devices == [proposer]
 
 
-@pytest.mark.xfail(reason="the tree does not yet handle silent failures and costly links")
 def test_an_idle_fleet_is_almost_silent():
     with start_simulation(0, round_interval_seconds=900) as simulation:
         run_to_round(simulation, 4)

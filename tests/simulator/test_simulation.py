@@ -56,7 +56,6 @@ def test_trace_under_faults_does_not_depend_on_the_worker_count(seed):
     assert record_trace(case.fleet, case.options, 20) == record_trace(case.fleet, sharded, 20)
 
 
-@pytest.mark.xfail(reason="the tree does not yet handle silent failures and costly links")
 def test_radio_trace_depends_on_the_seed_only():
     options = SimulationOptions(1, LINK_PROFILES["wisun-50"], churn_per_hour=0.5)
     trace = record_trace(FLEET, options, 30)

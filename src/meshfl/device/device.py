@@ -1,21 +1,21 @@
 """One device: wires its components together and dispatches events to them."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, NamedTuple
 
 from meshfl.clustering.membership import Membership
 from meshfl.consensus.confirmation import ReceiptRouter
+from meshfl.consensus.promises import merge_votes
 from meshfl.device.epoch_builder import EpochBuilder
-from meshfl.device.pacing import Pacer
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.device.responder import Responder
 from meshfl.device.validation import ValidationDriver
-from meshfl.device.wave_runner import WaveRunner
-from meshfl.mesh.timeouts import compute_initial_timeout
+from meshfl.mesh.runner import WaveRunner
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
-from meshfl.protocol import messages
+from meshfl.protocol import mesh_messages, messages
 from meshfl.protocol.effects import DurableState, Port, SignatureJob
 from meshfl.protocol.messages import NO_DEVICE
 from meshfl.protocol.records import Epoch
@@ -62,8 +62,8 @@ class Device:
         self.settings, self.aggregation, self.failure_domain, self.min_hop_seconds = platform
         self.port = port
         self.responder = Responder(self)
-        self.waves = Waves(port, self.responder, platform.hop_seconds)
-        self.tree = Tree(port, self.waves, self, spec.election_rank, boot_nonce)
+        self.waves = Waves(port, platform.hop_seconds)
+        self.tree = Tree(port, self.waves, self, spec, boot_nonce)
         self.receipts = ReceiptRouter(spec.neighbors, boot_nonce)
         self.membership = Membership(state.cluster_id)
         self.models = ModelCache(port, self.waves, state.models)
@@ -78,7 +78,7 @@ class Device:
         self.refresh_signature()
 
     def receive_message(self, source: int, message: messages.Message) -> None:
-        if source in self.tree.neighbor_depths:
+        if source in self.tree.links:
             _HANDLERS[type(message)](self, source, message)
         elif type(message) is messages.LinkUp:
             self._handle_link_up(source, message)
@@ -95,33 +95,29 @@ class Device:
     def get_gossip_peers(self) -> list[int]:
         if self._is_busy_relay():
             return []
-        links = self.tree.neighbor_depths
+        links = self.tree.links
         return [peer for peer in self.membership.get_edges(self.get_head())[2] if peer in links]
 
     def get_head(self) -> Epoch:
         return self.replica.head
 
-    def get_build_lease_seconds(self) -> float:
-        device_count = max(len(self.get_head().roster), self.port.index)
-        timeout_seconds = compute_initial_timeout("collect", device_count, self.waves.hop_seconds)
-        return 2 * timeout_seconds + self.settings.round_interval_seconds / 8
+    def handle_parent_change(self) -> None:
+        self.models.repeat_requests()
+        self.responder.continue_catch_up()
 
     def start_proposing(self) -> None:
-        self.proposer = self.proposer or self._build_proposer()
-        self.proposer.await_tree()
+        self.proposer = self._build_proposer()
+        self.proposer.start()
 
-    def stop_proposing(self) -> bool:
+    def stop_proposing(self) -> None:
         assert self.proposer is not None
-        if self.proposer.has_quorum:
-            return False
         self.proposer.runner.cancel_steps()
         self.proposer = None
-        return True
 
     def _build_proposer(self) -> EpochDriver:
         port, settings, waves = self.port, self.settings, self.waves
-        pacer = Pacer(settings.round_interval_seconds)
-        runner = WaveRunner(self, pacer.max_idle_seconds)
+        start_wave = partial(self.responder.handle_request, NO_DEVICE)
+        runner = WaveRunner(port, self.tree, waves, self.get_head, start_wave, self.min_hop_seconds)
         validation = ValidationDriver(
             port,
             waves,
@@ -138,11 +134,11 @@ class Device:
             self.tree,
             waves,
             runner,
-            pacer,
+            settings.round_interval_seconds,
             validation,
             builder,
             self.receipts.draw_nonce,
-            self.responder.get_shortfall(),
+            lambda: merge_votes(votes for _, votes in self.responder.accumulator.vote_parts),
         )
 
     def _is_busy_relay(self) -> bool:
@@ -154,7 +150,7 @@ class Device:
             return
         membership.set_signature(signature)
         if signature is not None:
-            self.port.multicast(self.tree.neighbor_depths, messages.Signature(signature))
+            self.port.multicast(self.tree.list_session_links(), messages.Signature(signature))
         if not self.replica.is_confirmed:
             membership.apply_rule(self.get_head())
             self.replica.confirm_boot()
@@ -212,7 +208,12 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     messages.LinkUp: Device._handle_link_up,
     messages.LinkDown: Device._handle_link_down,
     messages.Beacon: Device._handle_beacon,
-    messages.Shed: lambda device, source, _: device.tree.handle_shed(source),
+    mesh_messages.ReparentRequest: lambda device, source, _: device.tree.handle_reparent_request(
+        source
+    ),
+    mesh_messages.PathRequest: lambda device, *args: device.tree.handle_path_request(*args),
+    mesh_messages.PathReply: lambda device, *args: device.tree.handle_path_reply(*args),
+    mesh_messages.RootTransfer: lambda device, *args: device.tree.handle_root_transfer(*args),
     messages.Signature: lambda device, source, message: device.membership.set_neighbor_signature(
         source, message.signature
     ),
@@ -220,10 +221,10 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     messages.Collect: _handle_request,
     messages.Trial: _handle_request,
     messages.Propose: _handle_request,
-    messages.Flush: lambda device, source, flush: device.waves.handle_flush(source, flush),
+    messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
     messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
     messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
-        receipt, device.tree.neighbor_depths
+        receipt, device.tree.list_session_links()
     ),
     messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
         source, request

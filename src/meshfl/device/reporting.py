@@ -3,7 +3,6 @@
 from meshfl.device.device import Device
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.status import DeviceStatus, State
-from meshfl.protocol.wire import DETACHED
 
 
 def build_status(device: Device) -> DeviceStatus:
@@ -52,9 +51,9 @@ def _describe_missing_quorum(device: Device) -> str | None:
     roster_size = len(device.get_head().roster)
     if not roster_size:
         return "blank disk: waiting for 1 neighbor to send the newest epoch"
-    if shortfall := device.responder.get_shortfall():
+    if shortfall := device.tree.shortfall:
         return f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
-    if device.tree.depth == DETACHED:
+    if device.tree.term == 0:
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
         return f"electing a proposer: 1 voter present, {int(share * roster_size) + 1} required"
     return None

@@ -25,6 +25,10 @@ from meshfl.rounds.trial import route_trial
 if TYPE_CHECKING:
     from meshfl.device.device import Device
 
+# A large subtree forwards its votes in batches. The root then has a majority before the deepest
+# devices answer, and the last reply is small.
+VOTE_BATCH_COUNT = 6
+MIN_VOTE_BATCH = 500
 # Progress of the device's own answer to the current request.
 _CATCHING_UP, _WAITING, _READY, _REFUSED, _ANSWERED = range(5)
 
@@ -52,9 +56,6 @@ class Responder:
         self._is_scoring = False
         self._losses: tuple[float, ...] | None = None
 
-    def get_shortfall(self) -> tuple[int, int] | None:
-        return None if self._request is None else self._request.header.shortfall
-
     def handle_request(self, source: int, request: Request) -> None:
         device = self._device
         header = request.header
@@ -68,7 +69,7 @@ class Responder:
         if type(request) is Trial:
             self._forward_trial(request)
         else:
-            device.waves.open_wave(request)
+            device.waves.open_wave(request, self)
             if type(request) is Collect:
                 self._member_counts = {}
                 if self.training is not None:
@@ -77,10 +78,13 @@ class Responder:
         self.resume()
 
     def resume(self) -> None:
-        request = self._request
+        request, device = self._request, self._device
+        device.waves.own_cluster_mask = device.membership.cluster_mask
+        device.waves.own_domains = (
+            () if device.port.is_storage_failing() else (device.failure_domain,)
+        )
         if self._stage > _WAITING or request is None:
             return
-        device = self._device
         replica = device.replica
         head = replica.head
         if self._stage == _CATCHING_UP:
@@ -102,18 +106,23 @@ class Responder:
             self._stage = _READY
         device.waves.finish_own_answer()
 
-    def describe_leaf(self) -> tuple[int, tuple[int, ...]]:
-        device = self._device
-        domains = () if device.port.is_storage_failing() else (device.failure_domain,)
-        return device.membership.cluster_mask, domains
-
     def add_answer(self, child: int, answer: Answer) -> None:
         self.accumulator.add_answer(child, answer)
         for cluster_sum in answer.sums:
             key = child, cluster_sum.position
             self._member_counts[key] = self._member_counts.get(key, 0) + cluster_sum.member_count
 
-    def take_early_answers(self, last: Answer | None) -> Sequence[Answer]:
+    def take_partial_answers(
+        self, last: Answer, is_only_pending_child: bool, subtree_size: int
+    ) -> Sequence[Answer]:
+        sums = self._take_early_answers(last) if is_only_pending_child and last.sums else ()
+        votes = self._take_votes(max(MIN_VOTE_BATCH, subtree_size // VOTE_BATCH_COUNT))
+        return (*sums, votes) if votes else sums
+
+    def take_final_answers(self) -> Sequence[Answer]:
+        return (*self._take_early_answers(None), self.take_answer())
+
+    def _take_early_answers(self, last: Answer | None) -> Sequence[Answer]:
         """Return one answer per finished cluster sum, in ascending position."""
         device = self._device
         if type(self._request) is not Collect or not device.settings.pipelined_waves:
@@ -129,7 +138,7 @@ class Responder:
             positions = [position for position in sorted(accumulator.sums) if position <= limit]
         return [Answer((accumulator.take_sum(p, device.aggregation),)) for p in positions]
 
-    def take_votes(self, min_count: int) -> Answer | None:
+    def _take_votes(self, min_count: int) -> Answer | None:
         accumulator, request = self.accumulator, self._request
         if accumulator.vote_count < min_count or (
             type(request) is Collect and request.needs_summary
@@ -151,18 +160,6 @@ class Responder:
         votes = device.replica.merge_votes(accumulator.vote_parts, accumulator.own_vote, is_collect)
         return accumulator.build_answer(device.aggregation, votes)
 
-    def handle_root_progress(self, is_complete: bool) -> None:
-        if self._device.proposer is not None:
-            self._device.proposer.runner.handle_progress(is_complete)
-
-    def handle_root_wake(self) -> None:
-        if self._device.proposer is not None:
-            self._device.proposer.handle_wake()
-
-    def handle_parent_change(self) -> None:
-        self._device.models.repeat_requests()
-        self.continue_catch_up()
-
     def continue_catch_up(self) -> None:
         if self._stage == _CATCHING_UP:
             self._device.replica.request_head(self._device.waves.parent)
@@ -176,9 +173,9 @@ class Responder:
             device.waves.children,
             self._member_counts,
             device.membership.cluster_index if is_member else None,
-            self.describe_leaf()[1],
+            device.waves.own_domains,
         )
-        device.waves.open_wave(trial, reversed(list(routes)))
+        device.waves.open_wave(trial, self, reversed(list(routes)))
         for group in trial.groups:
             for model_hash in group.model_hashes:
                 device.models.request_model(model_hash)

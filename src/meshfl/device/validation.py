@@ -8,7 +8,7 @@ from collections.abc import Callable
 from functools import partial
 
 from meshfl.device.epoch_builder import Selections
-from meshfl.device.wave_runner import WaveRunner
+from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, Findings, SavedHeads, TrialResult
 from meshfl.protocol.effects import Port
@@ -125,10 +125,9 @@ class ValidationDriver:
                 for candidate_set in candidate_sets
                 if not self._evaluate_trial(candidate_set, results.get(candidate_set.position))
             ]
-            retry_scopes = () if runner.is_tree_broken else scopes[1:]
             runner.schedule_step(
                 self._waves.get_repair_seconds() if unwitnessed else 0,
-                partial(retry_trial, unwitnessed, retry_scopes),
+                partial(retry_trial, unwitnessed, scopes[1:]),
             )
 
         for candidate_set in candidate_sets:
@@ -136,11 +135,11 @@ class ValidationDriver:
                 self._models.add_model(candidate)
         member_counts = {part.position: part.member_count for part in self._collected.sums}
         groups = tuple(c.build_group(scope, member_counts[c.position]) for c in candidate_sets)
-        own_domains = self._waves.participant.describe_leaf()[1]
+        own_domains = self._waves.own_domains
         domains = choose_domains(own_domains, self._waves.children.values())
-        kind = "trial" if any(c.candidates for c in candidate_sets) else "save-trial"
+        kind = WaveKind.VALIDATION if any(c.candidates for c in candidate_sets) else WaveKind.SAVE
         header = runner.build_header(
-            kind if scope == TrialScope.SAMPLE else "wide-trial", None, None
+            kind if scope == TrialScope.SAMPLE else WaveKind.WIDE_VALIDATION
         )
         runner.run_wave(Trial(header, scope, groups, domains), handle_trial)
 

@@ -1,62 +1,85 @@
-"""A self-repairing spanning tree.
+"""A self-repairing spanning tree that uses few links besides its own.
 
-A root floods a beacon, and each device takes its first sender as parent. The tree then persists.
-A parent always precedes its child in (depth, index) order, so every earlier neighbor is a
-loop-free backup parent. A device that loses its parent tries, in order:
+A starting device joins its first uplink, without waiting for it to have a tree. A device that has
+no uplink, or that loses its parent and finds no other (see `repair`), becomes the root of a new
+tree and keeps its subtree. Three rules then leave one tree in each connected part of the mesh:
 
-1. a backup parent, which costs one message and keeps its subtree and its part in the wave;
-2. any other attached neighbor, at a greater depth, at most RAISE_LIMIT times per wave;
-3. detaching, and rejoining through a neighbor that has seen a newer wave, or once per wave
-   through any neighbor that is still attached after a hold-down;
-4. starting a tree of its own, after a backoff.
+1. A device follows its parent into any tree.
+2. A device that hears of a better tree joins the sender and tells its former parent, which does
+   the same. That reverses the path to the former root. A tree with a quorum is better than one
+   without; then the later term is, then the lower election rank.
+3. A root without a quorum lists absent devices in each census, and their neighbors contact them.
 
-The limits stop devices that are cut off from the root from adopting each other forever.
+Messages that cross can close a loop. It contains a device whose level is not above its parent's,
+or that is led back into a worse tree that it has left; that device drops its parent.
 """
 
-import math
-from collections.abc import Iterable
+from bisect import bisect
+from collections.abc import Collection, Iterable
 from functools import partial
 from typing import Protocol
 
-from meshfl.mesh.election import build_tree_id, compute_backoff_seconds
-from meshfl.mesh.waves import Waves
+from meshfl.mesh.load import compute_load
+from meshfl.mesh.monitor import LinkMonitor
+from meshfl.mesh.repair import Repair
+from meshfl.mesh.waves import ORPHANED, Waves
 from meshfl.protocol.effects import Port
-from meshfl.protocol.mesh_messages import Beacon, WaveHeader
+from meshfl.protocol.mesh_messages import (
+    Beacon,
+    CensusPlan,
+    Flush,
+    PathReply,
+    PathRequest,
+    RootTransfer,
+    WaveHeader,
+)
 from meshfl.protocol.records import Epoch
-from meshfl.protocol.wire import DETACHED, NO_DEVICE
+from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
+from meshfl.protocol.wire import NO_DEVICE
 
-RAISE_LIMIT = 2
+NO_TREE = 0
+# A starting device waits this long for the stream link to an uplink before it becomes a root. Less
+# lets nodes that start early build trees of their own, which merge into a deeper one.
+UPLINK_TIMEOUT_SECONDS = 5.0
+# Only uplinks that form a cycle leave a device with a parent and no tree for this long.
+TREE_TIMEOUT_SECONDS = 900.0
+# Each candidate for a parent can cost a handshake on field links. With fewer, more orphans take the
+# slower way through a tree of their own, and more relays stay overloaded.
+MAX_FIELD_REPAIR_CANDIDATES = 8
+MAX_FIELD_MOVE_CANDIDATES = 3
+MAX_FORMER_TREES = 16
+# Makes the levels of equally deep devices differ.
+_LEVEL_STEP_PER_INDEX = 1 / (128 * MAX_DEVICE_COUNT)
 
 
 class TreeListener(Protocol):
     def get_head(self) -> Epoch: ...
 
-    def get_build_lease_seconds(self) -> float:
-        """Return how long to wait for the first wave after joining a tree."""
+    def handle_parent_change(self) -> None: ...
 
-    def start_proposing(self) -> None:
-        """The device became the root of a new tree."""
+    def start_proposing(self) -> None: ...
 
-    def stop_proposing(self) -> bool:
-        """A higher tree arrived at the root. Return False to stay root and supersede it."""
+    def stop_proposing(self) -> None: ...
 
 
 class Tree:
     __slots__ = (
-        "_boot_nonce",
-        "_detach_count",
-        "_election_rank",
-        "_lease_deadline",
-        "_lease_timer_time",
+        "_former_trees",
+        "_has_flooded",
+        "_highest_term",
+        "_is_new",
         "_listener",
-        "_may_rejoin",
+        "_monitor",
+        "_nonce",
+        "_overloaded_parents",
         "_port",
-        "_raise_count",
-        "_rejoined_sequence",
-        "_shedding_parents",
+        "_repair",
+        "_root_rank",
+        "_spec",
         "_waves",
-        "depth",
-        "neighbor_depths",
+        "links",
+        "shortfall",
+        "term",
         "tree_id",
     )
 
@@ -65,263 +88,344 @@ class Tree:
         port: Port,
         waves: Waves,
         listener: TreeListener,
-        election_rank: int,
+        spec: DeviceSpec,
         boot_nonce: int,
     ) -> None:
         self._port = port
         self._waves = waves
         self._listener = listener
-        self._election_rank = election_rank
-        self._boot_nonce = boot_nonce
-        self.tree_id = 0
-        self.depth = DETACHED
-        # The keys are the neighbors whose link is up. DETACHED also stands for an unknown depth.
-        self.neighbor_depths: dict[int, int] = {}
-        self._shedding_parents: tuple[int, ...] = ()
-        self._raise_count = 0
-        self._detach_count = 0
-        self._may_rejoin = False
-        self._rejoined_sequence = -1
-        self._lease_deadline = 0.0
-        self._lease_timer_time = math.inf
+        self._spec = spec
+        self._nonce = boot_nonce
+        # The neighbors whose link is up. The values are unused; a dict is smaller than a set.
+        self.links: dict[int, None] = {}
+        self.tree_id = NO_TREE
+        # 0 unless the tree has a quorum.
+        self.term = self._highest_term = 0
+        self._root_rank = MAX_DEVICE_COUNT
+        # Present and required voters, if the last wave here reported that there is no quorum.
+        self.shortfall: tuple[int, int] | None = None
+        # The term and the last wave of each, so that no wave is answered twice.
+        self._former_trees: dict[int, tuple[int, int]] = {}
+        self._overloaded_parents: tuple[int, ...] = ()
+        self._has_flooded = self._is_new = False
+        self._repair: Repair | None = None
+        self._monitor = (
+            LinkMonitor(port, waves, self._return_to_uplink) if waves.has_field_links else None
+        )
 
     def start(self, neighbors: Iterable[int]) -> None:
-        self.neighbor_depths = dict.fromkeys(neighbors, DETACHED)
-        self._schedule_candidacy()
+        self.links = dict.fromkeys(neighbors)
+        self._port.call_later(TREE_TIMEOUT_SECONDS, partial(self._end_start, True))
+        self._join_uplink()
 
-    def build_tree(self) -> None:
-        """Become the root of a tree that supersedes the current one."""
-        self._enter_tree(build_tree_id(self.tree_id, self._election_rank, self._boot_nonce))
-        self._listener.start_proposing()
-        self._attach(NO_DEVICE, 0, sequence=0, is_building=True)
+    def list_session_links(self) -> Collection[int]:
+        """Return the neighbors that a message reaches without a handshake."""
+        waves = self._waves
+        if not waves.has_field_links:
+            return self.links
+        return [link for link in (waves.parent, *waves.children) if link in self.links]
+
+    def draw_nonce(self) -> int:
+        self._nonce += 1
+        return self._nonce
+
+    def set_quorum(self, shortfall: tuple[int, int] | None) -> None:
+        """Record the result of a wave at the root. The next header spreads it."""
+        self.shortfall = shortfall
+        if shortfall is not None:
+            self.term = 0
+        elif not self.term:
+            self.term = self._highest_term = self._highest_term + 1
+
+    def rebuild_tree(self) -> None:
+        """Stay the root, of a new tree that floods every link."""
+        term = self._highest_term + 1
+        self._enter_tree(self.draw_nonce(), term, self._root_rank, NO_DEVICE, 0.0, is_flood=True)
+
+    def transfer_root(self, failure_domain: int) -> None:
+        """Make a device outside `failure_domain` the root, if the subtree has one."""
+        children = self._waves.children
+        targets = [
+            (subtree.subtree_domains[0] == failure_domain, -subtree.device_count, child)
+            for child, subtree in children.items()
+            if set(subtree.subtree_domains) - {failure_domain}
+        ]
+        if targets:
+            self._port.send(min(targets)[2], RootTransfer(failure_domain))
+
+    def handle_root_transfer(self, source: int, transfer: RootTransfer) -> None:
+        if source != self._waves.parent:
+            return
+        if set(self._waves.own_domains) - {transfer.failure_domain}:
+            # The former root may have begun a term that no header has announced.
+            self._become_root(self._highest_term + 2)
+        else:
+            self.transfer_root(transfer.failure_domain)
 
     def handle_link_up(self, neighbor: int) -> None:
-        self.neighbor_depths[neighbor] = DETACHED
-        if self.tree_id:
-            self._port.send(neighbor, self._build_beacon())
+        self.links[neighbor] = None
+        if self.tree_id != NO_TREE:
+            self._send_beacon(neighbor)
+            if self._repair is not None:
+                self._repair.add_candidate(neighbor)
+        elif self._waves.parent == ORPHANED and neighbor in self._list_uplinks():
+            self._set_parent(neighbor)
 
     def handle_link_down(self, neighbor: int) -> None:
-        del self.neighbor_depths[neighbor]
+        del self.links[neighbor]
         if neighbor == self._waves.parent:
-            self._repair()
-        self._waves.remove_neighbor(neighbor)
+            self._drop_parent()
+        elif self._repair is not None:
+            self._repair.remove_candidate(neighbor)
+        self._waves.remove_child(neighbor, is_lost=True)
 
     def handle_beacon(self, source: int, beacon: Beacon) -> None:
-        if beacon.tree_id != self.tree_id:
-            if beacon.tree_id > self.tree_id and beacon.depth < DETACHED - 1:
-                self._handle_higher_tree(source, beacon)
-            return
         waves = self._waves
-        if source in waves.children and beacon.serial <= waves.children[source].serial:
-            return
-        self.neighbor_depths[source] = depth = beacon.depth
-        if self.depth == DETACHED:
-            if beacon.parent == self._port.index:
-                self._port.send(source, self._build_beacon())
-            elif depth < DETACHED - 1 and (beacon.sequence > waves.sequence or self._may_rejoin):
-                self._rejoin(source, max(beacon.sequence, waves.sequence))
-            return
-        if beacon.parent == self._port.index:
-            if self._precedes(source):
-                waves.add_child(source, beacon)
-            else:
-                self._port.send(source, self._build_beacon())
-        elif source in waves.pending or source in waves.children:
-            waves.remove_child(source)
+        is_same_tree = beacon.tree_id == self.tree_id
         if source == waves.parent:
-            if self._precedes(source):
-                self._repair()
-            elif beacon.sequence > waves.sequence:
-                self._port.send(source, self._build_beacon())
+            if self._is_loop(beacon):
+                self._drop_parent()
+            elif not is_same_tree:
+                self._join_tree(source, beacon)
+        elif beacon.parent == self._port.index:
+            self._handle_join(source, beacon)
+        elif is_same_tree:
+            if beacon.is_flood and not self._has_flooded:
+                self._send_beacon(source)
+            waves.remove_child(source)
+        elif not self._is_better(beacon):
+            self._send_beacon(source)
+            waves.remove_child(source)
+        elif self.tree_id != NO_TREE or waves.parent == ORPHANED or beacon.is_flood:
+            self._join_tree(source, beacon)
+        else:
+            # A starting device waits for its uplink, which gives a shallower tree.
+            waves.remove_child(source)
 
-    def handle_shed(self, source: int) -> None:
-        if source == self._waves.parent and source not in self._shedding_parents:
-            self._shedding_parents += (source,)
-            self._switch_to_backup(excluded=self._shedding_parents)
+    def handle_path_request(self, source: int, request: PathRequest) -> None:
+        if request.tree_id == self.tree_id:
+            self._get_repair().handle_request(source, request)
+        else:
+            limit = request.level_limit
+            self._send_beacon(source)
+            self._port.send(source, PathReply(request.tree_id, limit, limit))
+
+    def handle_path_reply(self, source: int, reply: PathReply) -> None:
+        if reply.tree_id == self.tree_id and self._repair is not None:
+            self._repair.handle_reply(source, reply)
+
+    def handle_reparent_request(self, source: int) -> None:
+        if source == self._waves.parent and source not in self._overloaded_parents:
+            self._overloaded_parents += (source,)
+            self._search_better_parent(
+                self._list_candidates(self._overloaded_parents, MAX_FIELD_MOVE_CANDIDATES)
+            )
+
+    def handle_flush(self, source: int, flush: Flush) -> None:
+        if source == self._waves.parent:
+            self._waves.flush_wave(flush)
+        else:
+            self._send_beacon(source)
 
     def admit_wave(self, source: int, header: WaveHeader) -> bool:
-        """Return whether `header` opens a new wave here. If so, renew the lease."""
+        """Return whether `header` opens a new wave here."""
         waves = self._waves
         if source != waves.parent or header.tree_id != self.tree_id:
-            self._port.send(source, self._build_beacon())
+            self._send_beacon(source)
             return False
         if header.sequence <= waves.sequence:
-            waves.release_parent(source, header.wave_id)
+            waves.release_parent(header.wave_id)
             return False
         waves.sequence = header.sequence
-        self._raise_count = 0
-        self._renew_lease(header.lease_seconds)
-        depths = self.neighbor_depths
-        if DETACHED in depths.values():
-            # Invites detached neighbors and those in other trees, and replaces lost beacons.
-            outsiders = [neighbor for neighbor, depth in depths.items() if depth == DETACHED]
-            self._port.multicast(outsiders, self._build_beacon())
+        self.term, self.shortfall = header.term, header.shortfall
+        if header.term > self._highest_term:
+            self._highest_term = header.term
+        plan = header.census_plan
+        if plan is not None:
+            self._follow_census_plan(plan)
+        self._is_new = False
+        if self._monitor is not None:
+            self._monitor.expect_pause(0 if plan is None else plan.pause_seconds)
         return True
 
-    def _handle_higher_tree(self, source: int, beacon: Beacon) -> None:
-        is_incumbent = self.depth == 0 and not self._listener.stop_proposing()
-        self._enter_tree(beacon.tree_id)
-        if is_incumbent:
-            self.build_tree()
-            return
-        self.neighbor_depths[source] = beacon.depth
-        self._attach(source, beacon.depth + 1, beacon.sequence, is_building=beacon.sequence == 0)
-
-    def _enter_tree(self, tree_id: int) -> None:
-        self.tree_id = tree_id
-        self.neighbor_depths = dict.fromkeys(self.neighbor_depths, DETACHED)
-        self._shedding_parents = ()
-        self._raise_count = 0
-        self._rejoined_sequence = -1
-
-    def _attach(self, parent: int, depth: int, sequence: int, *, is_building: bool) -> None:
-        """Join as a leaf. While the tree is being built, wait for each neighbor's choice."""
-        self.depth = depth
-        self._detach_count += 1
-        self._may_rejoin = False
-        waves = self._waves
-        waves.reset(parent, sequence)
-        if is_building:
-            waves.open_build_wave(self.tree_id, self.neighbor_depths.keys() - {parent})
-        self._port.multicast(self.neighbor_depths, self._build_beacon())
-        self._renew_lease(self._listener.get_build_lease_seconds())
-        if is_building:
-            waves.reply_if_complete()
-        else:
+    def _follow_census_plan(self, plan: CensusPlan) -> None:
+        index, waves, bounds = self._port.index, self._waves, plan.absent_bounds
+        if self._is_new and plan.wake_stride and not (index + waves.sequence) % plan.wake_stride:
             waves.wake_root()
-            self._schedule_join_retry(waves.get_repair_seconds())
-
-    def _rejoin(self, parent: int, sequence: int) -> None:
-        if sequence == self._waves.sequence:
-            self._rejoined_sequence = sequence
-        else:
-            self._raise_count = 0
-        self._attach(parent, self.neighbor_depths[parent] + 1, sequence, is_building=False)
-
-    def _repair(self) -> None:
-        if self._switch_to_backup(self._shedding_parents) or self._switch_to_backup(()):
+        # A device that is listed itself has joined since, probably along with its neighbors.
+        if not bounds or bisect(bounds, index) % 2:
             return
-        parent = self._find_shallowest_neighbor()
-        if parent is None or self._raise_count >= RAISE_LIMIT:
-            self._detach()
-            return
-        self._raise_count += 1
-        self.depth = self.neighbor_depths[parent] + 1
-        self._waves.parent = parent
-        # The new parent may be a descendant. Until the children have moved or raised their own
-        # depth, replies from them could circulate in that loop.
-        overtaken = tuple(
-            child
-            for child in self._waves.children
-            if child in self.neighbor_depths and not self._precedes(child)
-        )
-        self._waves.suspend_children(overtaken)
-        self._port.multicast(self.neighbor_depths, self._build_beacon())
-        self._handle_parent_change(overtaken)
-
-    def _switch_to_backup(self, excluded: tuple[int, ...]) -> bool:
-        index = self._port.index
-        position = (self.depth, index)
-        # The hash spreads the children of a lost relay over equally deep backups.
-        backups = [
-            (depth, hash((neighbor, index)), neighbor)
-            for neighbor, depth in self.neighbor_depths.items()
-            if (depth, neighbor) < position and neighbor not in excluded
+        absent = [
+            link
+            for link in self.links
+            if bisect(bounds, link) % 2 and link != waves.parent and link not in waves.children
         ]
-        if not backups:
-            return False
+        if absent and waves.has_field_links:
+            absent = [absent[hash((index, waves.sequence)) % len(absent)]]
+        if absent:
+            self._port.multicast(absent, self._build_beacon())
+
+    def _is_better(self, beacon: Beacon) -> bool:
+        own_key = self.term, -self._root_rank, self.tree_id
+        return (beacon.term, -beacon.root_rank, beacon.tree_id) > own_key
+
+    def _is_loop(self, parent_beacon: Beacon) -> bool:
+        if parent_beacon.parent == self._port.index:
+            return True
+        if parent_beacon.tree_id == NO_TREE:
+            return self.tree_id != NO_TREE
+        if parent_beacon.tree_id == self.tree_id:
+            return parent_beacon.level >= self._waves.level
+        return parent_beacon.tree_id in self._former_trees and not self._is_better(parent_beacon)
+
+    def _handle_join(self, child: int, beacon: Beacon) -> None:
         waves = self._waves
-        former_parent, waves.parent = waves.parent, min(backups)[2]
-        self._port.multicast((waves.parent, former_parent), self._build_beacon())
-        self._handle_parent_change()
-        return True
-
-    def _precedes(self, neighbor: int) -> bool:
-        return (self.depth, self._port.index) < (self.neighbor_depths[neighbor], neighbor)
-
-    def _handle_parent_change(self, former_children: tuple[int, ...] = ()) -> None:
-        self._schedule_join_retry(self._waves.get_repair_seconds(), former_children)
-        self._waves.participant.handle_parent_change()
-
-    def _schedule_join_retry(
-        self, delay_seconds: float, former_children: tuple[int, ...] = ()
-    ) -> None:
-        """Repeat the beacon after a move, with backoff, until a wave arrives."""
-        waves = self._waves
-        position = self.tree_id, waves.parent, waves.sequence
-
-        def repeat_join() -> None:
-            if position == (self.tree_id, waves.parent, waves.sequence):
-                self._port.multicast((waves.parent, *former_children), self._build_beacon())
-                self._schedule_join_retry(2 * delay_seconds, former_children)
-
-        self._port.call_later(delay_seconds, repeat_join)
-
-    def _find_shallowest_neighbor(self) -> int | None:
-        children = self._waves.children
-        depths = self.neighbor_depths
-        attached = (n for n, depth in depths.items() if depth < DETACHED - 1 and n not in children)
-        return min(attached, key=depths.__getitem__, default=None)
-
-    def _detach(self) -> None:
-        self.depth = DETACHED
-        self._detach_count += 1
-        waves = self._waves
-        self.neighbor_depths |= dict.fromkeys(
-            waves.children.keys() & self.neighbor_depths, DETACHED
-        )
-        waves.reset(NO_DEVICE, waves.sequence)
-        self._port.multicast(self.neighbor_depths, self._build_beacon())
-        self._port.call_later(
-            waves.get_repair_seconds(), partial(self._end_hold_down, self._detach_count)
-        )
-
-    def _end_hold_down(self, detach_count: int) -> None:
-        if detach_count != self._detach_count:
-            return
-        self._may_rejoin = self._rejoined_sequence != self._waves.sequence
-        parent = self._find_shallowest_neighbor() if self._may_rejoin else None
-        if parent is None:
-            self._schedule_candidacy()
+        if beacon.tree_id != self.tree_id:
+            self._send_beacon(child)
+            waves.add_child(child, beacon, sequence=0)
+        elif beacon.level > waves.level or self.tree_id == NO_TREE:
+            waves.add_child(child, beacon, beacon.sequence)
         else:
-            self._rejoin(parent, self._waves.sequence)
+            self._send_beacon(child)
+            waves.remove_child(child)
 
-    def _schedule_candidacy(self) -> None:
-        backoff_seconds = compute_backoff_seconds(
-            self._election_rank, len(self._listener.get_head().roster), self._waves.hop_seconds
+    def _list_uplinks(self) -> Collection[int]:
+        spec = self._spec
+        if spec.uplinks is None:
+            return sorted(neighbor for neighbor in spec.neighbors if neighbor < spec.index)
+        return spec.uplinks
+
+    def _join_uplink(self, excluded: int = NO_DEVICE) -> None:
+        uplinks = self._list_uplinks()
+        for uplink in uplinks:
+            if uplink in self.links and uplink != excluded:
+                self._set_parent(uplink)
+                return
+        may_connect = uplinks and not self._waves.has_field_links
+        delay_seconds = UPLINK_TIMEOUT_SECONDS if may_connect else 0
+        self._port.call_later(delay_seconds, partial(self._end_start, False))
+
+    def _end_start(self, is_final: bool) -> None:
+        if self.tree_id == NO_TREE and (is_final or self._waves.parent == ORPHANED):
+            self._become_root(0)
+
+    def _drop_parent(self) -> None:
+        former_parent = self._waves.parent
+        self._waves.parent = ORPHANED
+        self._send_beacon(former_parent)
+        if self.tree_id == NO_TREE:
+            self._join_uplink(former_parent)
+        else:
+            candidates = self._list_candidates((former_parent,), MAX_FIELD_REPAIR_CANDIDATES)
+            self._get_repair().search_parent(candidates)
+
+    def _return_to_uplink(self) -> None:
+        """Undo earlier repairs, so that the tree does not deepen over time."""
+        parent = self._waves.parent
+        for uplink in self._spec.uplinks or ():
+            if parent in (uplink, NO_DEVICE, ORPHANED) or uplink in self._waves.children:
+                return
+            if uplink in self.links and uplink not in self._overloaded_parents:
+                self._search_better_parent([uplink])
+                return
+
+    def _search_better_parent(self, candidates: list[int]) -> None:
+        load = compute_load(self._waves.measure_subtree()[2])
+        self._get_repair().search_parent(candidates, load)
+
+    def _list_candidates(self, excluded: tuple[int, ...], max_field_count: int) -> list[int]:
+        index, waves = self._port.index, self._waves
+        # The hash spreads the children of a lost relay over its neighbors.
+        others = sorted(self.links, key=lambda neighbor: hash((neighbor, index)))
+        candidates = [
+            neighbor
+            for neighbor in dict.fromkeys((*(self._spec.uplinks or ()), *others))
+            if neighbor in self.links and neighbor not in (*excluded, *waves.children)
+        ]
+        return candidates[:max_field_count] if waves.has_field_links else candidates
+
+    def _get_repair(self) -> Repair:
+        if self._repair is None:
+            self._repair = Repair(self._port, self._waves, self.tree_id, self._finish_search)
+        return self._repair
+
+    def _finish_search(self, parent: int | None) -> None:
+        if parent is not None:
+            self._set_parent(parent)
+        elif self._waves.parent == ORPHANED:
+            self._become_root(0)
+
+    def _set_parent(self, parent: int) -> None:
+        """Move within the tree, with the subtree and its part in the current wave."""
+        waves = self._waves
+        former_parent, waves.parent = waves.parent, parent
+        self._port.multicast((parent, former_parent), self._build_beacon())
+        if self.tree_id != NO_TREE:
+            self._listener.handle_parent_change()
+            waves.reply_if_complete()
+        if self._monitor is not None:
+            self._monitor.update_watches()
+
+    def _become_root(self, term: int) -> None:
+        rank = self._spec.election_rank
+        self._enter_tree(self.draw_nonce(), term, rank, NO_DEVICE, 0.0, is_flood=False)
+        self._listener.start_proposing()
+
+    def _join_tree(self, parent: int, beacon: Beacon) -> None:
+        if self._waves.parent == NO_DEVICE:
+            self._listener.stop_proposing()
+        level = beacon.level + 1 + self._port.index * _LEVEL_STEP_PER_INDEX
+        self._enter_tree(
+            beacon.tree_id, beacon.term, beacon.root_rank, parent, level, is_flood=beacon.is_flood
         )
-        self._port.call_later(backoff_seconds, partial(self._end_backoff, self._detach_count))
 
-    def _end_backoff(self, detach_count: int) -> None:
-        if detach_count == self._detach_count:
-            self.build_tree()
+    def _enter_tree(
+        self, tree_id: int, term: int, root_rank: int, parent: int, level: float, *, is_flood: bool
+    ) -> None:
+        waves, former_trees = self._waves, self._former_trees
+        if self._repair is not None:
+            self._repair.cancel()
+            self._repair = None
+        sequence = former_trees.pop(tree_id, (0, 0))[1]
+        if self.tree_id != NO_TREE:
+            if len(former_trees) == MAX_FORMER_TREES:
+                del former_trees[min(former_trees, key=lambda former: former_trees[former][0])]
+            former_trees[self.tree_id] = self.term, waves.sequence
+        self.tree_id, self.term, self._root_rank = tree_id, term, root_rank
+        if term:
+            self._highest_term, self.shortfall = max(self._highest_term, term), None
+        self._is_new, self._has_flooded, self._overloaded_parents = True, is_flood, ()
+        former_parent = waves.parent
+        if is_flood:
+            waves.children.clear()
+        links = self.links if is_flood else self.links.keys() & (former_parent,)
+        invited = [link for link in links if link != parent]
+        waves.enter_tree(parent, level, sequence, invited)
+        targets = [*invited, *reversed(waves.children)]
+        if is_flood or parent != former_parent:
+            targets.insert(0, parent)
+        if targets:
+            self._port.multicast(targets, self._build_beacon(is_flood=is_flood))
+        if parent != former_parent:
+            self._listener.handle_parent_change()
+        if self._monitor is not None:
+            self._monitor.expect_pause(0)
+            self._monitor.update_watches()
 
-    def _renew_lease(self, lease_seconds: float) -> None:
-        """Move the deadline. The timer is replaced only if it would fire much too late."""
-        self._lease_deadline = deadline = self._port.get_time() + lease_seconds
-        if self._lease_timer_time > deadline + lease_seconds / 2:
-            self._lease_timer_time = deadline
-            self._port.call_later(lease_seconds, partial(self._check_lease, deadline))
+    def _send_beacon(self, neighbor: int) -> None:
+        self._port.send(neighbor, self._build_beacon())
 
-    def _check_lease(self, timer_time: float) -> None:
-        if timer_time != self._lease_timer_time:
-            return
-        self._lease_timer_time = math.inf
-        remaining_seconds = self._lease_deadline - self._port.get_time()
-        if remaining_seconds > 1e-3:
-            self._renew_lease(remaining_seconds)
-        elif 0 < self.depth < DETACHED:
-            self._detach()
-
-    def _build_beacon(self) -> Beacon:
+    def _build_beacon(self, *, is_flood: bool = False) -> Beacon:
         waves = self._waves
         return Beacon(
             self.tree_id,
-            self.depth,
+            self.term,
+            self._root_rank,
+            waves.level,
             waves.parent,
             waves.sequence,
             self._listener.get_head().number,
             *waves.measure_subtree(),
             waves.is_open,
-            waves.take_serial(),
+            is_flood,
         )

@@ -122,7 +122,7 @@ class Save(BaseEvent, frozen=True, tag="save"):
 
 
 class WaveEnd(BaseEvent, frozen=True, tag="wave"):
-    """The device, as root of a tree, closed a wave. meshfl.mesh.timeouts lists the kinds."""
+    """The device, as root of a tree, closed a wave. meshfl.mesh.runner lists the kinds."""
 
     kind: str
     reply_count: int

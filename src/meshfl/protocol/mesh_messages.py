@@ -5,14 +5,23 @@ from typing import Annotated
 from msgspec import Meta
 
 from meshfl.protocol.answers import Answer, SavedHeads
-from meshfl.protocol.wire import DETACHED, ClusterMask, Count, TreeId, WireStruct
+from meshfl.protocol.wire import ClusterMask, Count, TreeId, WireStruct
+
+# At 10 bytes each, the ranges of a census fit in its packet.
+MAX_ABSENT_RANGES = 24
+
+# Orders the devices of a tree: about the depth, and always above the parent's level.
+Level = Annotated[float, Meta(ge=0, le=1 << 48)]
 
 
 class Beacon(WireStruct, frozen=True, tag=1):
     """The sender's position in a spanning tree. Naming the receiver as parent joins it."""
 
     tree_id: TreeId
-    depth: Annotated[int, Meta(ge=0, le=DETACHED)]
+    # Orders the trees that have had a quorum; 0 for one that has none.
+    term: Count
+    root_rank: Count
+    level: Level
     parent: int
     # The newest wave of this tree that the sender has seen.
     sequence: Count
@@ -24,22 +33,54 @@ class Beacon(WireStruct, frozen=True, tag=1):
     subtree_domains: tuple[int, ...]
     # The sender still owes a reply to wave `sequence`.
     is_pending: bool
-    # From the same counter as Reply.serial, so that a late beacon cannot remove a child.
-    serial: int
+    # The tree is being rebuilt: a receiver that joins it tells all of its neighbors.
+    is_flood: bool = False
 
 
-class Shed(WireStruct, frozen=True, tag=2):
-    """The sender has too many children; the receiver moves to another parent if it has one."""
+class ReparentRequest(WireStruct, frozen=True, tag=2):
+    """The sender is overloaded; the receiver moves to another parent if it finds one."""
+
+
+class PathRequest(WireStruct, frozen=True, tag=20):
+    """Asks the receiver for a path to the root on which all levels are below `level_limit`."""
+
+    tree_id: TreeId
+    level_limit: Level
+    # If not 0, the receiver refuses unless it can take on a child with this load.
+    load: Count = 0
+
+
+class PathReply(WireStruct, frozen=True, tag=21):
+    tree_id: TreeId
+    level_limit: Level
+    # The sender's level. At or above `level_limit`, it is a refusal.
+    level: Level
+
+
+class RootTransfer(WireStruct, frozen=True, tag=22):
+    """The first receiver outside `failure_domain` takes over as the root."""
+
+    failure_domain: int
+
+
+class CensusPlan(WireStruct, frozen=True):
+    """What devices do until the next wave."""
+
+    # The next wave starts at most this long after this one, apart from this one's duration.
+    pause_seconds: Count
+    # One in this many joining devices sends a Wake; none if 0.
+    wake_stride: Count
+    # Starts and stops of ranges of absent indexes. Their neighbors send them a beacon.
+    absent_bounds: Annotated[tuple[int, ...], Meta(max_length=2 * MAX_ABSENT_RANGES)] = ()
 
 
 class WaveHeader(WireStruct, frozen=True):
     tree_id: TreeId
-    # Orders the waves of a tree. Wave 0 is the flood of beacons that builds it.
+    term: Count
+    # Orders the waves of a tree, from 1.
     sequence: Count
-    # Unique across proposers and boots; replies name it.
+    # Unique across roots and boots; replies name it.
     wave_id: int
-    # The next wave follows within this time, unless the path to the root is broken.
-    lease_seconds: Count
     hop_microseconds: Count
     # The proposer's newest committed epoch.
     head_epoch: int
@@ -47,6 +88,7 @@ class WaveHeader(WireStruct, frozen=True):
     saved: SavedHeads | None = None
     # Present and required voters, if the previous wave found no quorum.
     shortfall: tuple[int, int] | None = None
+    census_plan: CensusPlan | None = None
 
 
 class Flush(WireStruct, frozen=True, tag=8):
@@ -58,8 +100,6 @@ class Flush(WireStruct, frozen=True, tag=8):
 class Reply(WireStruct, frozen=True, tag=9):
     # 0 in a reply that only updates the statistics.
     wave_id: int
-    # Increases with each reply of the sender, so that a duplicate is not counted.
-    serial: int
     # If False, the sender will reply again.
     is_final: bool
     # Statistics of the sender's whole subtree.
@@ -72,7 +112,9 @@ class Reply(WireStruct, frozen=True, tag=9):
 
 
 class Wake(WireStruct, frozen=True, tag=19):
-    """A device joined the sender's subtree. An idle proposer then takes a census early."""
+    """A sampled device joined the sender's subtree. Enough of these end the root's pause."""
 
 
-MeshMessage = Beacon | Shed | Flush | Reply | Wake
+MeshMessage = (
+    Beacon | ReparentRequest | PathRequest | PathReply | RootTransfer | Flush | Reply | Wake
+)

@@ -7,7 +7,7 @@ Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages
 """
 
 from meshfl.protocol.answers import SavedHeads
-from meshfl.protocol.mesh_messages import Beacon, Flush, MeshMessage, Reply, Shed, Wake
+from meshfl.protocol.mesh_messages import Beacon, Flush, MeshMessage, Reply, Wake
 from meshfl.protocol.round_messages import (
     Census,
     Collect,
@@ -46,7 +46,6 @@ __all__ = [
     "Reply",
     "Request",
     "SavedHeads",
-    "Shed",
     "Signature",
     "Trial",
     "Wake",

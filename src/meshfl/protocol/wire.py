@@ -10,8 +10,6 @@ MAX_CLUSTER_COUNT = 64
 # Lists of failure domains hold one more than a version needs.
 MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
 NO_DEVICE = -1
-# The depth of a device that has no path to the root.
-DETACHED = 0xFFFF
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 48)]
 Position = Annotated[int, Meta(ge=0, lt=MAX_CLUSTER_COUNT)]

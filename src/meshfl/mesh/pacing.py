@@ -1,0 +1,260 @@
+"""When a root starts its next wave. Only liveness and cost depend on these times.
+
+While no round is due or no quorum exists, census waves count the voters at growing intervals. A
+sample of the devices that join wakes the root, so a long interval does not delay a recovery.
+"""
+
+import heapq
+import math
+from collections.abc import Callable
+from itertools import chain
+from typing import Protocol
+
+from pyroaring import BitMap
+
+from meshfl.mesh.runner import WaveRunner
+from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import WAKE_SAMPLE_COUNT, Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.mesh_messages import MAX_ABSENT_RANGES, CensusPlan
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
+
+# A cluster's first rounds run back to back, whatever the round interval.
+WARM_UP_ROUND_COUNT = 3
+# Without a confirmed majority, the root waits for this share of the roster, or until no voter has
+# been added for the grace period. Waiting longer gives a first partition from more signatures.
+COMPLETE_SHARE = 0.99
+GRACE_SECONDS = 5.0
+# An idle fleet starts a round early to confirm this share of restarted devices. It exceeds the
+# 1.25% that return in an ordinary round at 5% churn an hour.
+RESTARTED_SHARE = 0.03
+# On field links, early rounds take at most this share of the time. More would multiply the traffic
+# while the devices of a storm return one by one.
+EARLY_ROUND_DUTY_CYCLE = 0.08
+# The first delay before a retry on stream links; it then doubles. A census is cheap there.
+MIN_RETRY_SECONDS = 0.02
+# On field links a census costs each device 0.5 kB, so the delays are 1, 3, 9 s and so on: 7 waves
+# in the first 15 minutes of a pause, then one per round interval or per MIN_FIELD_CEILING_SECONDS.
+MIN_FIELD_RETRY_SECONDS = 1.0
+FIELD_BACKOFF_FACTOR = 3
+MIN_FIELD_CEILING_SECONDS = 60.0
+# An idle fleet on stream links spends at most this share of the time on census waves, and takes at
+# least this many per round, so that a minority soon reports its pause. Field links carry none.
+IDLE_DUTY_CYCLE = 0.005
+IDLE_CENSUS_COUNT = 8
+MIN_CEILING_SECONDS = 0.25
+# Repairs and merges lengthen paths. On stream links, the root floods a new tree once the height
+# exceeds MAX_HEIGHT_GROWTH * its first height + HEIGHT_SLACK. A flood costs 20 messages per device.
+MAX_HEIGHT_GROWTH = 1.5
+HEIGHT_SLACK = 10
+
+
+class Tally(Protocol):
+    """The votes of one wave."""
+
+    @property
+    def roster_size(self) -> int: ...
+
+    @property
+    def voter_count(self) -> int: ...
+
+    @property
+    def present(self) -> BitMap: ...
+
+    @property
+    def confirmed(self) -> BitMap: ...
+
+    def has_confirmed_majority(self) -> bool: ...
+
+    def has_quorum(self) -> bool: ...
+
+    def get_shortfall(self) -> tuple[int, int]: ...
+
+
+class Pacer:
+    """Lasts as long as its device is a root."""
+
+    def __init__(
+        self,
+        port: Port,
+        tree: Tree,
+        waves: Waves,
+        runner: WaveRunner,
+        round_interval_seconds: float,
+        start_census: Callable[[CensusPlan], None],
+        start_round: Callable[[], None],
+    ) -> None:
+        self._port = port
+        self._tree = tree
+        self._waves = waves
+        self._runner = runner
+        self._round_interval_seconds = round_interval_seconds
+        self._start_census = start_census
+        self._start_round = start_round
+        if waves.has_field_links:
+            self._min_delay_seconds = MIN_FIELD_RETRY_SECONDS
+            self._max_delay_seconds = max(MIN_FIELD_CEILING_SECONDS, round_interval_seconds)
+        else:
+            self._min_delay_seconds = MIN_RETRY_SECONDS
+            idle_seconds = round_interval_seconds / IDLE_CENSUS_COUNT
+            self._max_delay_seconds = max(MIN_CEILING_SECONDS, idle_seconds)
+        self._retry_seconds = self._min_delay_seconds
+        self._round_start = self._early_round_time = 0.0
+        self._due_time = -math.inf
+        self._versionless_epoch_count = 0
+        self._first_height: int | None = None
+        # The voters when their number last grew notably, and that time.
+        self._voter_count, self._growth_time = 0, 0.0
+        self._is_settled = False
+        self._present_count = waves.measure_subtree()[0]
+        self._change_time = port.get_time()
+        self._absent_bounds: tuple[int, ...] = ()
+        self._is_blocked = True
+        # This many joining devices are reason for a census; 0 before the first.
+        self._notable_count = 0
+        self._remaining_wake_count = 0
+        # The start of the pause that a wake would end; None while a wave runs.
+        self._pause_start: float | None = None
+        waves.root_listener = self
+
+    def handle_progress(self, is_complete: bool) -> None:
+        self._runner.handle_progress(is_complete)
+
+    def handle_wake(self) -> None:
+        self._remaining_wake_count -= 1
+        if self._remaining_wake_count == 0 and self._pause_start is not None:
+            delay_seconds = self._pause_start + self._min_delay_seconds - self._port.get_time()
+            self._runner.schedule_step(max(0.0, delay_seconds), self.start_next_wave)
+
+    def start_next_wave(self) -> None:
+        now, self._pause_start = self._port.get_time(), None
+        if self._is_blocked or self._waves.sequence == 0:
+            self._take_census(self._retry_seconds)
+        elif self._needs_rebuild():
+            self._first_height = None
+            self._tree.rebuild_tree()
+            self.start_next_wave()
+        elif now >= self._due_time - 1e-3:
+            self._round_start = now
+            self._start_round()
+        else:
+            self._take_census(self._due_time - now)
+
+    def add_tally(self, tally: Tally) -> bool:
+        """Return whether the epoch can proceed. If not, a census is scheduled."""
+        shortfall = None if tally.has_quorum() else tally.get_shortfall()
+        self._tree.set_quorum(shortfall)
+        growth, self._present_count = len(tally.present) - self._present_count, len(tally.present)
+        if abs(growth) >= RESTARTED_SHARE * tally.roster_size:
+            self._change_time = self._port.get_time()
+        self._absent_bounds = ()
+        if self._may_proceed(tally):
+            self._is_blocked = False
+            self._notable_count = math.ceil(RESTARTED_SHARE * tally.roster_size)
+            return True
+        if shortfall is None:
+            missing_count = math.ceil(COMPLETE_SHARE * tally.roster_size) - tally.voter_count
+            limit_seconds = self._growth_time + GRACE_SECONDS - self._port.get_time()
+        else:
+            missing_count, limit_seconds = shortfall[1] - shortfall[0], math.inf
+            # While devices are still starting, a search would only open needless sessions.
+            if growth <= (1 - COMPLETE_SHARE) * self._present_count:
+                self._absent_bounds = choose_absent_ranges(tally.present, self._waves.sequence)
+        self._notable_count = max(1, missing_count // 2)
+        self.retry_later(0.0 if growth >= self._notable_count else limit_seconds)
+        return False
+
+    def finish_census(self, tally: Tally) -> None:
+        if not self.add_tally(tally):
+            return
+        now = self._port.get_time()
+        if len(tally.present) - len(tally.confirmed) >= RESTARTED_SHARE * tally.roster_size:
+            self._due_time, self._change_time = min(self._due_time, self._early_round_time), now
+            self._remaining_wake_count = MAX_DEVICE_COUNT
+        delay_seconds = self._due_time - now
+        if delay_seconds <= 0:
+            self.start_next_wave()
+        elif self._waves.has_field_links:
+            self._pause(delay_seconds)
+        else:
+            # As in Trickle, the interval doubles while nothing changes.
+            busy_seconds = self._runner.census_seconds / IDLE_DUTY_CYCLE
+            interval_seconds = max(1.0, busy_seconds, now - self._change_time)
+            self._pause(min(interval_seconds, self._max_delay_seconds, delay_seconds))
+
+    def retry_later(self, limit_seconds: float = math.inf) -> None:
+        """Schedule a census after a backoff."""
+        self._is_blocked = True
+        self._pause(max(self._min_delay_seconds, min(self._take_retry_delay(), limit_seconds)))
+
+    def finish_epoch(self, epoch: Epoch, *, is_recovered: bool) -> float:
+        """Set the time of the next round, and return the delay before the next wave."""
+        heads = [entry.head for entry in epoch.record.clusters]
+        rounds = [head.round for head in heads if head.version == epoch.number]
+        self._versionless_epoch_count = 0 if rounds else self._versionless_epoch_count + 1
+        # An epoch without versions normally prepares the next: it partitions or confirms devices.
+        is_stalled = self._versionless_epoch_count > WARM_UP_ROUND_COUNT
+        if is_stalled or (not is_recovered and min(rounds, default=0) >= WARM_UP_ROUND_COUNT):
+            self._due_time = self._round_start + self._round_interval_seconds
+        if self._waves.has_field_links:
+            round_seconds = self._port.get_time() - self._round_start
+            self._early_round_time = self._round_start + round_seconds / EARLY_ROUND_DUTY_CYCLE
+        if is_stalled:
+            return self._take_retry_delay()
+        self._retry_seconds = self._min_delay_seconds
+        return 0.0
+
+    def _take_census(self, pause_seconds: float) -> None:
+        notable_count = self._notable_count if self._waves.sequence else 0
+        wake_stride = math.ceil(notable_count / WAKE_SAMPLE_COUNT)
+        self._remaining_wake_count = notable_count // wake_stride if wake_stride else 1
+        self._start_census(CensusPlan(int(pause_seconds), wake_stride, self._absent_bounds))
+
+    def _pause(self, delay_seconds: float) -> None:
+        self._pause_start = self._port.get_time()
+        if self._remaining_wake_count <= 0:
+            delay_seconds = min(delay_seconds, self._min_delay_seconds)
+        self._runner.schedule_step(delay_seconds, self.start_next_wave)
+
+    def _take_retry_delay(self) -> float:
+        delay_seconds = self._retry_seconds
+        factor = FIELD_BACKOFF_FACTOR if self._waves.has_field_links else 2
+        self._retry_seconds = min(factor * delay_seconds, self._max_delay_seconds)
+        return delay_seconds
+
+    def _may_proceed(self, tally: Tally) -> bool:
+        if tally.has_confirmed_majority() or not tally.has_quorum():
+            self._voter_count, self._is_settled = 0, False
+            return tally.has_quorum()
+        now = self._port.get_time()
+        if COMPLETE_SHARE * tally.voter_count > self._voter_count:
+            # On field links a wave is slow, and includes devices that join while it runs.
+            self._growth_time = self._runner.start_time if self._waves.has_field_links else now
+            self._voter_count = tally.voter_count
+        self._is_settled |= now >= self._growth_time + GRACE_SECONDS - 1e-3
+        self._is_settled |= tally.voter_count >= COMPLETE_SHARE * tally.roster_size
+        return self._is_settled
+
+    def _needs_rebuild(self) -> bool:
+        if self._waves.has_field_links:
+            return False
+        height = self._waves.measure_subtree()[1]
+        if self._first_height is None:
+            self._first_height = height
+        return height > MAX_HEIGHT_GROWTH * self._first_height + HEIGHT_SLACK
+
+
+def choose_absent_ranges(present: BitMap, sequence: int) -> tuple[int, ...]:
+    """Return the starts and stops of some ranges of indexes outside `present`, in order.
+
+    Half are the longest, which are regions of the mesh. The others rotate with `sequence`.
+    """
+    bounds = [0, *(present ^ present.shift(1)), MAX_DEVICE_COUNT]
+    ranges = [pair for pair in zip(bounds[::2], bounds[1::2], strict=True) if pair[0] < pair[1]]
+    if len(ranges) > MAX_ABSENT_RANGES:
+        count = MAX_ABSENT_RANGES // 2
+        longest = heapq.nlargest(count, ranges, key=lambda pair: pair[1] - pair[0])
+        drawn = heapq.nlargest(count, ranges, key=lambda pair: hash((sequence, *pair)))
+        ranges = sorted({*longest, *drawn})
+    return tuple(chain.from_iterable(ranges))

@@ -1,0 +1,168 @@
+"""Runs one wave at a time from the root: its header, its timeout and its end.
+
+A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and so
+limits the time that each device spends on its own answer, whatever its depth.
+"""
+
+from collections.abc import Callable
+from enum import StrEnum
+from functools import partial
+
+from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.answers import Answer, SavedHeads
+from meshfl.protocol.effects import Port
+from meshfl.protocol.history import WaveEnd
+from meshfl.protocol.mesh_messages import CensusPlan, Flush, WaveHeader
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.round_messages import Request
+
+
+class WaveKind(StrEnum):
+    """The values appear in histories and reports."""
+
+    CENSUS = "census"
+    COLLECT = "collect"
+    VALIDATION = "trial"
+    SAVE = "save-trial"
+    WIDE_VALIDATION = "wide-trial"
+    PROPOSE = "propose"
+
+
+# Until a kind has been measured: the time for its local work on a slow device or a busy host.
+INITIAL_TIMEOUT_SECONDS = {
+    WaveKind.CENSUS: 5.0,
+    WaveKind.COLLECT: 30.0,
+    WaveKind.VALIDATION: 10.0,
+    WaveKind.SAVE: 10.0,
+    WaveKind.WIDE_VALIDATION: 10.0,
+    WaveKind.PROPOSE: 5.0,
+}
+# An initial timeout also allows this many times the latency of the tree's longest path, since a
+# higher tree means larger messages and busier hosts.
+INITIAL_TRAVERSAL_COUNT = 20
+# A measured timeout is MIN_TIMEOUT_SECONDS + TIMEOUT_MARGIN * the recent wave time. Less loses the
+# answers of slow devices; more lets one frozen disk delay a round for longer.
+MIN_TIMEOUT_SECONDS = 2.0
+TIMEOUT_MARGIN = 3
+# Each expiry multiplies a timeout by this, up to MAX_BACKOFF times its initial value, in case the
+# work has become slower for good.
+BACKOFF_FACTOR = 1.5
+MAX_BACKOFF = 4
+
+
+class WaveRunner:
+    def __init__(
+        self,
+        port: Port,
+        tree: Tree,
+        waves: Waves,
+        get_head: Callable[[], Epoch],
+        start_wave: Callable[[Request], None],
+        min_hop_seconds: float,
+    ) -> None:
+        """`start_wave` handles a request as if the root had received it."""
+        self._port = port
+        self._tree = tree
+        self._waves = waves
+        self._get_head = get_head
+        self._start_wave = start_wave
+        self._hop_seconds = self._min_hop_seconds = min_hop_seconds
+        self._timeouts: dict[WaveKind, float] = {}
+        # Increases whenever the pending timer becomes obsolete.
+        self._step = 0
+        self._kind = WaveKind.CENSUS
+        self.start_time = 0.0
+        self._is_flushed = False
+        self._on_answer: Callable[[Answer], None] | None = None
+        self._is_decided: Callable[[], bool] | None = None
+        self.census_seconds = 0.0
+
+    def schedule_step(self, delay_seconds: float, callback: Callable[[], None]) -> None:
+        """Set the root's only timer, replacing the previous one."""
+        self._step += 1
+        self._port.call_later(delay_seconds, partial(self._run_step, self._step, callback))
+
+    def cancel_steps(self) -> None:
+        self._step += 1
+        self._on_answer = None
+
+    def build_header(
+        self, kind: WaveKind, saved: SavedHeads | None = None, census_plan: CensusPlan | None = None
+    ) -> WaveHeader:
+        """Return the header for the next call of run_wave."""
+        self._kind = kind
+        tree, head = self._tree, self._get_head()
+        return WaveHeader(
+            tree.tree_id,
+            tree.term,
+            self._waves.sequence + 1,
+            tree.draw_nonce(),
+            round(self._hop_seconds * 1e6),
+            head.number,
+            head.hash,
+            saved,
+            tree.shortfall,
+            census_plan,
+        )
+
+    def run_wave(
+        self,
+        request: Request,
+        on_answer: Callable[[Answer], None],
+        is_decided: Callable[[], bool] | None = None,
+    ) -> None:
+        """The wave ends without its stragglers as soon as `is_decided` returns True."""
+        self._on_answer, self._is_decided = on_answer, is_decided
+        self.start_time, self._is_flushed = self._port.get_time(), False
+        self.schedule_step(self._get_timeout(), self.flush_wave)
+        self._start_wave(request)
+
+    def flush_wave(self) -> None:
+        """Have all devices reply with what they have. It repeats at doubling intervals."""
+        self._is_flushed = True
+        elapsed_seconds = self._port.get_time() - self.start_time
+        self.schedule_step(max(MIN_TIMEOUT_SECONDS, elapsed_seconds), self.flush_wave)
+        self._waves.flush_wave(Flush(self._waves.wave_id))
+
+    def handle_progress(self, is_complete: bool) -> None:
+        if self._on_answer is not None and (
+            is_complete or (self._is_decided and self._is_decided())
+        ):
+            self.schedule_step(0, self._close_wave)
+
+    def _run_step(self, step: int, callback: Callable[[], None]) -> None:
+        if step == self._step:
+            callback()
+
+    def _get_timeout(self) -> float:
+        return self._timeouts.get(self._kind) or self._compute_initial_timeout()
+
+    def _compute_initial_timeout(self) -> float:
+        traversal_seconds = self._waves.measure_subtree()[1] * self._hop_seconds
+        return INITIAL_TIMEOUT_SECONDS[self._kind] + INITIAL_TRAVERSAL_COUNT * traversal_seconds
+
+    def _close_wave(self) -> None:
+        on_answer, self._on_answer = self._on_answer, None
+        assert on_answer is not None
+        duration_seconds = self._port.get_time() - self.start_time
+        device_count, height, *_ = self._waves.measure_subtree()
+        kind, timeout_seconds = self._kind, self._get_timeout()
+        self._port.record(WaveEnd(kind.value, device_count, duration_seconds, self._is_flushed))
+        # A wave outlasts its timeout without a flush if the process was paused.
+        if self._is_flushed or duration_seconds > timeout_seconds:
+            ceiling_seconds = max(timeout_seconds, MAX_BACKOFF * self._compute_initial_timeout())
+            self._timeouts[kind] = min(BACKOFF_FACTOR * timeout_seconds, ceiling_seconds)
+        else:
+            # Rise to a slow wave at once, and fall by at most half after a quick one.
+            measured_seconds = MIN_TIMEOUT_SECONDS + TIMEOUT_MARGIN * duration_seconds
+            self._timeouts[kind] = max(measured_seconds, timeout_seconds / 2)
+            if kind is WaveKind.CENSUS and height:
+                self._add_census_time(duration_seconds, height)
+        on_answer(self._waves.content.take_answer())
+
+    def _add_census_time(self, duration_seconds: float, height: int) -> None:
+        self.census_seconds = duration_seconds
+        # A wave that waited for a dead link says little about the latency of a hop.
+        hop_seconds = min(duration_seconds / (2 * height), 2 * self._hop_seconds)
+        self._hop_seconds = max(hop_seconds, self._min_hop_seconds)
