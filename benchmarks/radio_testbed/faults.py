@@ -24,6 +24,8 @@ MINORITY_FRACTION = 0.4
 OBSERVED_ROUND_COUNT = 2
 # The load client's requests to all nodes together.
 POLLS_PER_SECOND = POSTS_PER_SECOND = 40
+# The client posts readings faster than real time, and nodes refuse future ones.
+READINGS_AGE_SECONDS = 365 * 86400
 
 
 class FaultRun:
@@ -130,7 +132,7 @@ def main():
     )
     options = parser.parse_intermixed_args()
     options.init_arguments += ["--round-interval", str(options.round_seconds)]
-    with open_radio_fleet(options) as fleet:
+    with open_radio_fleet(options, time.time() - READINGS_AGE_SECONDS) as fleet:
         run_faults(fleet, options)
         fleet.kill_nodes(fleet.nodes)
         exchanges = read_record(fleet.directory / "requests.record")

@@ -44,12 +44,12 @@ def add_fleet_options(parser):
     parser.add_argument("--output", type=Path, help="new directory that keeps the state and logs")
 
 
-def write_fleet(directory, device_count, degree, seed):
+def write_fleet(directory, options, end_time):
     """Link the nearest pairs of random poles, and give each a daily cycle. Return the links."""
-    generator = np.random.default_rng(seed)
+    generator, device_count = np.random.default_rng(options.seed), options.devices
     positions = generator.uniform((0, 0), AREA_METERS, (device_count, 2))
     pairs = np.column_stack(np.triu_indices(device_count, 1))
-    links = pairs[np.argsort(pdist(positions))[: device_count * degree // 2]].tolist()
+    links = pairs[np.argsort(pdist(positions))[: device_count * options.degree // 2]].tolist()
     (directory / "readings").mkdir(parents=True)
 
     def write_table(name, header, rows):
@@ -60,7 +60,7 @@ def write_fleet(directory, device_count, degree, seed):
     rows = (f"pole-{node},{x:.0f},{y:.0f}" for node, (x, y) in enumerate(positions))
     write_table("devices.csv", "device_id,x,y", rows)
     write_table("links.csv", "source,target", (f"pole-{a},pole-{b}" for a, b in links))
-    steps = int(time.time()) // STEP_SECONDS + np.arange(-HISTORY_DAYS * STEPS_PER_DAY, 0)
+    steps = int(end_time) // STEP_SECONDS + np.arange(-HISTORY_DAYS * STEPS_PER_DAY, 0)
     timestamps = np.datetime_as_string((steps * STEP_SECONDS).astype("M8[s]"), timezone="UTC")
     for node in range(device_count):
         phases = 2 * np.pi * (steps / STEPS_PER_DAY + node / LOAD_KIND_COUNT)
@@ -134,13 +134,13 @@ class RadioFleet:
 
 
 @contextmanager
-def open_radio_fleet(options, write_topology=write_fleet):
+def open_radio_fleet(options, readings_end_time):
     if reason := find_missing_requirement():
         sys.exit(reason)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     with ExitStack() as cleanup:
         directory = options.output or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        links = write_topology(directory / "fleet", options.devices, options.degree, options.seed)
+        links = write_fleet(directory / "fleet", options, readings_end_time)
         fleet = RadioFleet(directory, links, options)
         cleanup.callback(lambda: fleet.kill_nodes(list(fleet.processes)))
         yield fleet

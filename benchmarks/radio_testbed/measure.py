@@ -77,7 +77,7 @@ def main():
     parser.add_argument("--settle-seconds", type=float, default=60)
     parser.add_argument("--window-seconds", type=float, default=900, help="0 skips the window")
     options = parser.parse_intermixed_args()
-    with open_radio_fleet(options) as fleet:
+    with open_radio_fleet(options, time.time()) as fleet:
         result = measure_fleet(fleet, options)
         with (fleet.directory / "packets.csv").open("w") as file:
             csv.writer(file).writerows([Transmission._fields, *fleet.medium.transmissions])

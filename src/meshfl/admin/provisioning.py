@@ -15,7 +15,7 @@ from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState,
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.errors import InputError
 from meshfl.node import config as files
-from meshfl.node.config import NodeConfig, NodeEntry, Provisioning
+from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, TransportName
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, sync_trees, write_file
 from meshfl.node.storage.data_directory import Identity, format_directory
 from meshfl.protocol.records import build_epoch
@@ -36,6 +36,7 @@ def provision_fleet(
     hosts: Sequence[str] | None = None,
     api_port: int | None = None,
     remote_api: bool = False,
+    transport: TransportName | None = None,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
 ) -> list[NodeEntry]:
     """Write the node directories, the operator's files and, last, nodes.json."""
@@ -47,11 +48,14 @@ def provision_fleet(
         )
     sites = plan_sites(node_count, hosts, api_port, remote_api)
     placement = plan_placement(fleet, [site.failure_domain for site in sites])
+    transport = transport or TransportName.STREAM
     state_directory.mkdir(parents=True, exist_ok=True)
     # Of two concurrent calls, only one passes this line.
     (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
     try:
-        state = _create_operator_state(state_directory, fleet.path, settings, placement, sites)
+        state = _create_operator_state(
+            state_directory, fleet.path, settings, placement, sites, transport
+        )
         _write_nodes(state, placement, report_progress)
         state.save_registry()
     except BaseException:
@@ -94,6 +98,7 @@ def _create_operator_state(
     settings: FleetSettings,
     placement: Placement,
     sites: list[Site],
+    transport: TransportName,
 ) -> OperatorState:
     authority = create_authority(settings.fleet_id)
     token = secrets.token_hex(32).encode()
@@ -108,6 +113,7 @@ def _create_operator_state(
             failure_domain=site.failure_domain,
             fleet_directory=str(fleet_directory.resolve()),
             mesh_listen=str(site.mesh_address.get_listen_address()),
+            transport=transport,
             api_listen=str(site.api_address.get_listen_address()),
             api_token_sha256=hashlib.sha256(token).hexdigest(),
             settings=settings,

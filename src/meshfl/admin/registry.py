@@ -1,6 +1,6 @@
 """The operator's record of what was provisioned. No node reads it."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -62,6 +62,11 @@ class Registry(Struct, kw_only=True):
         self.last_serial += 1
         return self.last_serial
 
+    def get_initial_devices(self, node_names: Iterable[str]) -> dict[str, tuple[int, int]]:
+        return {
+            name: self.nodes[int(name.removeprefix("node-"))].initial_devices for name in node_names
+        }
+
     def build_change_log(self) -> ChangeLog:
         # The operator signed these changes, so they need no verification.
         change_log = ChangeLog(verify_signature=lambda payload, signature: None)
@@ -86,8 +91,11 @@ class OperatorState:
         self, directory: Path, record: NodeRecord, provisioning: Provisioning
     ) -> None:
         """Write a node's configuration and a new, certified key. The caller syncs them."""
-        fixed_settings = select_fixed_settings(record.config.settings)
-        provisioning = replace(provisioning, fixed_settings=fixed_settings)
+        provisioning = replace(
+            provisioning,
+            fixed_settings=select_fixed_settings(record.config.settings),
+            peer_devices=self.registry.get_initial_devices(record.config.peers),
+        )
         key = generate_key()
         record.public_key = encode_public_key(key)
         directory.mkdir(exist_ok=True)

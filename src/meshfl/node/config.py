@@ -2,6 +2,7 @@
 
 import tomllib
 from collections.abc import Callable
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
@@ -29,6 +30,16 @@ DATA_DIRECTORY = "data"
 T = TypeVar("T")
 
 
+class TransportName(StrEnum):
+    # For one-device nodes on radio.
+    DTLS = "dtls"
+    # The same links on TCP, for a network that blocks UDP. It is not the default because it costs
+    # more bytes and time on radio; see journal/field-transport.md.
+    TLS = "tls"
+    # For nodes with many devices on a fast network.
+    STREAM = "stream"
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Content of node.toml. The other files of the node are found beside it."""
 
@@ -38,6 +49,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # Source of the devices' past readings. A relative path starts at the node directory.
     fleet_directory: str
     mesh_listen: str
+    # The same on all nodes of a fleet. Directories of release 0.1 lack the key.
+    transport: TransportName = TransportName.STREAM
     # On any address but loopback, the API uses TLS and requires the token.
     api_listen: str
     api_token_sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
@@ -61,6 +74,8 @@ class Provisioning(Struct, frozen=True, kw_only=True):
     changes: list[bytes] = []
     # The values of agreed_settings.FIXED_SETTINGS; empty in a directory of release 0.1.
     fixed_settings: dict[str, Any] = {}
+    # The half-open range of indexes that `init` placed on each peer; None in release 0.1.
+    peer_devices: dict[str, tuple[int, int]] | None = None
 
 
 class NodeEntry(Struct, frozen=True):
