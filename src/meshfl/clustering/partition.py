@@ -15,6 +15,8 @@ from meshfl.clustering.grouping import MIN_MEMBER_COUNT, Grouping, find_groups
 __all__ = ["CutCertificate", "Partition", "decode_partition", "plan_partition", "rename_clusters"]
 
 PARTITION_FORMAT_VERSION = 2
+# One landmark per supernode of a survey, and as many for the absent clusters that are carried over.
+MAX_LANDMARK_COUNT = 2 * MAX_SUPERNODES
 # The previous partition stays while each cluster shares this fraction of its members with its
 # counterpart in a new one, and at most MAX_OUTLIER_SHARE of the fleet is far from all landmarks.
 MIN_AGREEMENT = 0.9
@@ -23,7 +25,7 @@ MAX_OUTLIER_SHARE = 0.02
 MAX_CONTINUUM_OUTLIER_SHARE = 0.1
 
 
-class _PartitionRecord(Struct, frozen=True, array_like=True):
+class PartitionRecord(Struct, frozen=True, array_like=True):
     format_version: Annotated[int, Meta(ge=PARTITION_FORMAT_VERSION, le=PARTITION_FORMAT_VERSION)]
     # A cluster's identifier is `prefix` followed by its number.
     prefix: str
@@ -34,7 +36,7 @@ class _PartitionRecord(Struct, frozen=True, array_like=True):
     is_continuum: bool
     # Per landmark: DIMENSION signed bytes; its cluster's position; its outlier radius.
     landmarks: bytes
-    labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_SUPERNODES)]
+    labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_LANDMARK_COUNT)]
     radii: bytes
 
 
@@ -58,7 +60,7 @@ class Partition:
 
 @lru_cache(maxsize=16)
 def decode_partition(partition: bytes) -> Partition:
-    record = _decode_record(partition)
+    record = decode_record(partition)
     landmarks = np.frombuffer(record.landmarks, np.int8).reshape(-1, DIMENSION).astype(np.float32)
     return Partition(
         cluster_ids=tuple(f"{record.prefix}{number}" for number in record.cluster_numbers),
@@ -73,7 +75,7 @@ def decode_partition(partition: bytes) -> Partition:
 
 def rename_clusters(partition: bytes, prefix: str) -> bytes:
     """Give all present and future cluster identifiers `prefix`, keeping their order."""
-    return msgpack.encode(structs.replace(_decode_record(partition), prefix=prefix))
+    return msgpack.encode(structs.replace(decode_record(partition), prefix=prefix))
 
 
 def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
@@ -83,7 +85,7 @@ def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
         return None
     if not previous:
         return _encode_partition(nodes, find_groups(nodes, None), "c", 1, {})
-    old, record = decode_partition(previous), _decode_record(previous)
+    old, record = decode_partition(previous), decode_record(previous)
     scores = old.score_landmarks(nodes.centroids)
     nearest = scores.argmin(axis=1)
     grouping = find_groups(nodes, Grouping(old.labels[nearest], record.is_continuum))
@@ -138,7 +140,7 @@ def _encode_partition(
     new_labels = [label for label in labels if label not in inherited]
     numbers = inherited | {label: number for number, label in enumerate(new_labels, next_number)}
     radii = 2 * np.sqrt(nodes.spreads.sum(axis=1) + (0.75 * RESOLUTION) ** 2)
-    record = _PartitionRecord(
+    record = PartitionRecord(
         format_version=PARTITION_FORMAT_VERSION,
         prefix=prefix,
         next_number=next_number + len(new_labels),
@@ -153,9 +155,9 @@ def _encode_partition(
     return msgpack.encode(record)
 
 
-def _decode_record(partition: bytes) -> _PartitionRecord:
+def decode_record(partition: bytes) -> PartitionRecord:
     try:
-        record = msgpack.decode(partition, type=_PartitionRecord)
+        record = msgpack.decode(partition, type=PartitionRecord)
     except MsgspecError as error:
         raise ValueError(
             f"expected a partition in format {PARTITION_FORMAT_VERSION}: {error}"

@@ -2,9 +2,11 @@
 
 host/format                 DISK_FORMAT_VERSION
 host/state/<sequence>       one group commit: distinct states, each with a bitmap of devices
+host/seal                   the seal of the last clean stop
 host/part/<hash>            an epoch record, roster or partition; deleted once unreferenced
 host/model/<hash>           a model; never deleted
 host/version/<number><id>   a committed version whose model is here; never deleted
+host/loss/<number><id>      that version's validation loss, if it has one
 host/saved/<number><id>     that version's witnesses, once it is known to be saved
 """
 
@@ -15,6 +17,7 @@ import msgspec
 from msgspec import Struct, msgpack
 from pyroaring import BitMap
 
+from meshfl.consensus.seals import Seal
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import Store
 from meshfl.protocol.effects import DurableState
@@ -35,17 +38,20 @@ STATE_PREFIX = b"host/state/"
 PART_PREFIX = b"host/part/"
 _FORMAT_KEY = b"host/format"
 _FORMAT_VALUE = str(DISK_FORMAT_VERSION).encode()
+_SEAL_KEY = b"host/seal"
 _MODEL_PREFIX = b"host/model/"
 _VERSION_PREFIX = b"host/version/"
 _SAVED_PREFIX = b"host/saved/"
+_LOSS_PREFIX = b"host/loss/"
 # Keys that stay valid without the device states, for example in a replacement store.
-ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, _SAVED_PREFIX)
+ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, _SAVED_PREFIX, _LOSS_PREFIX)
 
 
 class StoredVersion(Struct, frozen=True):
     version: Version
     # Empty if the version is committed and stored here, but not known here to be saved.
     witnesses: tuple[str, ...]
+    validation_loss: float | None = None
 
 
 class _StateRow(Struct, frozen=True, array_like=True):
@@ -73,10 +79,15 @@ def list_versions(store: Store) -> list[StoredVersion]:
         key.removeprefix(_SAVED_PREFIX): msgpack.decode(value, type=tuple[str, ...])
         for key, value in store.scan_prefix(_SAVED_PREFIX)
     }
+    losses = {
+        key.removeprefix(_LOSS_PREFIX): msgpack.decode(value, type=float)
+        for key, value in store.scan_prefix(_LOSS_PREFIX)
+    }
     return [
         StoredVersion(
             msgpack.decode(value, type=Version),
             witnesses.get(key.removeprefix(_VERSION_PREFIX), ()),
+            losses.get(key.removeprefix(_VERSION_PREFIX)),
         )
         for key, value in store.scan_prefix(_VERSION_PREFIX)
     ]
@@ -89,6 +100,18 @@ def read_model(store: Store, model_hash: bytes) -> bytes | None:
 def read_newest_epoch(store: Store) -> Epoch:
     heads = {state.head for state in read_states(store)[0].values()}
     return max(heads, key=lambda head: head.number, default=NO_EPOCH)
+
+
+def read_seal(store: Store) -> Seal | None:
+    encoded = store.read_value(_SEAL_KEY)
+    try:
+        return None if encoded is None else msgpack.decode(encoded, type=Seal)
+    except msgspec.DecodeError as error:
+        raise CorruptStoreError(f"the store is corrupt: {error}") from error
+
+
+def encode_seal(seal: Seal) -> dict[bytes, bytes]:
+    return {_SEAL_KEY: msgpack.encode(seal)}
 
 
 def build_state_key(sequence: int) -> bytes:
@@ -121,13 +144,15 @@ def list_blobs(state: DurableState) -> dict[bytes, bytes]:
             blobs[PART_PREFIX + epoch.record.roster_hash] = epoch.encoded_roster
             blobs[PART_PREFIX + epoch.record.partition_hash] = epoch.partition
     witnesses = {} if state.saved is None else dict(state.saved.witnesses)
-    for position, entry in enumerate(state.head.record.clusters):
+    for cluster_index, entry in enumerate(state.head.record.clusters):
         head = entry.head
         if head.round and _MODEL_PREFIX + head.model_hash in blobs:
             name = head.version.to_bytes(8) + head.cluster_id.encode()
             blobs[_VERSION_PREFIX + name] = msgpack.encode(head)
-            if position in witnesses:
-                blobs[_SAVED_PREFIX + name] = msgpack.encode(witnesses[position])
+            if entry.validation_loss is not None:
+                blobs[_LOSS_PREFIX + name] = msgpack.encode(entry.validation_loss)
+            if cluster_index in witnesses:
+                blobs[_SAVED_PREFIX + name] = msgpack.encode(witnesses[cluster_index])
     return blobs
 
 

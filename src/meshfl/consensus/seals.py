@@ -1,0 +1,49 @@
+"""Seals, which let a node keep its votes across a planned restart.
+
+A node that stops cleanly writes a seal after its last vote, and leaves the seal's nonce in the
+memory of one other node. That holder vouches for the first boot that presents the nonce, and for no
+other. The vouched boot's devices then count as confirmed voters, but only for the successors of
+the records that the seal lists.
+
+This is safe although the sealed disk may be restored after later boots. Those boots were not
+vouched for. A receipt may have confirmed them, but only from a record that is newer than the seal.
+So all their votes on a successor of a listed record were unconfirmed, and the quorum rule already
+allows for the loss of such votes.
+"""
+
+from msgspec import Struct
+
+# A holder keeps one seal per neighboring node. The bound is far above any mesh's degree.
+MAX_SEAL_COUNT = 1024
+
+
+class Seal(Struct, frozen=True):
+    nonce: int
+    # The link over which the nonce was deposited: a local device and its neighbor.
+    depositor: int
+    holder: int
+    # A serialized bitmap of the devices whose confirmation was durable.
+    devices: bytes
+    # Records that were created before the seal.
+    epoch_hashes: tuple[bytes, ...]
+
+
+class SealHolder:
+    """Volatile, so that an old disk of the holder cannot make it vouch twice."""
+
+    def __init__(self) -> None:
+        # By seal nonce, the nonce of the boot that was vouched for.
+        self._boot_nonces: dict[int, int | None] = {}
+
+    def deposit_seal(self, nonce: int) -> None:
+        """Call at most once per seal: links deliver no duplicates, also across restarts."""
+        self._boot_nonces[nonce] = None
+        if len(self._boot_nonces) > MAX_SEAL_COUNT:
+            del self._boot_nonces[next(iter(self._boot_nonces))]
+
+    def redeem_seal(self, nonce: int, boot_nonce: int) -> bool:
+        """Return whether to vouch for the boot. The same boot may ask again."""
+        if nonce not in self._boot_nonces or self._boot_nonces[nonce] not in (None, boot_nonce):
+            return False
+        self._boot_nonces[nonce] = boot_nonce
+        return True
