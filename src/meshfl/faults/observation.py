@@ -39,12 +39,25 @@ def describe_action(action: actions.Action) -> str | None:
             return f"{format_node_name(action.node)}: restart, {action.disk} disk"
         case actions.SetPaused():
             return f"{format_node_name(action.node)}: {'paused' if action.is_paused else 'resumed'}"
-        case actions.SetConditions() if action.conditions == actions.NodeConditions():
-            return f"{format_node_name(action.node)}: normal conditions"
         case actions.SetConditions():
-            return f"{format_node_name(action.node)}: {action.conditions}"
+            return f"{format_node_name(action.node)}: {describe_conditions(action.conditions)}"
         case actions.SetDeviceRunning():
             return f"device index {action.device}: {'restart' if action.is_running else 'crash'}"
         case actions.SetCuts():
             return "mesh cut" if action.blocked_pairs else "mesh healed"
     return None
+
+
+def describe_conditions(conditions: actions.NodeConditions) -> str:
+    links = conditions.links
+    phrases = (
+        ("{:g}% message loss", 100 * links.loss),
+        ("{:g}% of messages duplicated", 100 * links.duplication),
+        ("{:g}% of messages reordered", 100 * links.reordering),
+        ("full disk", conditions.is_disk_full),
+        ("writes delayed by {:g} s", conditions.write_delay_seconds),
+        ("clock at {:g} times its rate", conditions.clock_rate != 1 and conditions.clock_rate),
+        ("clock {:g} s ahead", conditions.clock_jump_seconds),
+        ("{:g}% churn per hour", 100 * conditions.churn_per_hour),
+    )
+    return ", ".join(text.format(value) for text, value in phrases if value) or "normal conditions"

@@ -2,7 +2,9 @@
 
 import base64
 import io
+from bisect import bisect_right
 from collections.abc import Mapping, Sequence
+from operator import itemgetter
 
 import matplotlib
 import numpy as np
@@ -15,7 +17,10 @@ from numpy.typing import NDArray
 from meshfl.report.observer import RunObserver
 
 UNASSIGNED_COLOR = "#c4c9d1"
-MAX_MARKED_EVENTS = 20
+# Events within this fraction of the time axis share one label, which is at most as wide.
+EVENT_LABEL_FRACTION = 0.06
+# Markers of the default size touch when a row has this many.
+MAX_FULL_SIZE_MARKER_COUNT = 60
 
 _TEXT_COLOR = "#1c2430"
 _LABEL_COLOR = "#667085"
@@ -87,15 +92,17 @@ def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
         rows = [row] * len(versions)
         fills = [color if version.version in saved else "white" for version in versions]
         axes.plot(seconds, rows, color=color, linewidth=1, alpha=0.5)
-        axes.scatter(seconds, rows, s=30, facecolors=fills, edgecolors=color, zorder=3)
+        size = max(30 * min(MAX_FULL_SIZE_MARKER_COUNT / max(len(rows), 1), 1) ** 2, 4)
+        axes.scatter(seconds, rows, s=size, facecolors=fills, edgecolors=color, zorder=3)
         for version in versions[:1]:
             _label_version(axes, version.version, (seconds[0], row), -7)
         for version in versions[1:][-1:]:
             _label_version(axes, version.version, (seconds[-1], row), 7)
-    for number, (event_seconds, _) in enumerate(observer.annotations[:MAX_MARKED_EVENTS], 1):
+    event_times = [seconds for seconds, _ in sorted(observer.annotations, key=itemgetter(0))]
+    for event_seconds, label in label_events(event_times, observer.elapsed_seconds):
         axes.axvline(event_seconds, color=_TEXT_COLOR, linestyle=":", linewidth=1)
         axes.annotate(
-            str(number),
+            label,
             (event_seconds, 1),
             (0, 7),
             xycoords=axes.get_xaxis_transform(),
@@ -103,12 +110,28 @@ def draw_timeline(observer: RunObserver, colors: Mapping[str, str]) -> str:
             ha="center",
             color="white",
             fontsize=8,
-            bbox={"boxstyle": "circle", "color": _TEXT_COLOR},
+            bbox={"boxstyle": "round", "color": _TEXT_COLOR},
         )
     axes.set_yticks(range(len(colors)), list(colors), parse_math=False)
-    axes.set(xlim=(0, 1.05 * observer.elapsed_seconds), ylim=(len(colors) - 0.4, -0.6))
+    # The margins hold the labels of the first and the last version.
+    margin = 0.02 + 0.009 * len(f"v{max(version.version for version in observer.versions)}")
+    limits = np.array([-margin, 1 + margin]) * observer.elapsed_seconds
+    axes.set_xticks(MaxNLocator().tick_values(0, observer.elapsed_seconds))
+    axes.set(xlim=limits, ylim=(len(colors) - 0.4, -0.6))
     axes.grid(False, axis="y")
     return _encode_figure(figure)
+
+
+def label_events(event_times: Sequence[float], run_seconds: float) -> list[tuple[float, str]]:
+    """Return (time, label) pairs that cannot overlap. A label such as 3-5 covers close events."""
+    labels, start = [], 0
+    while start < len(event_times):
+        stop = bisect_right(event_times, event_times[start] + EVENT_LABEL_FRACTION * run_seconds)
+        labels.append(
+            (event_times[start], f"{start + 1}-{stop}" if stop > start + 1 else f"{stop}")
+        )
+        start = stop
+    return labels
 
 
 def draw_traffic(bytes_per_round: NDArray[np.floating]) -> str:
