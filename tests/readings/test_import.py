@@ -5,6 +5,7 @@ from numpy.testing import assert_array_equal
 
 from meshfl.errors import InputError
 from meshfl.readings.fleet import open_fleet
+from meshfl.readings.topology import read_devices
 from meshfl.synthetic.generator import generate_fleet
 from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, run_import
 
@@ -172,3 +173,10 @@ def test_parquet_with_given_or_synthesized_mesh(tmp_path):
 def test_remarks_are_not_a_meter_and_accounting_signs_are_negative(import_text):
     text = "time,a,Remarks\n2024-01-01T00:00Z,(1.5),checked\n2024-01-01T01:00Z,2.5-,\n"
     assert import_text(text) == build_rows("a", "2024-01-01T00:00Z", 60, [-1.5, -2.5])
+
+
+def test_device_list_may_have_grouped_digits_and_trailing_delimiters(tmp_path):
+    (tmp_path / "devices.csv").write_text('device_id;x;y\n="007";1.234,5;2 000;\nb;0,5;1;\n')
+    device_ids, positions = read_devices(tmp_path / "devices.csv")
+    assert device_ids == ["007", "b"]
+    assert positions.tolist() == [[1234.5, 2000], [0.5, 1]]

@@ -11,7 +11,10 @@ from numpy.typing import NDArray
 from meshfl.readings.series import MAX_TIMESTAMP
 from meshfl.readings.tables import FORMULA_TEXT, TableFile
 
-NULL_WORDS = ("", "null", "na", "n/a", "#n/a", "nan", "none", "-", "--", "?", "\\n")
+NULL_WORDS = (
+    *("", "null", "na", "n/a", "nan", "none", "-", "--", "?", "\\n"),
+    *("#n/a", "#div/0!", "#value!", "#ref!", "#num!"),
+)
 # Stands for an empty timestamp cell.
 NO_TIMESTAMP = np.iinfo(np.int64).min
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
@@ -54,10 +57,10 @@ def find_mismatch(text: pa.Array, pattern: str) -> int | None:
 
 
 def parse_numbers(table: TableFile, column: pa.Array) -> NDArray[np.float64]:
-    """Parse ungrouped numbers; semicolon files may use decimal commas. Empty cells become NaN."""
+    """Parse numbers; semicolon files may use decimal commas. Empty cells become NaN."""
     with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
         return cast_numbers(column)
-    text = clean_numbers(column)
+    text = _remove_digit_grouping(clean_numbers(column))
     if table.delimiter == ";" and not compute.match_substring(text, ".").true_count:
         text = compute.replace_substring(text, ",", ".")
     if (invalid := find_mismatch(text, NUMBER_PATTERN)) is not None:
@@ -65,6 +68,17 @@ def parse_numbers(table: TableFile, column: pa.Array) -> NDArray[np.float64]:
             parse_text(column)[invalid].as_py(), "is not a number; write it like 1234.5"
         )
     return cast_numbers(text)
+
+
+def _remove_digit_grouping(text: pa.Array) -> pa.Array:
+    """Ungroup the numbers that have one reading only: 1,234.5 and 1 234, but not 1,234."""
+    for separator, fraction in ((",", r"\.\d+"), (r"\.", r",\d+"), (r"['\pZ]", r"([.,]\d+)?")):
+        pattern = rf"^[+-]?\d{{1,3}}({separator}\d{{3}})+{fraction}$"
+        is_grouped = compute.match_substring_regex(text, pattern)
+        if is_grouped.true_count:
+            ungrouped = compute.replace_substring_regex(text, separator, "")
+            text = compute.if_else(is_grouped, ungrouped, text)
+    return text
 
 
 def cast_numbers(column: pa.Array) -> NDArray[np.float64]:
