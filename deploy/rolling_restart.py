@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Restart the nodes of a fleet one at a time, each only while all others are ready.
+"""Restart the nodes of a fleet in batches that keep the mesh connected and every quorum intact.
 
 Example: rolling_restart.py --state state -- ssh {host} sudo systemctl restart meshfl-node
 """
@@ -7,34 +7,14 @@ Example: rolling_restart.py --state state -- ssh {host} sudo systemctl restart m
 import argparse
 import subprocess
 import sys
-import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from meshfl.admin.discovery import connect_fleet
-from meshfl.client.fleet import FleetClient
-from meshfl.client.node import NodeError
+from meshfl.admin.rolling_restart import RollingRestart
 from meshfl.errors import MeshflError
 from meshfl.node.addresses import parse_address
-from meshfl.node.config import NodeEntry, read_node_list
-
-POLL_INTERVAL_SECONDS = 0.5
-
-
-def wait_until_ready(client: FleetClient, timeout_seconds: float) -> None:
-    """Return once each node has answered GET /readyz with success."""
-    deadline = time.monotonic() + timeout_seconds
-    while True:
-        results = client.query_nodes(lambda node: node.send_request("GET", "/readyz"))
-        errors = {node: result for node, result in results if isinstance(result, NodeError)}
-        if not errors:
-            return
-        if time.monotonic() >= deadline:
-            causes = "; ".join(f"{node.name}: {error.cause}" for node, error in errors.items())
-            raise MeshflError(
-                f"not ready after {timeout_seconds:g} s: {causes}. Repair or --skip these nodes"
-            )
-        client = FleetClient(list(errors))
-        time.sleep(POLL_INTERVAL_SECONDS)
+from meshfl.node.config import NodeEntry
 
 
 def restart_node(entry: NodeEntry, command: list[str]) -> None:
@@ -44,21 +24,10 @@ def restart_node(entry: NodeEntry, command: list[str]) -> None:
         raise MeshflError(f"the restart command of {entry.name} exited with code {exit_code}")
 
 
-def restart_fleet(
-    state_directory: Path, command: list[str], skipped_names: list[str], timeout_seconds: float
-) -> None:
-    entries = {entry.name: entry for entry in read_node_list(state_directory)}
-    if unknown_names := set(skipped_names) - entries.keys():
-        raise MeshflError(f"--skip names unknown nodes: {', '.join(sorted(unknown_names))}")
-    nodes = connect_fleet(state_directory).nodes
-    client = FleetClient([node for node in nodes if node.name not in skipped_names])
-    print(f"Waiting until {len(client.nodes)} nodes are ready", flush=True)
-    wait_until_ready(client, timeout_seconds)
-    for number, node in enumerate(client.nodes, 1):
-        print(f"Restarting {node.name} ({number} of {len(client.nodes)})", flush=True)
-        restart_node(entries[node.name], command)
-        wait_until_ready(client, timeout_seconds)
-    print(f"Restarted {len(client.nodes)} nodes")
+def restart_nodes(entries: list[NodeEntry], command: list[str], concurrency: int) -> None:
+    """After a failure, no further command starts."""
+    with ThreadPoolExecutor(concurrency) as executor:
+        list(executor.map(partial(restart_node, command=command), entries))
 
 
 def main() -> None:
@@ -68,8 +37,9 @@ def main() -> None:
         "--skip", action="append", default=[], metavar="NAME", help="node to ignore; repeatable"
     )
     parser.add_argument(
-        "--timeout", type=float, default=3600, help="seconds to wait after each restart"
+        "--timeout", type=float, default=3600, help="seconds to wait after each batch"
     )
+    parser.add_argument("--concurrency", type=int, default=256, help="commands to run at once")
     parser.add_argument(
         "command",
         nargs="+",
@@ -77,7 +47,12 @@ def main() -> None:
     )
     arguments = parser.parse_args()
     try:
-        restart_fleet(arguments.state, arguments.command, arguments.skip, arguments.timeout)
+        RollingRestart(arguments.state, arguments.skip, arguments.timeout).restart_fleet(
+            partial(
+                restart_nodes, command=arguments.command, concurrency=max(arguments.concurrency, 1)
+            ),
+            partial(print, flush=True),
+        )
     except (MeshflError, OSError) as error:
         sys.exit(f"error: {error}")
 

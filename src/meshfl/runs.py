@@ -17,13 +17,13 @@ from rich.progress import Progress
 from meshfl.admin.settings import build_settings, convert_values, get_run_defaults
 from meshfl.errors import InputError
 from meshfl.launcher.topology_check import check_topology
+from meshfl.node.config import NodeEntry, TransportName
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet, open_fleet
 from meshfl.report.schema import Report
 
 if TYPE_CHECKING:
     from meshfl.faults.schedule import FaultSchedule
-    from meshfl.node.config import NodeEntry
     from meshfl.report.observer import RunObserver
     from meshfl.report.served import ModelReader
 
@@ -71,13 +71,16 @@ def init_fleet(
     hosts: Sequence[str] | None = None,
     api_port: int | None = None,
     remote_api: bool = False,
+    transport: str | None = None,
     **arguments: Unpack[SettingArguments],
-) -> list["NodeEntry"]:
+) -> list[NodeEntry]:
     """Run `meshfl init`. Return the content of nodes.json."""
     from meshfl.admin.provisioning import provision_fleet
     from meshfl.learning.registry import load_model
 
     _check_argument_names(arguments, SettingArguments)
+    if transport not in (None, *TransportName):
+        raise InputError(f"got {transport=}, expected one of {', '.join(TransportName)}")
     values = {"seed": arguments.get("seed", 0)} | _collect_setting_values(arguments)
     console = _create_console(arguments)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
@@ -93,6 +96,7 @@ def init_fleet(
             hosts=hosts,
             api_port=api_port,
             remote_api=remote_api,
+            transport=None if transport is None else TransportName(transport),
             report_progress=lambda done, total: progress.update(task, completed=done, total=total),
         )
     try:

@@ -125,6 +125,11 @@ class OperatorState:
         sync_directory(self.state_directory)
 
 
+def read_registry(state_directory: Path) -> Registry:
+    path = state_directory / files.OPERATOR_DIRECTORY / REGISTRY_FILE
+    return decode_file(path, msgpack.Decoder(Registry).decode)
+
+
 @contextmanager
 def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
     """Lock and read the operator's files. The caller saves its changes with `save_registry`."""
@@ -134,7 +139,7 @@ def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
         directory / AUTHORITY_KEY_FILE, lambda key_pem: decode_authority(key_pem, certificate_pem)
     )
     with lock_directory(directory):
-        registry = decode_file(directory / REGISTRY_FILE, msgpack.Decoder(Registry).decode)
+        registry = read_registry(state_directory)
         for record in registry.nodes:
             record.entry = record.entry.relocate(state_directory)
         yield OperatorState(state_directory.absolute(), authority, registry)

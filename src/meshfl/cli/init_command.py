@@ -8,6 +8,7 @@ import typer
 
 from meshfl.admin.settings import parse_assignments
 from meshfl.cli import options
+from meshfl.node.config import NODE_LIST_FILE, OPERATOR_DIRECTORY, TransportName
 
 
 def run_init(
@@ -37,6 +38,10 @@ def run_init(
             help="With --hosts: serve the API on all interfaces, with TLS and a token.",
         ),
     ] = False,
+    transport: Annotated[
+        TransportName | None,
+        typer.Option(help="Default: dtls if every node has one device, otherwise stream."),
+    ] = None,
     round_interval: options.RoundIntervalOption = None,
     train_fraction: options.TrainFractionOption = None,
     horizon: options.HorizonOption = None,
@@ -47,7 +52,6 @@ def run_init(
     """Place a fleet's devices on nodes, and write each node's directory."""
     from meshfl.admin.sites import parse_hosts
     from meshfl.api import init_fleet
-    from meshfl.node.config import NODE_LIST_FILE, OPERATOR_DIRECTORY
 
     entries = init_fleet(
         fleet_directory,
@@ -56,6 +60,7 @@ def run_init(
         hosts=None if hosts is None else parse_hosts(hosts),
         api_port=api_port,
         remote_api=remote_api,
+        transport=transport,
         round_interval_seconds=round_interval,
         train_fraction=train_fraction,
         horizon=horizon,

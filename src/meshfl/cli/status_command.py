@@ -5,11 +5,10 @@ from collections.abc import Mapping, Sequence
 from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import FleetInfo
-from meshfl.client.status import FleetStatus
+from meshfl.client.status import FleetStatus, NodeStatus, format_names
 from meshfl.errors import MeshflError
 
 MAX_ROW_COUNT = 16
-MAX_NAME_COUNT = 3
 
 
 def run_status(
@@ -37,12 +36,6 @@ def run_status(
 
 def format_counts(state_counts: Mapping[str, int]) -> str:
     return ", ".join(f"{count:,} {state}" for state, count in state_counts.items()) or "none"
-
-
-def format_names(names: Sequence[str]) -> str | None:
-    omitted_count = len(names) - MAX_NAME_COUNT
-    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
-    return ", ".join(names[:MAX_NAME_COUNT]) + suffix or None
 
 
 def print_first_rows(headers: Sequence[str], rows: Sequence[Sequence[object]]) -> None:
@@ -83,9 +76,16 @@ def print_waiting(status: FleetStatus) -> None:
     )
 
 
+def describe_node(node: NodeStatus) -> str:
+    if node.error:
+        return f"unavailable: {node.error}"
+    return "; ".join(filter(None, [format_counts(node.state_counts), node.disk_problem]))
+
+
 def print_nodes(status: FleetStatus) -> None:
     nodes = sorted(
-        status.nodes, key=lambda node: (not node.error, "paused" not in node.state_counts)
+        status.nodes,
+        key=lambda node: (not node.error, not node.disk_problem, "paused" not in node.state_counts),
     )
     print_first_rows(
         ("Node", "URL", "Epoch", "Devices"),
@@ -94,7 +94,7 @@ def print_nodes(status: FleetStatus) -> None:
                 node.name + (" (proposer)" if node.proposer_ids else ""),
                 node.url,
                 node.epoch,
-                f"unavailable: {node.error}" if node.error else format_counts(node.state_counts),
+                describe_node(node),
             )
             for node in nodes
         ],

@@ -1,12 +1,14 @@
 """The status of a fleet, merged from the summaries of its nodes."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import DeviceGroup, FleetInfo, NodeSummary
+
+MAX_NAME_COUNT = 3
 
 
 class NodeStatus(Struct, frozen=True):
@@ -17,6 +19,7 @@ class NodeStatus(Struct, frozen=True):
     epoch: int | None = None
     state_counts: dict[str, int] = {}
     proposer_ids: list[str] = []
+    disk_problem: str | None = None
 
 
 class WaitingDevices(Struct):
@@ -86,6 +89,24 @@ def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[Waitin
         for (state, reason), pairs in by_reason.items()
     ]
     return sorted(waiting, key=lambda entry: (entry.state != "paused", -entry.device_count))
+
+
+def list_alarms(status: FleetStatus) -> list[str]:
+    """Return one line for each cause that needs an operator, with the nodes that it affects."""
+    node_names = defaultdict(list)
+    for node in status.nodes:
+        if cause := node.disk_problem or (node.error and f"unavailable: {node.error}"):
+            node_names[cause].append(node.name)
+    for entry in status.waiting:
+        if entry.state == "paused":
+            node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
+    return [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
+
+
+def format_names(names: Sequence[str]) -> str:
+    omitted_count = len(names) - MAX_NAME_COUNT
+    suffix = f" and {omitted_count:,} more" if omitted_count > 0 else ""
+    return ", ".join(names[:MAX_NAME_COUNT]) + suffix
 
 
 def build_status(

@@ -1,0 +1,64 @@
+"""The mesh that a registry describes, after all signed changes."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import chain
+
+import numpy as np
+from msgspec import msgpack
+from numpy.typing import NDArray
+
+from meshfl.admin.placement import Integers
+from meshfl.admin.registry import Registry
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.synthetic.geometry import label_components
+
+Mask = NDArray[np.bool_]
+
+
+@dataclass(frozen=True)
+class MeshGraph:
+    # By device index, the index of its node in Registry.nodes; -1 for a revoked device.
+    device_nodes: Integers
+    # Pairs of device indexes, the lower one first.
+    links: Integers
+
+    def label_components(self, is_removed: Mask | None = None) -> Integers:
+        """Return each device's component. A removed device is a component of its own."""
+        links = self.links
+        if is_removed is not None:
+            links = links[~(is_removed[links[:, 0]] | is_removed[links[:, 1]])]
+        return label_components(len(self.device_nodes), links.astype(np.int64))
+
+
+def build_mesh_graph(registry: Registry) -> MeshGraph:
+    device_nodes = np.full(len(registry.device_ids), -1)
+    decoder = msgpack.Decoder(list[DeviceSpec])
+    specs = [change.spec for change in registry.build_change_log().enrollments]
+    for node, record in enumerate(registry.nodes):
+        device_nodes[slice(*record.initial_devices)] = node
+        for index in record.enrolled_devices:
+            device_nodes[index] = node
+        specs += decoder.decode(record.initial_specs)
+    device_nodes[[device_id is None for device_id in registry.device_ids]] = -1
+    links = _list_links(specs)
+    return MeshGraph(device_nodes, links[(device_nodes[links] >= 0).all(axis=1)])
+
+
+def find_separated_devices(before: Integers, after: Integers, is_removed: Mask) -> Mask:
+    """Given the components around a removal, mark all but the largest remainder of each."""
+    sizes = np.bincount(after, ~is_removed)
+    # The label breaks ties between remainders of one size.
+    ranks = (sizes.astype(np.int64) * len(sizes) + np.arange(len(sizes)))[after]
+    highest_ranks = np.zeros(before.max() + 1, np.int64)
+    np.maximum.at(highest_ranks, before, ranks)
+    is_separated: Mask = (ranks < highest_ranks[before]) & ~is_removed
+    return is_separated
+
+
+def _list_links(specs: Sequence[DeviceSpec]) -> Integers:
+    """The later of two neighbors always names the earlier one."""
+    neighbors = np.fromiter(chain.from_iterable(spec.neighbors for spec in specs), np.int32)
+    owners = np.repeat([spec.index for spec in specs], [len(spec.neighbors) for spec in specs])
+    links: Integers = np.column_stack([neighbors, owners.astype(np.int32)])[neighbors < owners]
+    return links

@@ -1,0 +1,112 @@
+"""Restarts a running fleet in batches, each only while all other nodes are ready."""
+
+import time
+from collections.abc import Callable, Collection, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from meshfl.admin.discovery import connect_fleet
+from meshfl.admin.mesh_graph import build_mesh_graph
+from meshfl.admin.registry import read_registry
+from meshfl.admin.restart_batches import Batch, BatchPlanner
+from meshfl.client.fleet import FleetClient
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import NodeSummary
+from meshfl.client.status import format_names
+from meshfl.errors import InputError, MeshflError
+from meshfl.node.config import NodeEntry
+
+POLL_INTERVAL_SECONDS = 0.5
+# Lengthens that interval for large batches, because the requests may cross the radio network.
+MAX_POLLS_PER_SECOND = 500
+
+
+class RollingRestart:
+    def __init__(
+        self, state_directory: Path, skipped_names: Collection[str], timeout_seconds: float
+    ) -> None:
+        registry = read_registry(state_directory)
+        clients = {client.name: client for client in connect_fleet(state_directory).nodes}
+        if unknown_names := set(skipped_names) - clients.keys():
+            raise InputError(f"--skip names unknown nodes: {', '.join(sorted(unknown_names))}")
+        for name in set(skipped_names):
+            del clients[name]
+        self._entries = [record.entry for record in registry.nodes]
+        self._clients = {
+            node: clients[entry.name]
+            for node, entry in enumerate(self._entries)
+            if entry.name in clients
+        }
+        self._timeout_seconds = timeout_seconds
+        self._planner = BatchPlanner(build_mesh_graph(registry))
+        self._device_indexes = {name: index for index, name in enumerate(registry.device_ids)}
+        self._cluster_ids = np.full(len(registry.device_ids), None, object)
+        self._is_down = np.ones(len(registry.device_ids), bool)
+
+    def restart_fleet(
+        self,
+        restart_nodes: Callable[[list[NodeEntry]], None],
+        report_progress: Callable[[str], None],
+    ) -> None:
+        """`restart_nodes` must return only after the old processes have exited."""
+        pending_nodes = np.array(list(self._clients), int)
+        report_progress(f"Waiting until {len(pending_nodes):,} nodes are ready")
+        member_counts = self._survey_nodes(list(self._clients.values()))
+        while len(pending_nodes):
+            indexes = {cluster_id: index for index, cluster_id in enumerate(member_counts)}
+            batch = self._planner.select_batch(
+                pending_nodes,
+                np.array([indexes.get(cluster_id, -1) for cluster_id in self._cluster_ids]),
+                np.array(list(member_counts.values()), int),
+                self._is_down,
+            )
+            pending_nodes = np.setdiff1d(pending_nodes, batch.nodes)
+            entries = [self._entries[node] for node in batch.nodes]
+            report_progress(describe_batch(batch, entries, len(pending_nodes)))
+            restart_nodes(entries)
+            member_counts = self._survey_nodes([self._clients[node] for node in batch.nodes])
+        report_progress(f"Restarted {len(self._clients):,} nodes")
+
+    def _survey_nodes(self, restarted: Sequence[NodeClient]) -> dict[str, int]:
+        """Wait for all nodes, note each device's cluster, and return the member counts."""
+        wait_until_ready(restarted, self._timeout_seconds)
+        client = FleetClient(list(self._clients.values()))
+        wait_until_ready(list(set(client.nodes) - set(restarted)), self._timeout_seconds)
+        summaries = client.get_summaries(with_devices=True)
+        self._is_down[:] = True
+        for summary in summaries.values():
+            if isinstance(summary, NodeSummary) and (columns := summary.devices):
+                for name, group in zip(columns.device_ids, columns.group_indexes, strict=True):
+                    # A device may have been enrolled since the registry was read.
+                    if (index := self._device_indexes.get(name)) is not None:
+                        self._cluster_ids[index] = summary.groups[group].cluster_id
+                        self._is_down[index] = summary.groups[group].state == "stopped"
+        if (fleet := client.get_status(summaries).fleet) is None:
+            raise MeshflError("no node reports the fleet's clusters; see `meshfl status`")
+        return {cluster.cluster_id: cluster.member_count for cluster in fleet.clusters}
+
+
+def describe_batch(batch: Batch, entries: Sequence[NodeEntry], pending_count: int) -> str:
+    parts = [f"Restarting {format_names([entry.name for entry in entries])}"]
+    if batch.separated_device_count:
+        parts.append(f"{batch.separated_device_count:,} other devices have no second route")
+    if not batch.keeps_quorums:
+        parts.append("a quorum needs this node, so training may pause until it is back")
+    return "; ".join([*parts, f"{pending_count:,} left"])
+
+
+def wait_until_ready(nodes: Sequence[NodeClient], timeout_seconds: float) -> None:
+    """Return once each node has answered GET /readyz with success."""
+    deadline = time.monotonic() + timeout_seconds
+    while nodes:
+        results = FleetClient(nodes).query_nodes(lambda node: node.send_request("GET", "/readyz"))
+        errors = {node: result for node, result in results if isinstance(result, NodeError)}
+        if not (nodes := list(errors)):
+            return
+        if time.monotonic() >= deadline:
+            causes = format_names([f"{node.name}: {error.cause}" for node, error in errors.items()])
+            raise MeshflError(
+                f"not ready after {timeout_seconds:g} s: {causes}. Repair or --skip these nodes"
+            )
+        time.sleep(max(POLL_INTERVAL_SECONDS, len(nodes) / MAX_POLLS_PER_SECOND))
