@@ -17,15 +17,9 @@ from meshfl.node.changes import ChangeLog
 from meshfl.node.config import read_config, read_provisioning
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport.connection import FRAMING_VERSION, HEADER, FrameKind, encode_frame
-from meshfl.node.transport.stream import Greeting, Transport
+from meshfl.node.transport.stream import Greeting, StreamTransport
 from meshfl.protocol.frames import MAX_FRAME_BYTES, WIRE_FORMAT_VERSION
-from tests.support.waiting import TIMEOUT_SECONDS
-
-
-async def await_condition(condition):
-    async with asyncio.timeout(TIMEOUT_SECONDS):
-        while not condition():
-            await asyncio.sleep(0.005)
+from tests.support.waiting import TIMEOUT_SECONDS, await_condition
 
 
 class Endpoint:
@@ -36,12 +30,13 @@ class Endpoint:
         self.address = parse_address(self.config.mesh_listen)
         self.credentials = Credentials(fleet.get_directory(node))
         self.changes = ChangeLog(self.credentials.verify_signature)
-        self.transport = Transport(self.config, self.credentials, self.changes, self)
+        self.transport = StreamTransport(self.config, self.credentials, self.changes, self)
         self.peers, self.frames = {}, []
+        self.transport.apply_access_rules()
         self.task = asyncio.create_task(self.transport.run(open_listener(self.address)))
 
-    def connect_peer(self, certificate):
-        self.peers[certificate.name] = certificate
+    def connect_peer(self, name, devices):
+        self.peers[name] = devices
 
     def disconnect_peer(self, name):
         del self.peers[name]
@@ -122,7 +117,7 @@ def test_link_recovers_from_flapping_and_from_a_send_buffer_overflow(create_flee
             transport.block_peers([], [])
         await asyncio.sleep(0)
         await await_condition(lambda: first.peers and second.peers)
-        assert first.peers["node-1"].devices == range(2, 4)
+        assert first.peers["node-1"] == range(2, 4)
         failure_count = first.transport.link_failure_count
         for _ in range(8):
             first.transport.send_frame("node-1", bytes(MAX_FRAME_BYTES))

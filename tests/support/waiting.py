@@ -1,5 +1,6 @@
 """Polling for a condition."""
 
+import asyncio
 import time
 from contextlib import suppress
 
@@ -7,6 +8,12 @@ from meshfl.client.node import NodeError
 
 # Only a failing test waits this long, so it can be generous enough for two loaded cores.
 TIMEOUT_SECONDS = 240
+
+
+async def await_condition(condition):
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while not condition():
+            await asyncio.sleep(0.005)
 
 
 def wait_until(condition, timeout_seconds=TIMEOUT_SECONDS):

@@ -60,7 +60,10 @@ def enroll_device(
     entries = [_find_host(state, device).entry for device in (index, *neighbors)]
     addresses = {entry.name: entry.mesh_address for entry in entries}
     spec = DeviceSpec(index, device_id, neighbors, election_rank=index)
-    _issue_change(state, lambda number: Enrollment(number, spec, record.config.name, addresses))
+    ranges = registry.get_initial_devices(addresses)
+    _issue_change(
+        state, lambda number: Enrollment(number, spec, record.config.name, addresses, ranges)
+    )
     _adjust_device_count(record, 1)
     if node_name is None:
         _write_node(state, record, record.config.name)

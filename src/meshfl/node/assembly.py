@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+from collections.abc import Container
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from meshfl.node.changes import (
     build_change_key,
 )
 from meshfl.node.config import NodeConfig, read_provisioning
-from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
@@ -27,7 +28,7 @@ from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.data_directory import Stores
 from meshfl.node.storage.store_writer import StoreWriter
-from meshfl.node.transport.stream import Transport
+from meshfl.node.transport.selection import create_transport
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 from meshfl.protocol.workload import Workload
@@ -59,7 +60,9 @@ class Node:
         self._unstored_changes: dict[bytes, bytes] = {}
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
-        self.transport = Transport(config, self.credentials, self.changes, self)
+        self.transport = create_transport(
+            config, read_provisioning(options.config_path), self.credentials, self.changes, self
+        )
         self.forecasting: Forecasting | None = None
         if workload_factory:
             workload = workload_factory(config.settings, specs)
@@ -71,6 +74,7 @@ class Node:
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
         if self.forecasting:
             self.driver.is_pacing = self.forecasting.workload.is_pacing
+        self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
 
     def request_stop(self, error: BaseException | None = None) -> None:
@@ -108,9 +112,8 @@ class Node:
             return replace(status, reason="; ".join(filter(None, reasons)))
         return status
 
-    def connect_peer(self, certificate: NodeCertificate) -> None:
-        devices = self.changes.get_devices(certificate)
-        self.host.connect_peer(certificate.name, devices, self.driver.get_time())
+    def connect_peer(self, name: str, devices: Container[int]) -> None:
+        self.host.connect_peer(name, devices, self.driver.get_time())
         self.driver.schedule_slice()
 
     def disconnect_peer(self, name: str) -> None:
@@ -121,6 +124,10 @@ class Node:
     def receive_frame(self, name: str, frame: bytes) -> None:
         self.host.receive_frame(name, frame, self.driver.get_time())
         self.driver.schedule_slice()
+
+    def add_wire_bytes(self, byte_count: int) -> None:
+        if self.host.specs:
+            self.host.add_wire_bytes(next(iter(self.host.specs)), byte_count)
 
     def receive_change(self, signed_change: bytes) -> None:
         """Verify, forward and apply a change. It takes effect even if the disk is full."""
@@ -219,6 +226,8 @@ class Node:
             store=self.store,
             workload=workload,
             seed=secrets.randbits(64),
+            hop_seconds=self.transport.hop_seconds,
+            field_links=self.transport.field_links,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
         )

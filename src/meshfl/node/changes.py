@@ -30,6 +30,8 @@ class Enrollment(BaseChange, frozen=True, tag="enrollment"):
     spec: DeviceSpec
     node: str
     addresses: dict[str, str]
+    # The half-open range of indexes that `init` placed on each of those nodes.
+    initial_devices: dict[str, tuple[int, int]] = {}
 
 
 class DeviceReset(BaseChange, frozen=True, tag="reset"):
@@ -98,6 +100,7 @@ class ChangeLog:
         self.signed_changes: list[bytes] = []
         self.enrollments: list[Enrollment] = []
         self.revoked_devices: set[int] = set()
+        self.initial_devices: dict[str, tuple[int, int]] = {}
 
     def add_change(self, signed_change: bytes) -> Change | None:
         """Verify and record a change. Return None unless it is the next in sequence."""
@@ -114,6 +117,7 @@ class ChangeLog:
         match change:
             case Enrollment():
                 self.enrollments.append(change)
+                self.initial_devices |= change.initial_devices
             case DeviceRevocation():
                 self.revoked_devices.add(change.index)
             case CertificateRevocation():
@@ -123,13 +127,13 @@ class ChangeLog:
     def is_revoked(self, certificate: NodeCertificate) -> bool:
         return certificate.serial < self._minimum_serials.get(certificate.name, 0)
 
-    def get_devices(self, certificate: NodeCertificate) -> Container[int]:
+    def get_devices(self, node: str, initial_devices: range) -> Container[int]:
         enrolled = frozenset(
-            change.spec.index for change in self.enrollments if change.node == certificate.name
+            change.spec.index for change in self.enrollments if change.node == node
         )
-        if enrolled or any(index in certificate.devices for index in self.revoked_devices):
-            return DeviceGrant(certificate.devices, enrolled, self.revoked_devices)
-        return certificate.devices
+        if enrolled or any(index in initial_devices for index in self.revoked_devices):
+            return DeviceGrant(initial_devices, enrolled, self.revoked_devices)
+        return initial_devices
 
     def get_peers(self, node: str, configured_peers: Mapping[str, str]) -> dict[str, str]:
         """Return the address of each node that `node` must dial."""

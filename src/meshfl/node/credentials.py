@@ -3,6 +3,7 @@
 import logging
 import re
 import ssl
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -28,24 +29,29 @@ def format_device_grant(devices: range) -> str:
     return f"{DEVICE_GRANT_PREFIX}{devices.start}-{devices.stop}"
 
 
+def parse_device_grant(alternative_names: Iterable[str]) -> range:
+    for name in alternative_names:
+        if match := re.fullmatch(DEVICE_GRANT_PREFIX + r"(\d+)-(\d+)", name):
+            return range(int(match[1]), int(match[2]))
+    raise ProtocolError("the certificate grants no devices")
+
+
 def parse_certificate(fields: dict[str, Any]) -> NodeCertificate:
     """Interpret the result of `SSLObject.getpeercert()`."""
-    for _, value in fields.get("subjectAltName", ()):
-        if match := re.fullmatch(DEVICE_GRANT_PREFIX + r"(\d+)-(\d+)", value):
-            return NodeCertificate(
-                name=dict(fields["subject"][0])["commonName"],
-                serial=int(fields["serialNumber"], 16),
-                devices=range(int(match[1]), int(match[2])),
-                expiry_unix_seconds=ssl.cert_time_to_seconds(fields["notAfter"]),
-            )
-    raise ProtocolError("the certificate grants no devices")
+    return NodeCertificate(
+        name=dict(fields["subject"][0])["commonName"],
+        serial=int(fields["serialNumber"], 16),
+        devices=parse_device_grant(value for _, value in fields.get("subjectAltName", ())),
+        expiry_unix_seconds=ssl.cert_time_to_seconds(fields["notAfter"]),
+    )
 
 
 class Credentials:
     """The key and certificates of a node directory. They trust the fleet's authority alone."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory = directory
+        self.directory = directory
+        self.renewal_callbacks: list[Callable[[], None]] = []
         try:
             self._authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
             self._certificate_pem = (directory / CERTIFICATE_FILE).read_bytes()
@@ -64,14 +70,14 @@ class Credentials:
     def reload_certificate(self) -> None:
         """Use a renewed certificate file for new connections. Ignore an unusable one."""
         try:
-            certificate_pem = (self._directory / CERTIFICATE_FILE).read_bytes()
+            certificate_pem = (self.directory / CERTIFICATE_FILE).read_bytes()
         except OSError:
             return
         if certificate_pem == self._certificate_pem:
             return
         self._certificate_pem = certificate_pem
         try:
-            renewed = Credentials(self._directory).certificate
+            renewed = Credentials(self.directory).certificate
             if renewed.name != self.certificate.name:
                 raise InputError(f"it is the certificate of {renewed.name}")
         except InputError as error:
@@ -79,6 +85,8 @@ class Credentials:
             return
         for context in (self.dial_context, self.accept_context, self.api_context):
             self._load_chain(context)
+        for callback in self.renewal_callbacks:
+            callback()
         self.certificate = renewed
         logger.info("loaded the certificate with serial number %d", renewed.serial)
 
@@ -97,7 +105,7 @@ class Credentials:
             raise ProtocolError("the signature is not from this fleet's authority") from None
 
     def _load_chain(self, context: ssl.SSLContext) -> None:
-        context.load_cert_chain(self._directory / CERTIFICATE_FILE, self._directory / KEY_FILE)
+        context.load_cert_chain(self.directory / CERTIFICATE_FILE, self.directory / KEY_FILE)
 
     def _build_mutual_context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)

@@ -20,6 +20,7 @@ from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
 from meshfl.node.http.api import serve_api
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
+from meshfl.node.transport.selection import open_mesh_listener
 
 __all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
 
@@ -58,7 +59,7 @@ def run_node(
             open_directory(
                 data_directory, Identity(config.settings.fleet_id, config.name)
             ) as stores,
-            open_listener(parse_address(config.mesh_listen)) as mesh_socket,
+            open_mesh_listener(config) as mesh_socket,
             open_listener(parse_address(config.api_listen)) as api_socket,
         ):
             check_fixed_settings(options.config_path, config.settings, stores.state)

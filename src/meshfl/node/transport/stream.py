@@ -1,4 +1,4 @@
-"""Links between neighboring nodes.
+"""The transport of nodes with many devices: batched frames on permanent TLS connections.
 
 Each node dials every peer and sends only on the connection that it dialed. A link is such a pair
 of connections, so it is up only while the `[peers]` entries of both nodes work.
@@ -21,7 +21,7 @@ import ssl
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Annotated, Any, Protocol
+from typing import Annotated, Any
 
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
@@ -31,6 +31,7 @@ from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.changes import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.transport.base import LinkListener, Transport
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.protocol.frames import WIRE_FORMAT_VERSION
@@ -47,7 +48,6 @@ MAX_EXTRA_TICKS = 4 * TICKS_PER_TIMEOUT
 MIN_REDIAL_SECONDS = 0.05
 MAX_REDIAL_SECONDS = 1.0
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
-MAX_LOGGED_REFUSALS = 100
 
 logger = logging.getLogger(__name__)
 
@@ -61,17 +61,6 @@ class Greeting(Struct, frozen=True, omit_defaults=True):
     settings: dict[str, Any] = {}
 
 
-class LinkListener(Protocol):
-    def connect_peer(self, certificate: NodeCertificate) -> None:
-        """Called when a link comes up, and again after each change to the access rules."""
-
-    def disconnect_peer(self, name: str) -> None: ...
-
-    def receive_frame(self, name: str, frame: bytes) -> None: ...
-
-    def receive_change(self, signed_change: bytes) -> None: ...
-
-
 @dataclass(eq=False)
 class Link:
     name: str
@@ -82,7 +71,7 @@ class Link:
     redial: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-class Transport:
+class StreamTransport(Transport):
     def __init__(
         self,
         config: NodeConfig,
@@ -90,18 +79,11 @@ class Transport:
         changes: ChangeLog,
         listener: LinkListener,
     ) -> None:
-        self.refusal_count = 0
-        self.link_failure_count = 0
-        self.loop_lag_seconds = 0.0
-        self._config, self._credentials = config, credentials
-        self._changes, self._listener = changes, listener
+        super().__init__(config, credentials, changes, listener)
         self._links: dict[str, Link] = {}
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._connections: set[Connection] = set()
-        self._logged_refusals: set[str] = set()
         self._extra_ticks = 0.0
-        self._send_blocked: Collection[str] = ()
-        self._receive_blocked: Collection[str] = ()
 
     async def run(self, listening_socket: socket.socket) -> None:
         """Accept, dial and monitor connections until cancelled."""
@@ -112,7 +94,6 @@ class Transport:
             ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
         )
         try:
-            self.apply_access_rules()
             await self._monitor_connections()
         finally:
             server.close()
@@ -135,9 +116,11 @@ class Transport:
                 link.outbound.send_frame(FrameKind.CHANGE, signed_change)
 
     def apply_access_rules(self) -> None:
-        """Make the connections, the dialed addresses and the grants follow the change log."""
         for connection in list(self._connections):
-            self._refuse_if_revoked(connection)
+            try:
+                self._check_identity(connection.certificate, connection.dialed_name)
+            except ProtocolError as error:
+                connection.refuse_peer(str(error))
         peers = self._changes.get_peers(self._config.name, self._config.peers).items()
         for peer in self._dialers.keys() - peers:
             self._dialers.pop(peer).cancel()
@@ -145,25 +128,19 @@ class Transport:
             self._dialers[peer] = asyncio.create_task(self._maintain_outbound(*peer))
         for link in self._links.values():
             if link.is_up and link.inbound:
-                self._listener.connect_peer(link.inbound.certificate)
+                self._connect_peer(link.inbound.certificate)
 
     def block_peers(self, send: Collection[str], receive: Collection[str]) -> None:
-        """Inject a partition: silently drop the bytes to and from the named nodes."""
-        self._send_blocked, self._receive_blocked = send, receive
+        super().block_peers(send, receive)
         for connection in list(self._connections):
             self._apply_blocks(connection)
         for link in self._links.values():
             link.redial.set()
 
     def admit_connection(self, connection: Connection) -> None:
-        name = connection.certificate.name
-        if connection.dialed_name not in (None, name):
-            raise ProtocolError(f"{name} answered at the address of {connection.dialed_name}")
-        if name == self._config.name:
-            raise ProtocolError("the peer has this node's own name")
+        self._check_identity(connection.certificate, connection.dialed_name)
         self._connections.add(connection)
         self._apply_blocks(connection)
-        self._refuse_if_revoked(connection)
         if connection.dialed_name is None:
             self._send_greeting(connection)
 
@@ -176,7 +153,7 @@ class Transport:
             if link.outbound and payload == link.outbound.connection_id and not link.is_up:
                 link.is_up = True
                 logger.info("link to %s is up", link.name)
-                self._listener.connect_peer(connection.certificate)
+                self._connect_peer(connection.certificate)
         elif kind == FrameKind.CHANGE:
             self._listener.receive_change(payload)
         elif kind == FrameKind.GREETING and connection not in (link.inbound, link.outbound):
@@ -186,7 +163,7 @@ class Transport:
 
     def remove_connection(self, connection: Connection) -> None:
         if connection.is_refused:
-            self._record_refusal(connection.close_reason)
+            self.record_refusal(connection.close_reason)
         if connection not in self._connections:
             return
         self._connections.remove(connection)
@@ -209,15 +186,9 @@ class Transport:
             connection.abort("bytes were dropped during a partition")
         connection.drops_output, connection.drops_input = drops_output, drops_input
 
-    def _refuse_if_revoked(self, connection: Connection) -> None:
-        if self._changes.is_revoked(connection.certificate) and not connection.is_refused:
-            connection.refuse_peer(f"the certificate of {connection.certificate.name} is revoked")
-
-    def _record_refusal(self, reason: str) -> None:
-        self.refusal_count += 1
-        if reason not in self._logged_refusals and len(self._logged_refusals) < MAX_LOGGED_REFUSALS:
-            self._logged_refusals.add(reason)
-            logger.warning("refused a connection: %s", reason)
+    def _connect_peer(self, certificate: NodeCertificate) -> None:
+        devices = self._changes.get_devices(certificate.name, certificate.devices)
+        self._listener.connect_peer(certificate.name, devices)
 
     def _send_greeting(self, connection: Connection) -> None:
         greeting = Greeting(
@@ -291,20 +262,17 @@ class Transport:
                 )
                 return connection
         except ssl.SSLCertVerificationError as error:
-            self._record_refusal(f"{name} at {address}: {error.verify_message}")
+            self.record_refusal(f"{name} at {address}: {error.verify_message}")
         except OSError as error:
             logger.debug("cannot reach %s at %s: %r", name, address, error)
         return None
 
     async def _monitor_connections(self) -> None:
-        loop = asyncio.get_running_loop()
         tick_seconds = self._config.peer_timeout_seconds / TICKS_PER_TIMEOUT
         tick = 0
         while True:
-            expected_time = loop.time() + tick_seconds
-            await asyncio.sleep(tick_seconds)
+            await self._measure_loop_lag(tick_seconds)
             tick += 1
-            self.loop_lag_seconds = max(loop.time() - expected_time, 0.0)
             lag_ticks = min(LAG_WEIGHT * self.loop_lag_seconds / tick_seconds, MAX_EXTRA_TICKS)
             self._extra_ticks = max(lag_ticks, LAG_DECAY * self._extra_ticks)
             for connection in list(self._connections):

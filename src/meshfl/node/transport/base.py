@@ -1,0 +1,100 @@
+"""What the stream transport and the field transport have in common."""
+
+import asyncio
+import logging
+import socket
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Container
+from typing import Protocol
+
+from meshfl.errors import ProtocolError
+from meshfl.host.packet_exchange import FieldLinkOptions
+from meshfl.node.changes import ChangeLog
+from meshfl.node.config import NodeConfig
+from meshfl.node.credentials import Credentials, NodeCertificate
+
+MAX_LOGGED_REFUSALS = 100
+
+logger = logging.getLogger(__name__)
+
+
+class LinkListener(Protocol):
+    def connect_peer(self, name: str, devices: Container[int]) -> None:
+        """Called when `name` becomes usable, and again after each change to the access rules."""
+
+    def disconnect_peer(self, name: str) -> None: ...
+
+    def receive_frame(self, name: str, frame: bytes) -> None: ...
+
+    def receive_change(self, signed_change: bytes) -> None: ...
+
+    def add_wire_bytes(self, byte_count: int) -> None:
+        """Count bytes that the transport sent on its own account."""
+
+
+class Transport(ABC):
+    # A low estimate of one hop's latency.
+    hop_seconds = 0.002
+    # None if frames arrive in order and without loss while a link is up.
+    field_links: FieldLinkOptions | None = None
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        changes: ChangeLog,
+        listener: LinkListener,
+    ) -> None:
+        self.refusal_count = 0
+        self.link_failure_count = 0
+        self.loop_lag_seconds = 0.0
+        self._config, self._credentials = config, credentials
+        self._changes, self._listener = changes, listener
+        self._logged_refusals: set[str] = set()
+        self._send_blocked: Collection[str] = ()
+        self._receive_blocked: Collection[str] = ()
+
+    @abstractmethod
+    async def run(self, listening_socket: socket.socket) -> None:
+        """Serve the peers until cancelled."""
+
+    @abstractmethod
+    def get_link_states(self) -> dict[str, bool]: ...
+
+    @abstractmethod
+    def send_frame(self, name: str, frame: bytes) -> None: ...
+
+    @abstractmethod
+    def broadcast_change(self, signed_change: bytes) -> None:
+        """Pass on the change that was just appended to the change log."""
+
+    @abstractmethod
+    def apply_access_rules(self) -> None:
+        """Make the sessions, the dialed addresses and the grants follow the change log.
+
+        Call this before `run`, and after each change.
+        """
+
+    def block_peers(self, send: Collection[str], receive: Collection[str]) -> None:
+        """Inject a partition: silently drop the bytes to and from the named nodes."""
+        self._send_blocked, self._receive_blocked = send, receive
+
+    def record_refusal(self, reason: str) -> None:
+        self.refusal_count += 1
+        if reason not in self._logged_refusals and len(self._logged_refusals) < MAX_LOGGED_REFUSALS:
+            self._logged_refusals.add(reason)
+            logger.warning("refused a connection: %s", reason)
+
+    def _check_identity(self, certificate: NodeCertificate, dialed_name: str | None) -> None:
+        if dialed_name not in (None, certificate.name):
+            raise ProtocolError(f"{certificate.name} answered at the address of {dialed_name}")
+        if certificate.name == self._config.name:
+            raise ProtocolError("the peer has this node's own name")
+        if self._changes.is_revoked(certificate):
+            raise ProtocolError(f"the certificate of {certificate.name} is revoked")
+
+    async def _measure_loop_lag(self, sleep_seconds: float) -> None:
+        loop = asyncio.get_running_loop()
+        expected_time = loop.time() + sleep_seconds
+        await asyncio.sleep(sleep_seconds)
+        self.loop_lag_seconds = max(loop.time() - expected_time, 0.0)

@@ -1,0 +1,299 @@
+"""The transport of one-device nodes: authenticated datagrams, best effort, on lazy sessions.
+
+The host's link layer acknowledges, retransmits and detects failures. This transport dials a peer
+when the first datagram for it arrives, and sends nothing on an idle link. It sends on a peer's
+newest session, and only a newer authenticated session displaces one.
+
+The ALPN protocol name is a digest of the wire format and the shared settings, so compatible nodes
+exchange no greeting. Incompatible nodes complete the handshake and send each other their values,
+so that both can name the difference.
+"""
+
+import asyncio
+import hashlib
+import logging
+import math
+import socket
+import time
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+from msgspec import MsgspecError, msgpack
+
+from meshfl.errors import ProtocolError
+from meshfl.host.packet_exchange import FieldLinkOptions
+from meshfl.node.addresses import parse_address
+from meshfl.node.agreed_settings import select_shared_settings
+from meshfl.node.changes import ChangeLog
+from meshfl.node.config import NodeConfig, TransportName
+from meshfl.node.credentials import Credentials
+from meshfl.node.transport.base import LinkListener, Transport
+from meshfl.node.transport.carrier import (
+    HANDSHAKE_TIMEOUT_SECONDS,
+    IPV4_HEADER_BYTES,
+    IPV6_HEADER_BYTES,
+    Session,
+)
+from meshfl.node.transport.change_exchange import ChangeExchange
+from meshfl.node.transport.compatibility import check_compatibility
+from meshfl.node.transport.dtls_carrier import DtlsCarrier
+from meshfl.node.transport.field_records import RecordKind, decode_record, encode_record
+from meshfl.node.transport.tls_carrier import TlsCarrier
+from meshfl.protocol.frames import WIRE_FORMAT_VERSION
+
+# After simultaneous dials, the two nodes may each send on another session.
+SESSIONS_PER_PEER = 2
+# Authenticated nodes that are no neighbors yet, and may bring the change that enrolls them.
+MAX_UNLISTED_PEER_COUNT = 8
+# Datagrams that wait for a handshake: more than the link layer's window.
+MAX_HELD_RECORD_COUNT = 8
+# A silent peer is dialed for this long after the newest datagram for it, which gives a lone probe
+# of a dead neighbor two attempts.
+DIAL_DEMAND_SECONDS = 3.0
+# A peer that sent no valid record after this many handshakes probably refuses this node. Further
+# dials wait, since each refusal would otherwise cause the next handshake at once.
+MAX_FAILED_DIAL_COUNT = 2
+REFUSAL_BACKOFF_SECONDS = 10.0
+# Time for a revoked node to download its revocation, and to pass it on before it stops.
+REVOCATION_GRACE_SECONDS = 20.0
+LAG_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class Peer:
+    name: str
+    # Established sessions, oldest first.
+    sessions: list[Session] = field(default_factory=list)
+    held_records: deque[bytes] = field(default_factory=partial(deque, maxlen=MAX_HELD_RECORD_COUNT))
+    held_time: float = -math.inf
+    # Answered dials since the peer's last valid record.
+    dial_count: int = 0
+    dialer: asyncio.Task[None] | None = None
+
+    def needs_session(self) -> bool:
+        return bool(self.held_records) and time.monotonic() - self.held_time < DIAL_DEMAND_SECONDS
+
+
+class FieldTransport(Transport):
+    """Implements carrier.SessionListener. Create it inside a running event loop."""
+
+    # One hop of Wi-SUN.
+    hop_seconds = 0.065
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        credentials: Credentials,
+        changes: ChangeLog,
+        listener: LinkListener,
+        initial_devices: Mapping[str, tuple[int, int]],
+    ) -> None:
+        """`initial_devices` holds the index range that `init` placed on each peer."""
+        super().__init__(config, credentials, changes, listener)
+        self._initial_devices = initial_devices
+        terms = WIRE_FORMAT_VERSION, select_shared_settings(config.settings)
+        self._encoded_terms = msgpack.encode(terms, order="sorted")
+        # The digest guards against mistakes only, so 64 bits suffice.
+        protocol_name = hashlib.sha256(self._encoded_terms).digest()[:8]
+        carrier_class = DtlsCarrier if config.transport is TransportName.DTLS else TlsCarrier
+        self._carrier = carrier_class(credentials, protocol_name, self)
+        self._exchange = ChangeExchange(
+            changes.signed_changes, listener.receive_change, self._send_control_record
+        )
+        is_ipv6 = parse_address(config.mesh_listen).is_ipv6
+        self._ip_header_bytes = IPV6_HEADER_BYTES if is_ipv6 else IPV4_HEADER_BYTES
+        self._addresses: dict[str, str] = {}
+        # Only nodes that have been dialed or have dialed.
+        self._peers: dict[str, Peer] = {}
+        # These wait for the peer's INCOMPATIBLE record, which may be lost.
+        self._incompatible_sessions: deque[Session] = deque()
+        self._is_listening = asyncio.Event()
+        record_header = encode_record(RecordKind.HOST, len(changes.signed_changes))
+        self.field_links = FieldLinkOptions(
+            self._ip_header_bytes + self._carrier.packet_overhead_bytes + len(record_header)
+        )
+
+    async def run(self, listening_socket: socket.socket) -> None:
+        await self._carrier.start(listening_socket)
+        self._is_listening.set()
+        try:
+            while True:
+                await self._measure_loop_lag(LAG_INTERVAL_SECONDS)
+        finally:
+            await self._pass_on_own_revocation()
+            for peer in list(self._peers.values()):
+                self._remove_peer(peer)
+            self._carrier.close()
+
+    def get_link_states(self) -> dict[str, bool]:
+        """Tell for each link in use whether it has a session."""
+        peers = self._peers.items()
+        return {name: bool(peer.sessions) for name, peer in peers if name in self._addresses}
+
+    def send_frame(self, name: str, frame: bytes) -> None:
+        if name in self._send_blocked or name not in self._addresses:
+            return
+        record = encode_record(RecordKind.HOST, len(self._changes.signed_changes), frame)
+        peer = self._get_peer(name)
+        if peer.sessions:
+            peer.sessions[-1].send_record(record)
+        else:
+            self._hold_record(peer, record)
+
+    def broadcast_change(self, signed_change: bytes) -> None:
+        self._exchange.announce_changes()
+
+    def apply_access_rules(self) -> None:
+        previous_addresses = self._addresses
+        self._addresses = self._changes.get_peers(self._config.name, self._config.peers)
+        for peer in list(self._peers.values()):
+            if peer.dialer and self._addresses.get(peer.name) != previous_addresses.get(peer.name):
+                peer.dialer.cancel()
+            for session in list(peer.sessions):
+                if self._changes.is_revoked(session.certificate):
+                    self._revoke_session(peer, session)
+        for name in previous_addresses.keys() - self._addresses.keys():
+            self._listener.disconnect_peer(name)
+        initial_devices = {**self._initial_devices, **self._changes.initial_devices}
+        for name in self._addresses:
+            devices = self._changes.get_devices(name, range(*initial_devices.get(name, (0, 0))))
+            self._listener.connect_peer(name, devices)
+
+    def admit_session(self, session: Session) -> None:
+        try:
+            self._check_identity(session.certificate, session.dialed_name)
+        except ProtocolError as error:
+            self._refuse_session(session, str(error))
+            return
+        if not session.channel.has_agreed_protocol:
+            self._send_terms(session)
+            return
+        peer = self._get_peer(session.certificate.name)
+        logger.info("opened a session with %s", peer.name)
+        peer.sessions.append(session)
+        self._exchange.add_session(session)
+        while peer.held_records:
+            session.send_record(peer.held_records.popleft())
+        if len(peer.sessions) > SESSIONS_PER_PEER:
+            peer.sessions[0].close()
+        unlisted_names = [name for name in self._peers if name not in self._addresses]
+        for name in unlisted_names[:-MAX_UNLISTED_PEER_COUNT]:
+            self._remove_peer(self._peers[name])
+
+    def receive_record(self, session: Session, record: bytes) -> None:
+        name = session.certificate.name
+        if name in self._receive_blocked:
+            return
+        try:
+            kind, change_count, payload = decode_record(record)
+            if not session.channel.has_agreed_protocol:
+                self._reject_terms(payload)
+            if self._exchange.has_session(session):
+                self._exchange.receive_record(session, kind, change_count, payload)
+                if kind == RecordKind.HOST:
+                    self._receive_frame(session, change_count, payload)
+        except ProtocolError as error:
+            self._refuse_session(session, f"{name}: {error}")
+
+    def remove_session(self, session: Session) -> None:
+        self._exchange.remove_session(session)
+        peer = self._peers.get(session.certificate.name) if session.is_established else None
+        if peer and session in peer.sessions:
+            peer.sessions.remove(session)
+
+    def redial_peer(self, session: Session, lost_record: bytes) -> None:
+        peer = self._peers.get(session.certificate.name)
+        if peer is None or peer.name not in self._addresses or session not in peer.sessions:
+            return
+        self.count_packet(self._carrier.packet_overhead_bytes + len(lost_record))
+        if session is peer.sessions[-1]:
+            self._hold_record(peer, lost_record)
+        else:
+            peer.sessions[-1].send_record(lost_record)
+
+    def count_packet(self, payload_bytes: int) -> None:
+        self._listener.add_wire_bytes(self._ip_header_bytes + payload_bytes)
+
+    def _get_peer(self, name: str) -> Peer:
+        return self._peers.get(name) or self._peers.setdefault(name, Peer(name))
+
+    def _remove_peer(self, peer: Peer) -> None:
+        if peer.dialer:
+            peer.dialer.cancel()
+        for session in list(peer.sessions):
+            session.close()
+        del self._peers[peer.name]
+
+    def _hold_record(self, peer: Peer, record: bytes) -> None:
+        peer.held_time = time.monotonic()
+        if record not in peer.held_records:
+            peer.held_records.append(record)
+        if peer.dialer is None or peer.dialer.done():
+            peer.dialer = asyncio.create_task(self._dial_peer(peer, self._addresses[peer.name]))
+
+    async def _dial_peer(self, peer: Peer, address: str) -> None:
+        await self._is_listening.wait()
+        if peer.dial_count >= MAX_FAILED_DIAL_COUNT:
+            await asyncio.sleep(REFUSAL_BACKOFF_SECONDS)
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                await self._carrier.dial_peer(peer.name, parse_address(address), peer.needs_session)
+            peer.dial_count += 1
+        except socket.gaierror as error:
+            self.record_refusal(f"cannot resolve {address} of {peer.name}: {error.strerror}")
+        except OSError as error:
+            logger.debug("cannot reach %s at %s: %r", peer.name, address, error)
+        peer.held_records.clear()
+
+    def _send_control_record(self, session: Session, record: bytes) -> None:
+        if session.certificate.name not in self._send_blocked:
+            self.count_packet(self._carrier.packet_overhead_bytes + len(record))
+            session.send_record(record)
+
+    def _receive_frame(self, session: Session, change_count: int, frame: bytes) -> None:
+        name = session.certificate.name
+        if name in self._addresses and not self._changes.is_revoked(session.certificate):
+            self._get_peer(name).dial_count = 0
+            try:
+                self._listener.receive_frame(name, frame)
+            except ProtocolError:
+                # Otherwise the frame may depend on a change that is still to arrive.
+                if change_count <= len(self._changes.signed_changes):
+                    raise
+
+    def _send_terms(self, session: Session) -> None:
+        record = encode_record(RecordKind.INCOMPATIBLE, 0, self._encoded_terms)
+        self._send_control_record(session, record)
+        self._incompatible_sessions.append(session)
+        if len(self._incompatible_sessions) > MAX_UNLISTED_PEER_COUNT:
+            self._incompatible_sessions.popleft().close()
+
+    def _reject_terms(self, payload: bytes) -> None:
+        try:
+            version, settings = msgpack.decode(payload, type=tuple[int, dict[str, Any]])
+        except (MsgspecError, UnicodeDecodeError):
+            raise ProtocolError("it uses an unknown wire format") from None
+        check_compatibility(self._config.settings, version, settings)
+        raise ProtocolError("its release has other settings; run the same release on all nodes")
+
+    def _refuse_session(self, session: Session, reason: str) -> None:
+        self.record_refusal(reason)
+        session.close()
+
+    def _revoke_session(self, peer: Peer, session: Session) -> None:
+        self.record_refusal(f"the certificate of {peer.name} is revoked")
+        peer.sessions.remove(session)
+        self._exchange.revoke_session(session)
+        asyncio.get_running_loop().call_later(REVOCATION_GRACE_SECONDS, session.close)
+
+    async def _pass_on_own_revocation(self) -> None:
+        """A peer whose only session is with this node would otherwise keep trusting its key."""
+        deadline = time.monotonic() + REVOCATION_GRACE_SECONDS
+        is_revoked = self._changes.is_revoked(self._credentials.certificate)
+        while is_revoked and self._exchange.has_lagging_peer and time.monotonic() < deadline:
+            await asyncio.sleep(0.05)

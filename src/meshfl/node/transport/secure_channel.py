@@ -1,0 +1,129 @@
+"""One end of a mutually authenticated DTLS 1.3 or TLS 1.3 session, on OpenSSL and without I/O."""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from OpenSSL import SSL
+
+from meshfl.errors import InputError, ProtocolError
+from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
+from meshfl.node.credentials import NodeCertificate, parse_device_grant
+
+# OpenSSL's constants that pyOpenSSL does not name.
+DTLS_1_3_VERSION = 0xFEFC
+MODE_NO_AUTO_CHAIN = 0x8
+# Header, content type and authentication tag, in both protocols.
+RECORD_OVERHEAD_BYTES = 22
+READ_SIZE_BYTES = 1 << 16
+
+
+def build_context(directory: Path, protocol_name: bytes, *, is_datagram: bool) -> SSL.Context:
+    """Use the key and certificates in `directory`, and offer `protocol_name` through ALPN."""
+
+    def select_protocol(connection: SSL.Connection, offered_names: list[bytes]) -> Any:
+        return protocol_name if protocol_name in offered_names else SSL.NO_OVERLAPPING_PROTOCOLS
+
+    context = SSL.Context(SSL.DTLS_METHOD if is_datagram else SSL.TLS_METHOD)
+    try:
+        context.set_min_proto_version(DTLS_1_3_VERSION if is_datagram else SSL.TLS1_3_VERSION)
+    except SSL.Error:
+        raise InputError(
+            f"{SSL.OpenSSL_version(SSL.OPENSSL_VERSION).decode()} lacks DTLS 1.3; "
+            "install the cryptography package from its wheel, which includes OpenSSL 4.1"
+        ) from None
+    context.use_certificate_file(directory / CERTIFICATE_FILE)
+    context.use_privatekey_file(directory / KEY_FILE)
+    context.load_verify_locations(directory / CA_CERTIFICATE_FILE)
+    context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+    context.set_alpn_protos([protocol_name])
+    context.set_alpn_select_callback(select_protocol)
+    # Fast without AES instructions, which small processors lack.
+    context.set_tls13_ciphersuites(b"TLS_CHACHA20_POLY1305_SHA256")
+    # These keep each flight in one packet. The default group, X25519MLKEM768, adds 2.3 kB.
+    context.set_tmp_ecdh(ec.SECP256R1())
+    context.set_mode(MODE_NO_AUTO_CHAIN | SSL.MODE_RELEASE_BUFFERS)
+    context.set_options(SSL.OP_NO_QUERY_MTU | SSL.OP_NO_TICKET)
+    context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    return context
+
+
+class SecureChannel:
+    """Methods raise ProtocolError once the session is unusable."""
+
+    def __init__(self, context: SSL.Context, is_dialer: bool, mtu_bytes: int | None) -> None:
+        """`mtu_bytes` limits a DTLS record; it is None for TLS."""
+        self._connection = connection = SSL.Connection(context)
+        self._is_datagram = mtu_bytes is not None
+        connection.set_connect_state() if is_dialer else connection.set_accept_state()
+        if mtu_bytes is not None:
+            connection.set_ciphertext_mtu(mtu_bytes)
+
+    @property
+    def has_agreed_protocol(self) -> bool:
+        return bool(self._connection.get_alpn_proto_negotiated())
+
+    def advance_handshake(self, data: bytes = b"") -> bool:
+        """Return whether `data` completed the handshake."""
+        try:
+            if self._is_datagram:
+                # The caller repeats whole flights, so OpenSSL's own retransmission is discarded.
+                self._connection.DTLSv1_handle_timeout()
+                self.take_output()
+            if data:
+                self._connection.bio_write(data)
+            self._connection.do_handshake()
+        except SSL.WantReadError:
+            return False
+        except SSL.Error as error:
+            raise _convert_error(error) from None
+        return True
+
+    def read_peer_certificate(self) -> NodeCertificate:
+        certificate = self._connection.get_peer_certificate(as_cryptography=True)
+        assert certificate is not None
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        (common_name,) = certificate.subject
+        return NodeCertificate(
+            name=str(common_name.value),
+            serial=certificate.serial_number,
+            devices=parse_device_grant(names.get_values_for_type(x509.UniformResourceIdentifier)),
+            expiry_unix_seconds=certificate.not_valid_after_utc.timestamp(),
+        )
+
+    def take_output(self) -> bytes:
+        with suppress(SSL.WantReadError):
+            return self._connection.bio_read(READ_SIZE_BYTES)
+        return b""
+
+    def encrypt_record(self, record: bytes) -> bytes:
+        try:
+            self._connection.send(record)
+        except SSL.Error as error:
+            raise _convert_error(error) from None
+        return self.take_output()
+
+    def decrypt_records(self, data: bytes) -> Iterator[bytes]:
+        """Yield the complete records received so far. DTLS skips forged and replayed ones."""
+        if data:
+            self._connection.bio_write(data)
+        while True:
+            try:
+                record = self._connection.recv(READ_SIZE_BYTES)
+            except SSL.WantReadError:
+                return
+            except SSL.Error as error:
+                raise _convert_error(error) from None
+            yield record
+
+
+def _convert_error(error: SSL.Error) -> ProtocolError:
+    match error.args:
+        case ([(_, _, "certificate verify failed"), *_],):
+            return ProtocolError("its certificate has expired or is from another fleet")
+        case ([(_, _, reason), *_],):
+            return ProtocolError(reason)
+    return ProtocolError("the session was closed")

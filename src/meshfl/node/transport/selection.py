@@ -1,0 +1,36 @@
+"""Creates the transport that node.toml names."""
+
+import socket
+
+from meshfl.errors import InputError
+from meshfl.node.addresses import open_listener, parse_address
+from meshfl.node.changes import ChangeLog
+from meshfl.node.config import NodeConfig, Provisioning, TransportName
+from meshfl.node.credentials import Credentials
+from meshfl.node.transport.base import LinkListener, Transport
+from meshfl.node.transport.stream import StreamTransport
+
+
+def open_mesh_listener(config: NodeConfig) -> socket.socket:
+    kind = socket.SOCK_DGRAM if config.transport is TransportName.DTLS else socket.SOCK_STREAM
+    return open_listener(parse_address(config.mesh_listen), kind)
+
+
+def create_transport(
+    config: NodeConfig,
+    provisioning: Provisioning,
+    credentials: Credentials,
+    changes: ChangeLog,
+    listener: LinkListener,
+) -> Transport:
+    if config.transport is TransportName.STREAM:
+        return StreamTransport(config, credentials, changes, listener)
+    if provisioning.peer_devices is None:
+        raise InputError(
+            f'transport = "{config.transport}" needs a node directory of release 0.2.0 or later; '
+            'keep "stream", or create a new fleet with `meshfl init`'
+        )
+    # Imported here because pyOpenSSL takes 11 MB.
+    from meshfl.node.transport.field import FieldTransport
+
+    return FieldTransport(config, credentials, changes, listener, provisioning.peer_devices)
