@@ -55,24 +55,30 @@ class ResourceSampler:
         return (self._cpu_seconds[last] - self._cpu_seconds[first]) / (last - first)
 
 
+def draw_uniform_targets(entries: list[NodeEntry]) -> list[tuple[str, str]]:
+    """Return the API URL and identifier of random devices."""
+    return [
+        (entry.api_url, spec.device_id)
+        for entry in entries
+        for spec in random.Random(0).choices(
+            read_provisioning(entry.config).specs, k=PROBED_DEVICES_PER_NODE
+        )
+    ]
+
+
 class ForecastProbe:
     """Requests forecasts of random devices at a fixed rate, whatever the nodes' latency.
 
     It runs in its own process, so that the observer's work does not add to the latencies.
     """
 
-    def __init__(self, entries: list[NodeEntry]) -> None:
-        targets = [
-            (entry.api_url, spec.device_id)
-            for entry in entries
-            for spec in random.Random(0).choices(
-                read_provisioning(entry.config).specs, k=PROBED_DEVICES_PER_NODE
-            )
-        ]
+    def __init__(
+        self, targets: list[tuple[str, str]], interval_seconds: float = REQUEST_INTERVAL_SECONDS
+    ) -> None:
         context = multiprocessing.get_context("spawn")
         self._connection, child_connection = context.Pipe()
         self._process = context.Process(
-            target=run_requests, args=(targets, child_connection), daemon=True
+            target=run_requests, args=(targets, interval_seconds, child_connection), daemon=True
         )
         self._process.start()
         child_connection.close()
@@ -90,10 +96,14 @@ class ForecastProbe:
 
     def collect_latencies(self) -> list[float]:
         """Return seconds per request; infinite for a request that failed."""
+        return [seconds for _, seconds in self.collect_samples()]
+
+    def collect_samples(self) -> list[tuple[float, float]]:
+        """Return each request's Unix start time and latency."""
         self.stop_requests()
-        latencies: list[float] = self._connection.recv()
+        samples: list[tuple[float, float]] = self._connection.recv()
         self._process.join()
-        return latencies
+        return samples
 
     def _send_command(self, command: str) -> None:
         if command not in self._sent_commands:
@@ -101,7 +111,9 @@ class ForecastProbe:
             self._connection.send(command)
 
 
-def run_requests(targets: list[tuple[str, str]], connection: Connection) -> None:
+def run_requests(
+    targets: list[tuple[str, str]], interval_seconds: float, connection: Connection
+) -> None:
     # Ctrl-C reaches the whole process group, and the parent stops this process.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     connection.send("ready")
@@ -109,10 +121,10 @@ def run_requests(targets: list[tuple[str, str]], connection: Connection) -> None
     generator = random.Random(0)
     with ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS) as executor:
         futures = []
-        while not connection.poll(REQUEST_INTERVAL_SECONDS):
-            futures.append(executor.submit(time_request, *generator.choice(targets)))
+        while not connection.poll(interval_seconds):
+            futures.append((time.time(), executor.submit(time_request, *generator.choice(targets))))
     connection.recv()
-    connection.send([future.result() for future in futures])
+    connection.send([(start_time, future.result()) for start_time, future in futures])
 
 
 def time_request(url: str, device_id: str) -> float:

@@ -17,7 +17,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.node_probes import ForecastProbe, ResourceSampler
+from benchmarks.node_probes import ForecastProbe, ResourceSampler, draw_uniform_targets
 from meshfl.admin.settings import get_run_defaults, parse_assignments
 from meshfl.checker.verify import verify_histories
 from meshfl.errors import MeshflError
@@ -70,7 +70,8 @@ def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFlee
     given = parse_assignments(arguments.set)
     defaults = get_run_defaults(arguments.rounds, needs_held_out_range=True)
     plan_state(fleet, state_directory, arguments.nodes, given, defaults).create_state()
-    sampler, probe = ResourceSampler(), ForecastProbe(read_node_list(state_directory))
+    sampler = ResourceSampler()
+    probe = ForecastProbe(draw_uniform_targets(read_node_list(state_directory)))
 
     def measure_nodes(local_fleet: LocalFleet) -> None:
         sampler.sample_nodes(local_fleet)
