@@ -11,6 +11,7 @@ from meshfl.readings.outliers import describe_outliers, find_outliers
 from meshfl.readings.posted import build_entries
 from meshfl.synthetic.generator import generate_fleet
 from tests.readings.files import START, format_rows, get_window, open_buffer, write_fleet
+from tests.support.waiting import wait_until
 
 
 def build_run(date, day_count=0):
@@ -107,3 +108,12 @@ def test_run_reports_outlying_rows(tmp_path, start_command, command):
     for text in (output, " ".join(event["text"] for event in report["events"])):
         assert "(2090-01-01) of 'd0000000'" in text
         assert "(1970-01-01) of 'd0000001'" in text
+
+
+def test_node_names_an_outlying_row_in_the_reason(create_fleet):
+    fleet = create_fleet(4, 1)
+    write_files_with_outliers(fleet.directory / "fleet")
+    fleet.start_node(0)
+    client = fleet.get_client(0)
+    assert wait_until(lambda: client.get_forecast("d0000000")).origin.year == 2025
+    assert "outlying date (2090-01-01)" in client.get_device("d0000000").reason

@@ -103,12 +103,12 @@ class Node:
             self.driver.schedule_slice()
 
     def get_status(self, spec: DeviceSpec) -> DeviceStatus:
-        """Return the host's status of a device, with any error of its reading file as a reason."""
+        """Return the host's status of a device, with any problem of its readings as a reason."""
         status = self.host.get_status(spec.index)
         if status is None:
             return STOPPED_STATUS
-        if self.forecasting and (error := self.forecasting.file_errors.get(spec.device_id)):
-            reasons = status.reason, f"ignoring its reading file: {error}"
+        if self.forecasting and (problems := self.forecasting.list_problems(spec)):
+            reasons = status.reason, *problems
             return replace(status, reason="; ".join(filter(None, reasons)))
         return status
 
