@@ -12,7 +12,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio import describe_rounds, format_bytes
 from experiments import tree_model
-from meshfl.protocol.answers import Answer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
@@ -22,7 +22,7 @@ ROUND_COUNT = 3
 
 
 def start_sequential_sums(network, tree, sum_bytes):
-    header_bytes = tree_model.measure_reply_bytes(Answer())
+    header_bytes = tree_model.measure_reply_bytes(CollectAnswer())
 
     def list_messages(device):
         return [(None, header_bytes + len(tree.clusters[device]) * (sum_bytes - header_bytes))]

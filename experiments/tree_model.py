@@ -19,7 +19,7 @@ from benchmarks.forecast_accuracy import load_workload
 from meshfl.admin.placement import plan_placement
 from meshfl.host.router import ENVELOPE_BYTES
 from meshfl.mesh.waves import MAX_LOAD, MIN_CHILDREN, RECORD_LOAD
-from meshfl.protocol.answers import Answer, ClusterSum
+from meshfl.protocol.answers import ClusterSum, CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.round_messages import ModelTransfer
@@ -167,7 +167,7 @@ def measure_message_bytes():
         _, workload = load_workload(generate_fleet(directory, 10))
         model = workload.aggregation.build_candidate(None, *workload.compute_updates([0], None, 1))
         (update,) = workload.compute_updates([0], model, 2)
-    sum_bytes = measure_reply_bytes(Answer((ClusterSum(0, 1, 1, update),)))
+    sum_bytes = measure_reply_bytes(CollectAnswer((ClusterSum(0, 1, 1, update),)))
     return sum_bytes, len(encode_message(ModelTransfer(model, 1))) + ENVELOPE_BYTES
 
 

@@ -16,7 +16,7 @@ from meshfl.device.device import Device
 from meshfl.device.replica import Replica
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.round_messages import Propose
-from meshfl.rounds import trial
+from meshfl.rounds import candidates, validation
 
 
 def vote_before_fsync():
@@ -39,7 +39,7 @@ def shorten_quorum():
 
 
 def require_two_witnesses():
-    return patch.object(trial, "WITNESS_COUNT", 2)
+    return patch.object(validation, "WITNESS_COUNT", 2)
 
 
 def remove_boot_nonce():
@@ -67,7 +67,7 @@ def train_before_commit():
         accepted = device.replica._acceptor.state.accepted
         cluster_id = device.replica.durable.cluster_id
         if isinstance(message, Propose) and accepted and cluster_id in accepted.cluster_indexes:
-            device.responder.start_training(accepted, cluster_id)
+            device.trainer._start_round(accepted, accepted.cluster_indexes[cluster_id], -1, None)
 
     return patch.object(Device, "receive_message", train_on_accept)
 
@@ -78,6 +78,7 @@ def remove_quorums():
     with (
         patch.object(Tally, "has_confirmed_majority", lambda tally: tally.confirmed_count > 0),
         patch.object(ClusterEntry, "required_count", WITNESS_COUNT),
+        patch.object(candidates, "count_required_updates", lambda *_: WITNESS_COUNT),
         patch.object(Acceptor, "check_commit", lambda *_: None),
     ):
         yield

@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.radio import format_bytes
 from experiments import tree_model
 from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
-from meshfl.protocol.answers import Answer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.votes import Votes
 
 ABSENT_SHARES = (0.001, 0.0125, 0.05)
@@ -82,9 +82,9 @@ def measure_vote_replies(tree, is_present):
             votes.add(device)
         votes.run_optimize()
         encoded = votes.serialize()
-        roaring_sizes[device] = tree_model.measure_reply_bytes(Answer(votes=Votes(encoded)))
+        roaring_sizes[device] = tree_model.measure_reply_bytes(CollectAnswer(votes=Votes(encoded)))
         product_sizes[device] = tree_model.measure_reply_bytes(
-            Answer(votes=Votes(merge_vote_sets([encoded, encoded])))
+            CollectAnswer(votes=Votes(merge_vote_sets([encoded, encoded])))
         )
         subtree_votes[parent] |= votes
     return roaring_sizes, product_sizes
@@ -105,7 +105,7 @@ def describe_wave(mesh, tree, sizes, *, needs_fsync=False):
 
 def compare_costs(mesh):
     tree = tree_model.TreeBuilder(mesh).build_tree(mesh.center)
-    reply_bytes = tree_model.measure_reply_bytes(Answer(votes=Votes(bytes(COUNT_BYTES))))
+    reply_bytes = tree_model.measure_reply_bytes(CollectAnswer(votes=Votes(bytes(COUNT_BYTES))))
     sizes = dict.fromkeys(tree.parents, reply_bytes)
     print("Simulated on a static tree: one convergecast of votes")
     print(f"  counts, serials in memory: {describe_wave(mesh, tree, sizes)}")

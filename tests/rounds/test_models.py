@@ -3,11 +3,11 @@
 from collections import defaultdict
 
 from meshfl.device.device import Device
-from meshfl.protocol.round_messages import ModelRequest, ModelTransfer, Trial
+from meshfl.protocol.round_messages import ModelRequest, ModelTransfer, Validation
 from tests.mesh.test_waves import DEVICE_COUNT, run_to_round, start_simulation
 
 
-def test_a_model_crosses_a_link_once_and_only_trial_participants_request_it(monkeypatch):
+def test_a_model_crosses_a_link_once_and_only_validation_participants_request_it(monkeypatch):
     received = defaultdict(list)
     receive_message = Device.receive_message
 
@@ -22,4 +22,4 @@ def test_a_model_crosses_a_link_once_and_only_trial_participants_request_it(monk
     transfers = [(*link, transfer.model) for *link, transfer in received[ModelTransfer]]
     assert len(transfers) == len(set(transfers)) > 2 * DEVICE_COUNT
     requesters = {source for source, _, _ in received[ModelRequest]}
-    assert requesters <= {target for _, target, _ in received[Trial]}
+    assert requesters <= {target for _, target, _ in received[Validation]}

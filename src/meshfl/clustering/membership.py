@@ -1,14 +1,12 @@
-"""A device's signature, its similarity edges and its cluster."""
+"""A device's signature and its cluster."""
 
-from meshfl.clustering.assignment import assign_cluster, measure_edges
+from meshfl.clustering.assignment import assign_cluster
 from meshfl.protocol.records import NO_EPOCH, Epoch
 
 
 class Membership:
     __slots__ = (
         "_assigned_partition",
-        "_edges",
-        "_neighbor_signatures",
         "cluster_id",
         "cluster_index",
         "cluster_mask",
@@ -35,18 +33,11 @@ class Membership:
         self.has_joined = False
         self.is_outlier = False
         self._assigned_partition: bytes | None = NO_EPOCH.record.partition_hash
-        self._neighbor_signatures: dict[int, bytes] = {}
-        self._edges: tuple[float, float, list[int]] | None = None
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
         self.signature, self.is_signature_known = signature, True
         self._assigned_partition = None
-
-    def set_neighbor_signature(self, neighbor: int, signature: bytes) -> None:
-        if self._edges is not None and self._neighbor_signatures.get(neighbor) != signature:
-            self._edges = None
-        self._neighbor_signatures[neighbor] = signature
 
     def apply_rule(self, epoch: Epoch) -> bool:
         """Choose the device's cluster in `epoch`. Return whether it changed."""
@@ -54,7 +45,6 @@ class Membership:
         if epoch.record.partition_hash == self._assigned_partition or not epoch.partition:
             return False
         self._assigned_partition = epoch.record.partition_hash
-        self._edges = None
         former = self.cluster_id if self.cluster_id in epoch.cluster_indexes else None
         is_new_partition = epoch.record.clusters[0].answered_count is None
         if self.signature is None:
@@ -70,16 +60,3 @@ class Membership:
         self.cluster_mask = 1 << self.cluster_index
         self.has_joined = former not in (None, cluster_id) and not is_new_partition
         return former != cluster_id
-
-    def get_edges(self, epoch: Epoch) -> tuple[float, float, list[int]]:
-        """Return the cut weight, the volume and the neighbors in the same cluster."""
-        if self._edges is None:
-            signatures = self._neighbor_signatures
-            if self.signature is None or self.cluster_id is None or not signatures:
-                return 0.0, 0.0, []
-            neighbors = list(signatures)
-            cut_weight, volume, positions = measure_edges(
-                epoch.partition, self.signature, self.cluster_id, list(signatures.values())
-            )
-            self._edges = cut_weight, volume, [neighbors[position] for position in positions]
-        return self._edges

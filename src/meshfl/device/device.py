@@ -1,56 +1,54 @@
 """One device: wires its components together and dispatches events to them."""
 
 from collections.abc import Callable, Iterable
-from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
+from meshfl.clustering.edges import SimilarityEdges
 from meshfl.clustering.membership import Membership
+from meshfl.clustering.survey import Surveyor
 from meshfl.consensus.confirmation import ReceiptRouter
-from meshfl.consensus.promises import merge_votes
 from meshfl.device.epoch_builder import EpochBuilder
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
-from meshfl.device.responder import Responder
+from meshfl.device.tasks.base import WaveTask
+from meshfl.device.tasks.collect import CollectTask
+from meshfl.device.tasks.validation import ValidationTask
+from meshfl.device.tasks.voting import CensusTask, ProposeTask
 from meshfl.device.validation import ValidationDriver
 from meshfl.mesh.runner import WaveRunner
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
-from meshfl.protocol import mesh_messages, messages
+from meshfl.protocol import mesh_messages, round_messages
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.effects import DurableState, Port, SignatureJob
-from meshfl.protocol.messages import NO_DEVICE
+from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.records import Epoch
-from meshfl.protocol.settings import DeviceSpec, FleetSettings
-from meshfl.protocol.workload import Aggregation
+from meshfl.protocol.round_messages import Census, Collect, Propose, Request, Validation
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.votes import Votes
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.workload import JobError, Platform
 from meshfl.rounds.models import ModelCache
-from meshfl.rounds.training import decline_offer
-
-# A device that relays for more clusters is among the busiest senders, and does not gossip.
-MAX_GOSSIP_RELAY_CLUSTERS = 4
-
-
-class Platform(NamedTuple):
-    """Constants that are the same for all devices of a node."""
-
-    settings: FleetSettings
-    aggregation: Aggregation
-    failure_domain: int
-    hop_seconds: float
+from meshfl.rounds.trainer import Trainer
+from meshfl.rounds.validation import route_validation
 
 
 class Device:
     __slots__ = (
-        "aggregation",
-        "device_id",
-        "failure_domain",
+        "_device_id",
+        "_edges",
+        "_member_counts",
+        "_platform",
+        "_surveyor",
+        "_task",
         "membership",
-        "min_hop_seconds",
         "models",
         "port",
         "proposer",
         "receipts",
         "replica",
-        "responder",
-        "settings",
+        "stall_reasons",
+        "trainer",
         "tree",
         "waves",
     )
@@ -58,52 +56,58 @@ class Device:
     def __init__(
         self, spec: DeviceSpec, platform: Platform, port: Port, state: DurableState, boot_nonce: int
     ) -> None:
-        self.device_id = spec.device_id
-        self.settings, self.aggregation, self.failure_domain, self.min_hop_seconds = platform
+        self._device_id = spec.device_id
+        self._platform = platform
         self.port = port
-        self.responder = Responder(self)
-        self.waves = Waves(port, platform.hop_seconds)
+        self.waves = waves = Waves(port, platform.hop_seconds)
+        waves.own_domains = () if port.is_storage_failing() else (platform.failure_domain,)
         self.tree = Tree(port, self.waves, self, spec, boot_nonce)
         self.receipts = ReceiptRouter(spec.neighbors, boot_nonce)
-        self.membership = Membership(state.cluster_id)
-        self.models = ModelCache(port, self.waves, state.models)
-        self.replica = Replica(
-            port, state, self.membership, self.models, self.receipts, self.responder.resume
-        )
+        self.membership = membership = Membership(state.cluster_id)
+        self._edges = edges = SimilarityEdges(port, waves, membership)
+        self._surveyor = Surveyor(membership, edges)
+        self.models = models = ModelCache(port, waves, state.models)
+        self.replica = Replica(port, state, membership, models, self.receipts)
+        self.trainer = Trainer(port, waves, models, platform, edges.list_peers, self._resume_task)
         self.proposer: EpochDriver | None = None
+        # The device's part in the newest wave.
+        self._task: WaveTask[Any] | None = None
+        # From the newest collect wave and the newest propose wave.
+        self._member_counts: dict[tuple[int, int], int] = {}
+        self.stall_reasons: dict[int, str] = {}
 
     def start(self, neighbors: Iterable[int]) -> None:
         """Start with the links to `neighbors` up."""
         self.tree.start(neighbors)
         self.refresh_signature()
 
-    def receive_message(self, source: int, message: messages.Message) -> None:
+    def receive_message(self, source: int, message: Message) -> None:
         if source in self.tree.links:
             _HANDLERS[type(message)](self, source, message)
-        elif type(message) is messages.LinkUp:
-            self._handle_link_up(source, message)
+        elif type(message) is LinkUp:
+            self.tree.handle_link_up(source)
 
     def handle_durable(self, state: DurableState) -> None:
         self.replica.handle_durable(state)
+        self.waves.own_cluster_mask = self.membership.cluster_mask
+        if not self.waves.own_domains and not self.port.is_storage_failing():
+            self.waves.own_domains = (self._platform.failure_domain,)
+        if self._task is not None:
+            self._task.resume()
 
     def handle_storage_failure(self) -> None:
-        self.responder.resume()
+        self.waves.own_domains = ()
+        self._resume_task()
 
     def refresh_signature(self) -> None:
         self.port.compute(SignatureJob(), self._handle_own_signature)
-
-    def get_gossip_peers(self) -> list[int]:
-        if self._is_busy_relay():
-            return []
-        links = self.tree.links
-        return [peer for peer in self.membership.get_edges(self.get_head())[2] if peer in links]
 
     def get_head(self) -> Epoch:
         return self.replica.head
 
     def handle_parent_change(self) -> None:
         self.models.repeat_requests()
-        self.responder.continue_catch_up()
+        self._continue_catch_up()
 
     def start_proposing(self) -> None:
         self.proposer = self._build_proposer()
@@ -115,15 +119,15 @@ class Device:
         self.proposer = None
 
     def _build_proposer(self) -> EpochDriver:
-        port, settings, waves = self.port, self.settings, self.waves
-        start_wave = partial(self.responder.handle_request, NO_DEVICE)
-        runner = WaveRunner(port, self.tree, waves, self.get_head, start_wave, self.min_hop_seconds)
+        port, waves = self.port, self.waves
+        settings, aggregation, _, hop_seconds = self._platform
+        runner = WaveRunner(port, self.tree, waves, self.get_head, self._start_wave, hop_seconds)
         validation = ValidationDriver(
             port,
             waves,
             runner,
             self.models,
-            self.aggregation,
+            aggregation,
             settings.exchange_interval_rounds,
             self.get_head,
         )
@@ -138,103 +142,172 @@ class Device:
             validation,
             builder,
             self.receipts.draw_nonce,
-            lambda: merge_votes(votes for _, votes in self.responder.accumulator.vote_parts),
+            self._get_proposal_votes,
         )
 
-    def _is_busy_relay(self) -> bool:
-        return self.waves.measure_subtree()[2].bit_count() > MAX_GOSSIP_RELAY_CLUSTERS
+    def _get_proposal_votes(self) -> Votes:
+        assert isinstance(self._task, ProposeTask)
+        return self._task.peek_votes()
 
-    def _handle_own_signature(self, signature: bytes | None) -> None:
+    def _start_wave(self, request: Request) -> None:
+        _HANDLERS[type(request)](self, NO_DEVICE, request)
+
+    def _handle_census(self, source: int, request: Census) -> None:
+        if self.tree.admit_wave(source, request.header):
+            self._start_task(source, CensusTask(request, self.port, self.waves, self.replica))
+
+    def _handle_collect(self, source: int, request: Collect) -> None:
+        if not self.tree.admit_wave(source, request.header):
+            return
+        if source != self._edges.informed_parent:
+            self._edges.inform_parent()
+        if self._platform.aggregation.has_local_steps:
+            self.trainer.stop_waiting()
+        substitute = request.substitutes.get(self.membership.cluster_index)
+        if substitute and substitute[1]:
+            self.models.request_model(substitute[1])
+        task = CollectTask(
+            request,
+            self.port,
+            self.waves,
+            self.replica,
+            self.trainer,
+            self._surveyor,
+            self._platform,
+        )
+        self._member_counts = task.member_counts
+        self._start_task(source, task)
+
+    def _handle_validation(self, source: int, request: Validation) -> None:
+        if not self.tree.admit_wave(source, request.header):
+            return
+        waves, replica, membership = self.waves, self.replica, self.membership
+        own_index = membership.cluster_index if waves.own_domains and replica.is_confirmed else None
+        routes = route_validation(
+            request, waves.children, self._member_counts, own_index, waves.own_domains
+        )
+        task = ValidationTask(
+            request,
+            self.port,
+            waves,
+            replica,
+            membership,
+            self.models,
+            self._device_id,
+            self._platform.failure_domain,
+        )
+        self._start_task(source, task, reversed(list(routes)))
+
+    def _handle_propose(self, source: int, request: Propose) -> None:
+        if self.tree.admit_wave(source, request.header):
+            self.stall_reasons = request.stall_reasons
+            self._start_task(source, ProposeTask(request, self.port, self.waves, self.replica))
+
+    def _start_task(
+        self, source: int, task: WaveTask[Any], routes: Iterable[tuple[int, Request]] | None = None
+    ) -> None:
+        self._task, request, models = task, task.request, self.models
+        models.pushed_mask = 0
+        if models.requests:
+            models.repeat_requests()
+        self.waves.open_wave(request, task, routes)
+        self.replica.follow_head(request.header.head_epoch, request.header.head_hash, source)
+        self.waves.own_cluster_mask = self.membership.cluster_mask
+        if type(request) is Validation:
+            for group in request.groups:
+                for model_hash in group.model_hashes:
+                    models.request_model(model_hash)
+        task.resume()
+
+    def _resume_task(self) -> None:
+        if self._task is not None:
+            self._task.resume()
+
+    def _continue_catch_up(self) -> None:
+        if self._task and self.replica.head.number < self._task.request.header.head_epoch:
+            self.replica.request_head(self.waves.parent)
+
+    def _handle_own_signature(self, result: bytes | JobError | None) -> None:
         membership = self.membership
+        signature = membership.signature if isinstance(result, JobError) else result
         if membership.is_signature_known and signature == membership.signature:
             return
         membership.set_signature(signature)
-        if signature is not None:
-            self.port.multicast(self.tree.list_session_links(), messages.Signature(signature))
+        self._edges.handle_own_signature()
         if not self.replica.is_confirmed:
             membership.apply_rule(self.get_head())
             self.replica.confirm_boot()
-        self.responder.resume()
+            self.waves.own_cluster_mask = membership.cluster_mask
+        self._resume_task()
 
-    def _handle_link_up(self, neighbor: int, _: messages.LinkUp) -> None:
-        self.tree.handle_link_up(neighbor)
-        if self.membership.signature is not None:
-            self.port.send(neighbor, messages.Signature(self.membership.signature))
-
-    def _handle_link_down(self, neighbor: int, _: messages.LinkDown) -> None:
+    def _handle_link_down(self, neighbor: int, _: LinkDown) -> None:
         if neighbor == self.replica.head_source:
             self.replica.head_source = NO_DEVICE
         self.tree.handle_link_down(neighbor)
-        if self.responder.training is not None:
-            self.responder.training.stop_waiting(neighbor)
+        self.trainer.stop_waiting(neighbor)
 
-    def _handle_beacon(self, source: int, beacon: messages.Beacon) -> None:
+    def _handle_beacon(self, source: int, beacon: mesh_messages.Beacon) -> None:
         self.tree.handle_beacon(source, beacon)
         replica = self.replica
         if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)
 
-    def _handle_head_transfer(self, source: int, transfer: messages.HeadTransfer) -> None:
+    def _handle_head_transfer(self, source: int, transfer: round_messages.HeadTransfer) -> None:
         self.replica.handle_head_transfer(transfer)
+        self.waves.own_cluster_mask = self.membership.cluster_mask
+        self._resume_task()
         if source != self.waves.parent and (model_hash := self.replica.get_missing_model_hash()):
             # The parent, if there is one, may be as far behind as this device was.
-            self.port.send(source, messages.ModelRequest(model_hash))
-        self.responder.continue_catch_up()
+            self.port.send(source, round_messages.ModelRequest(model_hash))
+        self._continue_catch_up()
 
-    def _handle_model_transfer(self, _: int, transfer: messages.ModelTransfer) -> None:
+    def _handle_model_transfer(self, _: int, transfer: round_messages.ModelTransfer) -> None:
         was_requested = bool(self.models.requests)
         self.models.handle_transfer(transfer)
         if self.replica.serve_head():
             self.replica.persist_state()
         if was_requested:
-            self.responder.resume()
+            self._resume_task()
 
-    def _handle_model_missing(self, _: int, missing: messages.ModelMissing) -> None:
+    def _handle_model_missing(self, _: int, missing: round_messages.ModelMissing) -> None:
         self.models.handle_missing(missing)
-        self.responder.resume()
+        self._resume_task()
 
-    def _handle_gossip(self, source: int, gossip: messages.Gossip) -> None:
-        if self.responder.training is not None and not (gossip.is_offer and self._is_busy_relay()):
-            self.responder.training.handle_gossip(source, gossip)
-        elif gossip.is_offer:
-            decline_offer(self.port, source, gossip)
-
-
-def _handle_request(device: Device, source: int, request: messages.Request) -> None:
-    device.responder.handle_request(source, request)
+    def _handle_hand_over(self, source: int, hand_over: round_messages.HandOver) -> None:
+        if self._task is not None and hand_over.wave_id == self.waves.wave_id:
+            self._task.add_answer(source, CollectAnswer((hand_over.cluster_sum,)))
 
 
 _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
-    messages.LinkUp: Device._handle_link_up,
-    messages.LinkDown: Device._handle_link_down,
-    messages.Beacon: Device._handle_beacon,
+    LinkUp: lambda device, source, _: device.tree.handle_link_up(source),
+    LinkDown: Device._handle_link_down,
+    mesh_messages.Beacon: Device._handle_beacon,
     mesh_messages.ReparentRequest: lambda device, source, _: device.tree.handle_reparent_request(
         source
     ),
     mesh_messages.PathRequest: lambda device, *args: device.tree.handle_path_request(*args),
     mesh_messages.PathReply: lambda device, *args: device.tree.handle_path_reply(*args),
     mesh_messages.RootTransfer: lambda device, *args: device.tree.handle_root_transfer(*args),
-    messages.Signature: lambda device, source, message: device.membership.set_neighbor_signature(
-        source, message.signature
-    ),
-    messages.Census: _handle_request,
-    messages.Collect: _handle_request,
-    messages.Trial: _handle_request,
-    messages.Propose: _handle_request,
-    messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
-    messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
-    messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
+    round_messages.Signature: lambda device, *args: device._edges.handle_signature(*args),
+    Census: Device._handle_census,
+    Collect: Device._handle_collect,
+    Validation: Device._handle_validation,
+    Propose: Device._handle_propose,
+    mesh_messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
+    mesh_messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
+    round_messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
         receipt, device.tree.list_session_links()
     ),
-    messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
+    round_messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
         source, request
     ),
-    messages.HeadTransfer: Device._handle_head_transfer,
-    messages.ModelRequest: lambda device, source, request: device.models.request_model(
+    round_messages.HeadTransfer: Device._handle_head_transfer,
+    round_messages.ModelRequest: lambda device, source, request: device.models.request_model(
         request.model_hash, source
     ),
-    messages.ModelTransfer: Device._handle_model_transfer,
-    messages.ModelMissing: Device._handle_model_missing,
-    messages.Wake: lambda device, *_: device.waves.wake_root(),
-    messages.Gossip: Device._handle_gossip,
+    round_messages.ModelTransfer: Device._handle_model_transfer,
+    round_messages.ModelMissing: Device._handle_model_missing,
+    mesh_messages.Wake: lambda device, *_: device.waves.wake_root(),
+    round_messages.Gossip: lambda device, *args: device.trainer.handle_gossip(*args),
+    round_messages.HandOver: Device._handle_hand_over,
 }

@@ -6,7 +6,7 @@ from meshfl.clustering.partition import decode_partition, plan_partition
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally, count_votes
 from meshfl.consensus.roster import RosterPlanner
-from meshfl.protocol.answers import Answer, Findings
+from meshfl.protocol.answers import CollectAnswer, Survey
 from meshfl.protocol.records import (
     NO_EPOCH,
     WITNESS_COUNT,
@@ -31,19 +31,19 @@ class DriftMonitor:
         self._outlier_floor: int | None = 0
         self._surveyed_count: int | None = None
 
-    def add_findings(self, findings: Findings, present_count: int, head: Epoch) -> None:
-        if findings.summary is not None or not head.partition:
+    def add_survey(self, survey: Survey, present_count: int, head: Epoch) -> None:
+        if survey.summary is not None or not head.partition:
             self.is_survey_due, self._outlier_floor = False, None
             self._surveyed_count = present_count
             return
         if self._surveyed_count is None:
             self._surveyed_count = sum(decode_partition(head.partition).member_counts)
-        if self._outlier_floor is None or findings.outlier_count < self._outlier_floor:
-            self._outlier_floor = findings.outlier_count
-        new_outlier_count = findings.outlier_count - self._outlier_floor
+        if self._outlier_floor is None or survey.outlier_count < self._outlier_floor:
+            self._outlier_floor = survey.outlier_count
+        new_outlier_count = survey.outlier_count - self._outlier_floor
         self.is_survey_due = may_repartition(present_count, head) and (
             new_outlier_count >= max(WITNESS_COUNT, OUTLIER_SHARE * present_count)
-            or 2 * findings.refreshed_count > present_count
+            or 2 * survey.refreshed_count > present_count
             or present_count > FLEET_GROWTH * self._surveyed_count
             or any(entry.member_count < WITNESS_COUNT for entry in head.record.clusters)
         )
@@ -57,20 +57,20 @@ class EpochBuilder:
         self._head, self._tally, self._answer = (
             NO_EPOCH,
             count_votes(None, NO_EPOCH.roster),
-            Answer(),
+            CollectAnswer(),
         )
 
     def is_survey_due(self, head: Epoch) -> bool:
         return self._drift.is_survey_due or not head.partition
 
-    def add_answer(self, head: Epoch, tally: Tally, answer: Answer) -> None:
+    def add_answer(self, head: Epoch, tally: Tally, answer: CollectAnswer) -> None:
         """Take the result of the collect wave from which the epoch after `head` is built."""
         self._head, self._tally, self._answer = head, tally, answer
-        self._drift.add_findings(answer.findings or Findings(), len(tally.present), head)
+        self._drift.add_survey(answer.survey or Survey(), len(tally.present), head)
 
     def build_repartition(self) -> ProposeRecord | None:
         """Return a record with a new partition, or None if the present one stays."""
-        head, summary = self._head, (self._answer.findings or Findings()).summary
+        head, summary = self._head, (self._answer.survey or Survey()).summary
         if summary is None or not may_repartition(len(self._tally.present), head):
             return None
         partition = plan_partition(summary, head.partition or None)
@@ -104,15 +104,15 @@ def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry
 def build_round_entries(
     head: Epoch,
     number: int,
-    answer: Answer,
+    answer: CollectAnswer,
     selections: Selections,
     planner: RosterPlanner,
     now: float,
 ) -> tuple[ClusterEntry, ...]:
     """Return the entries of epoch `number`, given the answer to its collect wave."""
-    answered_counts = {part.position: part.member_count for part in answer.sums}
+    answered_counts = {part.cluster_index: part.member_count for part in answer.sums}
     silent_count = max(0, len(head.roster) - sum(answered_counts.values()))
-    totals = (answer.findings and answer.findings.totals) or {}
+    totals = (answer.survey and answer.survey.totals) or {}
     entries = []
     for cluster_index, entry in enumerate(head.record.clusters):
         version, validation_loss = entry.head, entry.validation_loss

@@ -28,7 +28,7 @@ from meshfl.mesh.pacing import Pacer
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.answers import Answer
+from meshfl.protocol.answers import Answer, CollectAnswer, VoteAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import CensusPlan, WaveHeader
 from meshfl.protocol.round_messages import Census, Collect, Propose, Request
@@ -82,7 +82,7 @@ class EpochDriver:
         """Run the wave of `started.request`. Call `on_answer` only if the head is unchanged."""
 
         def handle_answer(answer: Answer) -> None:
-            assert started.request is not None
+            assert started.request is not None and isinstance(answer, VoteAnswer)
             ready = self._proposer.step(VotesReceived(started.request, answer.votes or Votes()))
             if ready.learned is not None:
                 self._replica.commit_epoch(ready.learned)
@@ -111,7 +111,7 @@ class EpochDriver:
             ready.request.ballot,
             needs_summary=self._builder.is_survey_due(head),
             needs_edges=any(entry.conductance_permille is None for entry in head.record.clusters),
-            missing_mask=self._validation.get_missing_mask(),
+            substitutes=self._validation.prepare_substitutes(),
         )
         self._run_wave(ready, request, self._handle_collect)
 
@@ -122,6 +122,7 @@ class EpochDriver:
         if number is None:
             self._start_propose(ready, None)
             return
+        assert isinstance(answer, CollectAnswer)
         builder = self._builder
         builder.add_answer(head, tally, answer)
 
@@ -145,7 +146,10 @@ class EpochDriver:
         if ready.receipt is not None:
             self._replica.handle_receipt(ready.receipt, self._tree.list_session_links())
         self._port.record(describe_proposal(ready.proposed, self._replica.head))
-        request = Propose(self._build_header(WaveKind.PROPOSE), accept.ballot, accept.bundle)
+        header = self._build_header(WaveKind.PROPOSE)
+        request = Propose(
+            header, accept.ballot, accept.bundle, self._validation.take_stall_reasons()
+        )
         self._run_wave(ready, request, partial(self._handle_propose, accept, selections))
 
     def _handle_propose(

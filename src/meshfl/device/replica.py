@@ -4,7 +4,7 @@ The head advances in memory at once, so that relaying never waits for the disk. 
 serving and the reported cluster follow `durable`.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 
 from meshfl.clustering.membership import Membership
 from meshfl.consensus.acceptor import MAX_RECEIPT_COUNT, Acceptor, Ready
@@ -38,7 +38,6 @@ class Replica:
         "_head_requests",
         "_membership",
         "_models",
-        "_on_change",
         "_port",
         "_receipts",
         "_saved",
@@ -62,14 +61,11 @@ class Replica:
         membership: Membership,
         models: ModelCache,
         receipts: ReceiptRouter,
-        on_change: Callable[[], None],
     ) -> None:
-        """`on_change` is called after each completed write and each transfer of a head."""
         self._port = port
         self._membership = membership
         self._models = models
         self._receipts = receipts
-        self._on_change = on_change
         self._acceptor = Acceptor(port.index, AcceptorState(*state[:5]))
         self.head = state.head
         self.is_confirmed = False
@@ -190,7 +186,6 @@ class Replica:
         if state is self._submitted:
             self.is_durable = True
             self._apply_ready(self._acceptor.step(Persisted(self._acceptor.state)))
-        self._on_change()
 
     def serve_head(self) -> bool:
         """Serve the head of the durable cluster if it is newer and present; return whether so."""
@@ -235,7 +230,6 @@ class Replica:
         self.head_source = NO_DEVICE
         if (epoch := open_bundle(transfer.bundle, self.head)) is not None:
             self.commit_epoch(epoch)
-        self._on_change()
 
     def _apply_ready(self, ready: Ready) -> None:
         if ready.vote is not None:

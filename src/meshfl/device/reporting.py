@@ -5,7 +5,8 @@ from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.status import DeviceStatus, State
 
 
-def build_status(device: Device) -> DeviceStatus:
+def build_status(device: Device, job_error: str | None) -> DeviceStatus:
+    """`job_error` describes an exception in one of the device's own computations."""
     replica = device.replica
     cluster_id = replica.durable.cluster_id
     epoch = None if cluster_id is None else replica.durable.head.number
@@ -13,6 +14,9 @@ def build_status(device: Device) -> DeviceStatus:
     serving = replica.serving
     has_own_cluster = serving is not None and serving.cluster_id == device.membership.own_cluster_id
     stale_reason = reason if state == "paused" and serving is not None else None
+    if job_error is not None:
+        # The device still receives its cluster's versions, so they are not stale for this reason.
+        state, reason = "paused", job_error if state != "paused" else f"{job_error}; {reason}"
     return DeviceStatus(
         state,
         reason,
@@ -44,6 +48,8 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
             f"too few members of cluster {durable.cluster_id}: "
             f"{entry.answered_count} present, {entry.required_count} required"
         )
+    if stall_reason := device.stall_reasons.get(membership.cluster_index):
+        return "paused", f"cluster {durable.cluster_id} gets no new version: {stall_reason}"
     return "training", None
 
 

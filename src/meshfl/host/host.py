@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 
 from meshfl.consensus.acceptor import ConflictError
-from meshfl.device.device import Device, Platform
+from meshfl.device.device import Device
 from meshfl.device.reporting import build_status
 from meshfl.host.field_router import FieldRouter
 from meshfl.host.group_commit import GroupCommit, Write, group_devices
@@ -28,7 +28,7 @@ from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.protocol.status import DeviceStatus
-from meshfl.protocol.workload import Workload
+from meshfl.protocol.workload import Platform, Workload
 
 # Events per call of advance. Fewer pass a wave to other nodes sooner, at more system calls.
 SLICE_EVENT_COUNT = 1000
@@ -152,7 +152,7 @@ class Host:
         if reason := self._halt_reasons.get(index):
             return DeviceStatus("paused", f"halted: {reason}", None, None, None, None)
         device = self._devices.get(index)
-        return None if device is None else build_status(device)
+        return None if device is None else build_status(device, self._jobs.get_error(index))
 
     def get_proposers(self) -> list[int]:
         return [index for index, device in self._devices.items() if device.proposer is not None]

@@ -1,17 +1,19 @@
 """Batches equal computations of different devices."""
 
 import logging
+import traceback
 from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any
 
 from meshfl.protocol.effects import Job, ScoreJob, SignatureJob, UpdateJob
-from meshfl.protocol.workload import Workload
+from meshfl.protocol.workload import JobError, Workload, describe_error
 
 Callback = Callable[[Any], None]
 
 # A whole fleet waits for the few devices that score, so they go first.
 _PRIORITIES = (ScoreJob, UpdateJob, SignatureJob)
+_JOB_NAMES = {SignatureJob: "the signature", UpdateJob: "training", ScoreJob: "validation"}
 
 _logger = logging.getLogger(__name__)
 
@@ -23,6 +25,9 @@ class JobQueue:
         self._workload = workload
         self.batches: dict[Job, dict[int, tuple[Callback, bytes]]] = {}
         self._jobs: dict[type, dict[int, Job]] = {job_type: {} for job_type in _PRIORITIES}
+        self._errors: dict[type, dict[int, str]] = {job_type: {} for job_type in _JOB_NAMES}
+        # By device, the first model of the ScoreJob that last failed, which is normally the head's.
+        self._unscored_models: dict[int, bytes] = {}
         self.update_count = 0
 
     def add_job(self, index: int, job: Job, callback: Callback, operand: bytes) -> None:
@@ -30,9 +35,19 @@ class JobQueue:
         if index in jobs:
             self._remove_job(index, jobs[index])
         jobs[index] = job
+        if (
+            index in self._unscored_models
+            and type(job) is UpdateJob
+            and job.model not in (None, self._unscored_models[index])
+        ):
+            # The cluster has moved on, and this device may never validate again.
+            del self._unscored_models[index]
+            self._errors[ScoreJob].pop(index, None)
         self.batches.setdefault(job, {})[index] = (callback, operand)
 
     def remove_device(self, index: int) -> None:
+        for errors in self._errors.values():
+            errors.pop(index, None)
         for jobs in self._jobs.values():
             if index in jobs:
                 self._remove_job(index, jobs[index])
@@ -55,12 +70,45 @@ class JobQueue:
             del jobs[index]
         if not batch:
             del self.batches[job]
+        return list(
+            zip(devices, callbacks, self._isolate_errors(job, devices, operands), strict=True)
+        )
+
+    def get_error(self, index: int) -> str | None:
+        """Describe a job type whose last run on device `index` raised an exception."""
+        return next((errors[index] for errors in self._errors.values() if index in errors), None)
+
+    def _isolate_errors(
+        self, job: Job, devices: list[int], operands: Sequence[bytes]
+    ) -> Sequence[Any]:
+        """Run `job`. After an exception, bisect `devices` to find those that cause it."""
+        errors = self._errors[type(job)]
         try:
             results = self._run_job(job, devices, operands)
-        except ValueError:
-            _logger.exception("%s has a malformed model or update", type(job).__name__)
-            results = [None] * len(devices)
-        return list(zip(devices, callbacks, results, strict=True))
+        except Exception as error:
+            if len(devices) == 1:
+                return [self._record_error(job, devices[0], error)]
+        else:
+            for index in errors.keys() & devices if errors else ():
+                del errors[index]
+            return results
+        middle = len(devices) // 2
+        return [
+            *self._isolate_errors(job, devices[:middle], operands[:middle]),
+            *self._isolate_errors(job, devices[middle:], operands[middle:]),
+        ]
+
+    def _record_error(self, job: Job, index: int, error: Exception) -> JobError:
+        description = f"{_JOB_NAMES[type(job)]} raised {describe_error(error)}"
+        errors = self._errors[type(job)]
+        if description not in errors.values():
+            # The exception's own message may hold readings, so only its frames are logged.
+            frames = "".join(traceback.format_tb(error.__traceback__))
+            _logger.error("device index %d: %s\n%s", index, description, frames)
+        errors[index] = description
+        if type(job) is ScoreJob:
+            self._unscored_models[index] = job.models[0]
+        return JobError(description)
 
     def _run_job(self, job: Job, devices: list[int], operands: Sequence[bytes]) -> Sequence[Any]:
         workload = self._workload
@@ -70,8 +118,9 @@ class JobQueue:
             return workload.score_models(devices, job.models)
         if job.gossip_step:
             return workload.refine_updates(devices, job.model, job.round, job.gossip_step, operands)
+        updates = workload.compute_updates(devices, job.model, job.round, job.member_count)
         self.update_count += len(devices)
-        return workload.compute_updates(devices, job.model, job.round, job.member_count)
+        return updates
 
     def _remove_job(self, index: int, job: Job) -> None:
         del self._jobs[type(job)][index]

@@ -8,7 +8,12 @@ import numpy as np
 from meshfl.learning import codec
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters, decode_update, encode_sum
-from meshfl.learning.model import FederatedModel, flatten_parameters, interpolate_parameters
+from meshfl.learning.model import (
+    FederatedModel,
+    ForecastModel,
+    flatten_parameters,
+    interpolate_parameters,
+)
 
 # Shares of the donor in the two blends: the nearest donor, and the mean of all donors.
 NEAREST_DONOR_FRACTION = 0.5
@@ -21,6 +26,8 @@ class ModelAggregation:
 
     def __init__(self, model: FederatedModel) -> None:
         self._model = model
+        refine_updates = getattr(type(model), "refine_updates", None)
+        self.has_local_steps = refine_updates not in (None, ForecastModel.refine_updates)
         self._initial_parameters = {
             name: np.ascontiguousarray(tensor) for name, tensor in model.create_parameters().items()
         }
@@ -52,6 +59,10 @@ class ModelAggregation:
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
         current_sum, sent_sum, received_sum = _decode_operands([current, sent, received])
         return encode_sum(current_sum + (received_sum - sent_sum) * np.float32(0.5), current)
+
+    def add_local_steps(self, update: bytes, start: bytes, end: bytes) -> bytes:
+        own_sum, start_sum, end_sum = _decode_operands([update, start, end])
+        return self.encode_updates((own_sum + (end_sum - start_sum))[None, 1:])[0] or update
 
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
         parameters = self.decode_model(model)

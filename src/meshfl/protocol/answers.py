@@ -1,22 +1,37 @@
-"""The contents of replies: what devices answer to each wave, merged at every hop."""
+"""The contents of replies: one type of answer per wave, merged at every hop."""
 
 from meshfl.protocol.votes import Votes
-from meshfl.protocol.wire import Count, Position, WireStruct
+from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
 
 
 class SavedHeads(WireStruct, frozen=True, cache_hash=True):
-    """For clusters by position, the devices that durably hold the head's model and commit."""
+    """By cluster index, the devices that durably hold the head's model and commit."""
 
-    witnesses: tuple[tuple[Position, tuple[str, ...]], ...]
+    witnesses: tuple[tuple[ClusterIndex, tuple[str, ...]], ...]
 
 
 class ClusterSum(WireStruct, frozen=True):
-    position: Position
+    cluster_index: ClusterIndex
+    # Members that answered, and those of them that have too little history to train.
     member_count: Count
+    ineligible_count: Count = 0
+    # Members whose update is in `update`, each with weight 1.
+    update_count: Count = 0
     # Round of the model that `update` was computed from; -1 for the initial model.
-    base_round: int
-    update: bytes | None
+    base_round: int = -1
+    update: bytes | None = None
     base_model: bytes | None = None
+
+
+class Survey(WireStruct, frozen=True):
+    """What devices derive from their signatures. Most answers of most rounds have none."""
+
+    outlier_count: Count = 0
+    # Devices whose signature changed since they last contributed it to a summary.
+    refreshed_count: Count = 0
+    # By cluster index: members that moved in, cut weight and volume.
+    totals: dict[ClusterIndex, tuple[Count, float, float]] | None = None
+    summary: bytes | None = None
 
 
 class Witness(WireStruct, frozen=True):
@@ -25,30 +40,35 @@ class Witness(WireStruct, frozen=True):
     is_member: bool
 
 
-class TrialResult(WireStruct, frozen=True):
-    position: Position
+class ValidationResult(WireStruct, frozen=True):
+    cluster_index: ClusterIndex
     witnesses: tuple[Witness, ...]
     scored_count: Count
     loss_sums: tuple[float, ...]
+    # Members on which scoring raised an exception.
+    failed_count: Count = 0
 
 
-class Findings(WireStruct, frozen=True):
-    """The parts of a reply that most replies lack."""
-
-    outlier_count: Count = 0
-    # Devices whose signature changed since they last contributed it to a summary.
-    refreshed_count: Count = 0
-    # By cluster position: members that joined, cut weight and volume.
-    totals: dict[Position, tuple[Count, float, float]] | None = None
-    summary: bytes | None = None
-    trials: tuple[TrialResult, ...] = ()
+class CensusAnswer(WireStruct, frozen=True, tag=1):
+    votes: Votes | None = None
 
 
-class Answer(WireStruct, frozen=True):
-    """The merged answers of some devices of a subtree."""
-
+class CollectAnswer(WireStruct, frozen=True, tag=2):
+    # In ascending cluster index.
     sums: tuple[ClusterSum, ...] = ()
     votes: Votes | None = None
     # The first few failure domains among the voters.
     domains: tuple[int, ...] = ()
-    findings: Findings | None = None
+    survey: Survey | None = None
+
+
+class ValidationAnswer(WireStruct, frozen=True, tag=3):
+    results: tuple[ValidationResult, ...] = ()
+
+
+class ProposeAnswer(WireStruct, frozen=True, tag=4):
+    votes: Votes | None = None
+
+
+VoteAnswer = CensusAnswer | CollectAnswer | ProposeAnswer
+Answer = VoteAnswer | ValidationAnswer

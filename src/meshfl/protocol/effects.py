@@ -5,8 +5,9 @@ from typing import Any, NamedTuple, Protocol
 
 from msgspec import Struct
 
+from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.history import Event
-from meshfl.protocol.messages import Message, SavedHeads
+from meshfl.protocol.messages import Message
 from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Ballot, Epoch, Model
 
 

@@ -111,6 +111,17 @@ class Train(BaseEvent, frozen=True, tag="train"):
     cluster_id: str
 
 
+class Candidate(BaseEvent, frozen=True, tag="candidate"):
+    """The device, as proposer, chose the model that it will propose for a cluster's `round`."""
+
+    cluster_id: str
+    round: int
+    model_hash: str
+    # Members whose update it holds, and members that are not known to lack enough history.
+    update_count: int
+    eligible_count: int
+
+
 class Save(BaseEvent, frozen=True, tag="save"):
     """The device, as proposer, reported a version saved. `witnesses` holds device identifiers."""
 
@@ -157,6 +168,7 @@ Event = (
     | Commit
     | Serve
     | Train
+    | Candidate
     | Save
     | WaveEnd
     | Halt

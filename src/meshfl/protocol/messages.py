@@ -6,50 +6,9 @@ their validation losses, and models. Messages are immutable, so devices of one p
 Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages, 60 and up here.
 """
 
-from meshfl.protocol.answers import SavedHeads
-from meshfl.protocol.mesh_messages import Beacon, Flush, MeshMessage, Reply, Wake
-from meshfl.protocol.round_messages import (
-    Census,
-    Collect,
-    Gossip,
-    HeadRequest,
-    HeadTransfer,
-    ModelMissing,
-    ModelRequest,
-    ModelTransfer,
-    Propose,
-    Receipt,
-    Request,
-    RoundMessage,
-    Signature,
-    Trial,
-)
-from meshfl.protocol.wire import NO_DEVICE, WireStruct
-
-__all__ = [
-    "NO_DEVICE",
-    "Beacon",
-    "Census",
-    "Collect",
-    "Flush",
-    "Gossip",
-    "HeadRequest",
-    "HeadTransfer",
-    "LinkDown",
-    "LinkUp",
-    "Message",
-    "ModelMissing",
-    "ModelRequest",
-    "ModelTransfer",
-    "Propose",
-    "Receipt",
-    "Reply",
-    "Request",
-    "SavedHeads",
-    "Signature",
-    "Trial",
-    "Wake",
-]
+from meshfl.protocol.mesh_messages import MeshMessage
+from meshfl.protocol.round_messages import RoundMessage
+from meshfl.protocol.wire import WireStruct
 
 
 class LinkUp(WireStruct, frozen=True, tag=17):

@@ -2,17 +2,22 @@
 
 from enum import IntEnum
 
+from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.records import Ballot, Bundle
-from meshfl.protocol.wire import NO_DEVICE, ClusterMask, Count, Position, WireStruct
+from meshfl.protocol.wire import NO_DEVICE, ClusterIndex, ClusterMask, Count, WireStruct
 
 
 class Signature(WireStruct, frozen=True, tag=3):
+    """Sent on tree links only."""
+
     signature: bytes
+    # The sender lacks the receiver's signature.
+    needs_reply: bool
 
 
 class Census(WireStruct, frozen=True, tag=4):
-    """Counts the reachable voters, spreads a commit and renews the lease."""
+    """Counts the reachable voters and spreads a commit."""
 
     header: WaveHeader
 
@@ -24,31 +29,32 @@ class Collect(WireStruct, frozen=True, tag=5):
     ballot: Ballot
     needs_summary: bool
     needs_edges: bool
-    # Clusters whose head model the proposer lacks; their sums include the base model.
-    missing_mask: ClusterMask
+    # For each cluster whose head model the proposer lacks: the round and the hash of the newest
+    # model that it has instead, or -1 and no hash. These clusters' sums include the base model.
+    substitutes: dict[ClusterIndex, tuple[int, bytes]]
 
 
-class TrialScope(IntEnum):
+class ValidationScope(IntEnum):
     SAMPLE = 0
     MEMBERS = 1
     FLEET = 2
 
 
-class TrialGroup(WireStruct, frozen=True):
-    position: Position
-    # Number of members to reach in the receiver's subtree, for TrialScope.SAMPLE.
+class ValidationGroup(WireStruct, frozen=True):
+    cluster_index: ClusterIndex
+    # Number of members to reach in the receiver's subtree, for ValidationScope.SAMPLE.
     quota: Count
     model_hashes: tuple[bytes, ...]
     # One in this many of the members that are reached validates the models; none if 0.
     score_stride: Count = 1
 
 
-class Trial(WireStruct, frozen=True, tag=6):
+class Validation(WireStruct, frozen=True, tag=6):
     """Receivers fetch and durably store the models, and members validate their cluster's."""
 
     header: WaveHeader
-    scope: TrialScope
-    groups: tuple[TrialGroup, ...]
+    scope: ValidationScope
+    groups: tuple[ValidationGroup, ...]
     # Failure domains in the receiver's subtree that must get a copy of all groups.
     domains: tuple[int, ...]
 
@@ -59,6 +65,8 @@ class Propose(WireStruct, frozen=True, tag=7):
     header: WaveHeader
     ballot: Ballot
     bundle: Bundle
+    # Why a cluster gets no version in this epoch, although enough of its members answered.
+    stall_reasons: dict[ClusterIndex, str]
 
 
 class Receipt(WireStruct, frozen=True, tag=10):
@@ -99,16 +107,23 @@ class ModelMissing(WireStruct, frozen=True, tag=15):
 
 
 class Gossip(WireStruct, frozen=True, tag=16):
-    """One side of a pairwise average. An answer without an update declines the offer."""
+    """One side of a pairwise average. An answer without an estimate declines the offer."""
 
     epoch: int
-    position: Position
+    cluster_index: ClusterIndex
     base_round: int
     is_offer: bool
-    update: bytes | None
+    estimate: bytes | None
 
 
-Request = Census | Collect | Trial | Propose
+class HandOver(WireStruct, frozen=True, tag=40):
+    """A push-sum step: the receiver takes over the sender's whole term of a collect wave's sum."""
+
+    wave_id: int
+    cluster_sum: ClusterSum
+
+
+Request = Census | Collect | Validation | Propose
 RoundMessage = (
     Request
     | Signature
@@ -119,4 +134,5 @@ RoundMessage = (
     | ModelTransfer
     | ModelMissing
     | Gossip
+    | HandOver
 )

@@ -12,7 +12,7 @@ MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
 NO_DEVICE = -1
 
 Count = Annotated[int, Meta(ge=0, lt=1 << 48)]
-Position = Annotated[int, Meta(ge=0, lt=MAX_CLUSTER_COUNT)]
+ClusterIndex = Annotated[int, Meta(ge=0, lt=MAX_CLUSTER_COUNT)]
 ClusterMask = Annotated[int, Meta(ge=0)]
 TreeId = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
 

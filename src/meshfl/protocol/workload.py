@@ -2,24 +2,49 @@
 
 Signatures, updates and models are opaque bytes to the protocol. A model is a safetensors file.
 `model=None` stands for the initial model, which the fleet's seed determines. All methods are
-deterministic, and raise ValueError for malformed bytes.
+deterministic, and raise ValueError for malformed bytes. Those that run a model's code may raise
+any exception.
 """
 
+import re
 from collections.abc import Sequence
-from typing import Protocol
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from meshfl.protocol.settings import FleetSettings
+
+# Two lines of a terminal. A description can travel to every device in each round.
+MAX_ERROR_LENGTH = 160
+
+
+@dataclass(frozen=True, slots=True)
+class JobError:
+    """The result of a computation that raised an exception."""
+
+    description: str
+
+
+def describe_error(error: Exception) -> str:
+    """Return the type and the message of `error`. Numbers become "#", as they may be readings."""
+    message = re.sub(r"(?<![A-Za-z_\d])\d[\d.]*", "#", str(error))
+    return f"{type(error).__name__}: {' '.join(message.split())}"[:MAX_ERROR_LENGTH]
 
 
 class Aggregation(Protocol):
     """Pure functions on updates. They reach no readings, so any device may call them inline."""
 
+    @property
+    def has_local_steps(self) -> bool:
+        """Whether Workload.refine_updates changes an update, so that gossip can influence it."""
+
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         """Return the weighted sum of two or more updates that were computed from one model."""
 
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
-        """Apply one side of a pairwise gossip exchange: current + (received - sent) / 2.
+        """Apply one side of a pairwise gossip exchange: current + (received - sent) / 2."""
 
-        The peer applies the opposite change, so the sum over the cluster is preserved.
-        """
+    def add_local_steps(self, update: bytes, start: bytes, end: bytes) -> bytes:
+        """Return one device's update + (end - start), clipped like any update."""
 
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes | None:
         """Return the successor of `model` for a cluster's sum, or None if it is not finite."""
@@ -72,3 +97,12 @@ class Workload(Protocol):
 
     def take_changed_devices(self) -> Sequence[int]:
         """Return, once, the devices whose signature is outdated by new readings. O(1) if none."""
+
+
+class Platform(NamedTuple):
+    """Constants that are the same for all devices of a node."""
+
+    settings: FleetSettings
+    aggregation: Aggregation
+    failure_domain: int
+    hop_seconds: float

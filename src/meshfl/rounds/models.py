@@ -2,10 +2,10 @@
 
 from collections.abc import Iterable
 
-from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch, Model, open_model
 from meshfl.protocol.round_messages import ModelMissing, ModelRequest, ModelTransfer
+from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 
 # Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
@@ -13,11 +13,11 @@ MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 
 
 class ModelCache:
-    __slots__ = ("_port", "_recipients", "_waves", "models", "pinned", "pushed_mask", "requests")
+    __slots__ = ("_port", "_recipients", "_tree", "models", "pinned", "pushed_mask", "requests")
 
-    def __init__(self, port: Port, waves: Waves, models: frozenset[Model]) -> None:
+    def __init__(self, port: Port, tree: TreeView, models: frozenset[Model]) -> None:
         self._port = port
-        self._waves = waves
+        self._tree = tree
         self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
         # The models that this device witnesses. Others that it only relays stay in memory.
         self.pinned = models
@@ -50,8 +50,8 @@ class ModelCache:
         self._recipients.clear()
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
-        """Forward the models that `epoch` adds to `head` and that a trial has stored here."""
-        if self._waves.children:
+        """Forward the models that `epoch` adds to `head` and that a validation has stored here."""
+        if self._tree.children:
             for model_hash, cluster_mask in epoch.model_masks.items():
                 if model_hash in self.models and model_hash not in head.model_masks:
                     self.handle_transfer(ModelTransfer(self.models[model_hash].data, cluster_mask))
@@ -62,7 +62,7 @@ class ModelCache:
 
     def handle_transfer(self, transfer: ModelTransfer) -> None:
         self.add_model(transfer.model)
-        children = self._waves.children
+        children = self._tree.children
         if children and (mask := transfer.cluster_mask & ~self.pushed_mask):
             self.pushed_mask |= mask
             recipients = self._recipients.get(open_model(transfer.model).hash, ())
@@ -79,11 +79,11 @@ class ModelCache:
             self._send_model(model, {requester})
         elif model_hash in self.requests:
             self.requests[model_hash].add(requester)
-        elif self._waves.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
+        elif self._tree.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
             self._port.send(requester, ModelMissing(model_hash))
         else:
             self.requests[model_hash] = {requester}
-            self._port.send(self._waves.parent, ModelRequest(model_hash))
+            self._port.send(self._tree.parent, ModelRequest(model_hash))
 
     def handle_missing(self, missing: ModelMissing) -> None:
         self._port.multicast(sorted(self.requests.pop(missing.model_hash, ())), missing)

@@ -76,6 +76,7 @@ def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
         round_interval_seconds=round_seconds,
         eviction_timeout_seconds=random.choice([1800.0, 1800.0, 4 * round_seconds]),
         drift_epoch=random.randint(2, FAULT_START_ROUNDS) if has_drift else None,
+        has_local_steps=seed % 2 == 1,
     )
     hop_seconds = random.choice([0.0005, 0.002, 0.02])
     profile = LinkProfile(

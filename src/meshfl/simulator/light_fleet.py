@@ -42,6 +42,8 @@ class LightFleet:
     eviction_timeout_seconds: float = 1800.0
     # At this epoch, a third of the devices change to a new group, which causes a repartition.
     drift_epoch: int | None = None
+    # Members exchange estimates between local steps, as with the mlp model.
+    has_local_steps: bool = False
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,10 @@ def compute_signature_pool() -> list[list[bytes | None]]:
 
 
 class LightAggregation:
-    """Implements Aggregation on integers, for which gossip preserves the sum exactly."""
+    """Implements Aggregation on integers, whose sums are exact."""
+
+    def __init__(self, has_local_steps: bool) -> None:
+        self.has_local_steps = has_local_steps
 
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         return _encode_update(sum(map(_decode_update, updates)))
@@ -88,6 +93,10 @@ class LightAggregation:
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
         change = _decode_update(received) // 2 - _decode_update(sent) // 2
         return _encode_update(_decode_update(current) + change)
+
+    def add_local_steps(self, update: bytes, start: bytes, end: bytes) -> bytes:
+        """LightWorkload.refine_updates takes steps of length 0."""
+        return update
 
     def build_candidate(self, model: bytes | None, update: bytes) -> bytes:
         return hashlib.sha256((model or b"") + update).digest()
@@ -102,7 +111,6 @@ class LightAggregation:
 class LightWorkload:
     """Implements both NodeData and Workload."""
 
-    aggregation = LightAggregation()
     batch_size = 64
 
     def __init__(
@@ -113,6 +121,7 @@ class LightWorkload:
         device_ids: Mapping[int, str],
     ) -> None:
         self.workload = self
+        self.aggregation = LightAggregation(fleet.has_local_steps)
         self._drift_epoch = fleet.drift_epoch
         self._drift_signatures = pool[fleet.group_count]
         self._random = random = Random(f"{seed}/readings/{min(device_ids)}")

@@ -1,9 +1,9 @@
 import pytest
 
-from meshfl.protocol.answers import TrialResult, Witness
+from meshfl.protocol.answers import ValidationResult, Witness
 from meshfl.protocol.records import Version
 from meshfl.rounds.candidates import CandidateSet
-from meshfl.rounds.trial import has_enough_witnesses, select_witnesses
+from meshfl.rounds.validation import has_enough_witnesses, select_witnesses
 
 
 def test_non_members_add_failure_domains_but_do_not_replace_members():
@@ -33,4 +33,4 @@ def test_members_in_distinct_domains_are_preferred():
 )
 def test_validation_picks_the_model_to_commit(losses, expected):
     candidate_set = CandidateSet(0, Version("c1", 2, 1), b"head", [b"candidate", b"blend"])
-    assert candidate_set.select_model(TrialResult(0, (), 1, losses)) == expected
+    assert candidate_set.select_model(ValidationResult(0, (), 1, losses)) == expected

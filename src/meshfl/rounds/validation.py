@@ -1,7 +1,7 @@
-"""Routing and merging of the trial wave, which stores and validates candidates.
+"""Routing and merging of the validation wave, which stores and validates candidates.
 
-A sampling trial visits only as much of the tree as it needs: it hands each cluster's quota to the
-smallest subtrees first, whose members are the nearest.
+A sampling validation visits only as much of the tree as it needs: it hands each cluster's quota to
+the smallest subtrees first, whose members are the nearest.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -9,52 +9,57 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from meshfl.protocol.answers import TrialResult, Witness
+from meshfl.protocol.answers import ValidationResult, Witness
 from meshfl.protocol.mesh_messages import Beacon, Reply
 from meshfl.protocol.records import WITNESS_COUNT
-from meshfl.protocol.round_messages import Trial, TrialScope
+from meshfl.protocol.round_messages import Validation, ValidationScope
+from meshfl.protocol.tree_view import Children
 
 
-def route_trial(
-    trial: Trial,
-    children: Mapping[int, Beacon | Reply],
+def route_validation(
+    validation: Validation,
+    children: Children,
     member_counts: Mapping[tuple[int, int], int],
-    own_position: int | None,
+    own_cluster_index: int | None,
     own_domains: tuple[int, ...],
-) -> Iterator[tuple[int, Trial]]:
-    """Yield the part of `trial` for each child.
+) -> Iterator[tuple[int, Validation]]:
+    """Yield the part of `validation` for each child.
 
-    `member_counts` is by child and cluster position, as of the last collect wave. Repairs may have
+    `member_counts` is by child and cluster index, as of the last collect wave. Repairs may have
     outdated it, so the largest subtree with members gets all of the quota that is left.
     """
     order = sorted(children, key=lambda child: children[child].device_count)
     quotas: dict[tuple[int, int], int] = {}
-    for group in trial.groups:
-        remaining_quota = max(0, group.quota - (group.position == own_position))
-        holders = [child for child in order if children[child].cluster_mask >> group.position & 1]
+    for group in validation.groups:
+        remaining_quota = max(0, group.quota - (group.cluster_index == own_cluster_index))
+        holders = [
+            child for child in order if children[child].cluster_mask >> group.cluster_index & 1
+        ]
         for child in holders:
-            key = child, group.position
+            key = child, group.cluster_index
             limit = remaining_quota if child == holders[-1] else member_counts.get(key, 1)
             quotas[key] = min(remaining_quota, limit)
             remaining_quota -= quotas[key]
-    remaining_domains = [domain for domain in trial.domains if domain not in own_domains]
+    remaining_domains = [domain for domain in validation.domains if domain not in own_domains]
     for child in order:
         domains = tuple(d for d in remaining_domains if d in children[child].subtree_domains)
         remaining_domains = [domain for domain in remaining_domains if domain not in domains]
         groups = []
-        for group in trial.groups:
-            quota = quotas.get((child, group.position))
-            is_in_scope = trial.scope >= (TrialScope.FLEET if quota is None else TrialScope.MEMBERS)
+        for group in validation.groups:
+            quota = quotas.get((child, group.cluster_index))
+            is_in_scope = validation.scope >= (
+                ValidationScope.FLEET if quota is None else ValidationScope.MEMBERS
+            )
             if quota or domains or is_in_scope:
                 groups.append(replace(group, quota=quota or 0))
         if groups:
-            yield child, replace(trial, groups=tuple(groups), domains=domains)
+            yield child, replace(validation, groups=tuple(groups), domains=domains)
 
 
 def choose_domains(
     own_domains: tuple[int, ...], children: Iterable[Beacon | Reply]
 ) -> tuple[int, ...]:
-    """Return enough failure domains for a trial, if possible all from one small subtree."""
+    """Return enough failure domains for a validation, if possible all from one small subtree."""
 
     def list_domains(*subtrees: Beacon | Reply) -> tuple[int, ...]:
         others = (domain for subtree in subtrees for domain in subtree.subtree_domains)
@@ -82,18 +87,19 @@ def has_enough_witnesses(witnesses: Sequence[Witness], available_domain_count: i
     return member_count >= WITNESS_COUNT and domain_count >= required_domain_count
 
 
-def merge_trial_results(results: Iterable[TrialResult]) -> tuple[TrialResult, ...]:
+def merge_validation_results(results: Iterable[ValidationResult]) -> tuple[ValidationResult, ...]:
     merged = []
-    ordered = sorted(results, key=lambda result: result.position)
-    for position, group in groupby(ordered, key=lambda result: result.position):
+    ordered = sorted(results, key=lambda result: result.cluster_index)
+    for cluster_index, group in groupby(ordered, key=lambda result: result.cluster_index):
         parts = list(group)
         losses = [part.loss_sums for part in parts if part.scored_count]
         merged.append(
-            TrialResult(
-                position,
+            ValidationResult(
+                cluster_index,
                 select_witnesses(witness for part in parts for witness in part.witnesses),
                 sum(part.scored_count for part in parts),
                 tuple(map(sum, zip(*losses, strict=True))),
+                sum(part.failed_count for part in parts),
             )
         )
     return tuple(merged)

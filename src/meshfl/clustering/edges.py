@@ -1,0 +1,87 @@
+"""A device's edges in the similarity graph: its tree links, weighted by the two signatures.
+
+A device sends its signature to each new parent, which answers with its own. Other links are left
+out, since on a radio their first message would cost a handshake.
+"""
+
+from typing import NamedTuple
+
+from meshfl.clustering.assignment import measure_edges
+from meshfl.clustering.membership import Membership
+from meshfl.protocol.effects import Port
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.round_messages import Signature
+from meshfl.protocol.tree_view import TreeView
+from meshfl.protocol.wire import NO_DEVICE
+
+
+class EdgeWeights(NamedTuple):
+    # The weight of the edges that leave the device's cluster, and of all its edges.
+    cut_weight: float
+    volume: float
+    # The neighbors in the device's cluster.
+    peers: tuple[int, ...]
+
+
+class SimilarityEdges:
+    __slots__ = (
+        "_membership",
+        "_port",
+        "_signatures",
+        "_tree",
+        "_weights",
+        "_weights_key",
+        "informed_parent",
+    )
+
+    def __init__(self, port: Port, tree: TreeView, membership: Membership) -> None:
+        self._port = port
+        self._tree = tree
+        self._membership = membership
+        # By neighbor. Each new entry evicts those of former tree links.
+        self._signatures: dict[int, bytes] = {}
+        # The parent when the device last sent its signature.
+        self.informed_parent = NO_DEVICE
+        # The partition and the cluster for which _weights is valid.
+        self._weights_key: tuple[bytes, str | None] | None = None
+        self._weights = EdgeWeights(0.0, 0.0, ())
+
+    def handle_own_signature(self) -> None:
+        self._weights_key = None
+        if (signature := self._membership.signature) is not None and self._signatures:
+            children = [child for child in self._tree.children if child in self._signatures]
+            self._port.multicast(children, Signature(signature, needs_reply=False))
+        if self.informed_parent != NO_DEVICE:
+            self.inform_parent()
+
+    def inform_parent(self) -> None:
+        parent = self.informed_parent = self._tree.parent
+        if (signature := self._membership.signature) is not None:
+            self._port.send(parent, Signature(signature, parent not in self._signatures))
+
+    def handle_signature(self, source: int, message: Signature) -> None:
+        tree, signatures = self._tree, self._signatures
+        for neighbor in signatures.keys() - tree.children.keys() - {tree.parent}:
+            del signatures[neighbor]
+        signatures[source], self._weights_key = message.signature, None
+        if message.needs_reply and (signature := self._membership.signature) is not None:
+            self._port.send(source, Signature(signature, needs_reply=False))
+
+    def get_weights(self, epoch: Epoch) -> EdgeWeights:
+        key = epoch.record.partition_hash, self._membership.cluster_id
+        if key != self._weights_key:
+            self._weights_key, self._weights = key, self._measure_weights(epoch)
+        return self._weights
+
+    def list_peers(self, epoch: Epoch) -> tuple[int, ...]:
+        return self.get_weights(epoch).peers
+
+    def _measure_weights(self, epoch: Epoch) -> EdgeWeights:
+        signature, cluster_id = self._membership.signature, self._membership.cluster_id
+        if signature is None or cluster_id is None or not self._signatures:
+            return EdgeWeights(0.0, 0.0, ())
+        neighbors = list(self._signatures)
+        cut_weight, volume, peer_indexes = measure_edges(
+            epoch.partition, signature, cluster_id, list(self._signatures.values())
+        )
+        return EdgeWeights(cut_weight, volume, tuple(map(neighbors.__getitem__, peer_indexes)))

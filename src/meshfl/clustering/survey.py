@@ -1,0 +1,57 @@
+"""The part of a collect answer that describes signatures: drift, edge weights and the summary."""
+
+from collections.abc import Sequence
+
+from meshfl.clustering.coarsening import merge_summaries, summarize_signature
+from meshfl.clustering.edges import SimilarityEdges
+from meshfl.clustering.membership import Membership
+from meshfl.protocol.answers import Survey
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.round_messages import Collect
+
+
+class Surveyor:
+    """Builds one device's contribution."""
+
+    __slots__ = ("_edges", "_membership")
+
+    def __init__(self, membership: Membership, edges: SimilarityEdges) -> None:
+        self._membership = membership
+        self._edges = edges
+
+    def is_ready(self) -> bool:
+        return self._membership.is_signature_known
+
+    def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
+        membership = self._membership
+        totals = summary = None
+        if is_member and (request.needs_edges or membership.has_joined):
+            cut_weight, volume, _ = self._edges.get_weights(head)
+            totals = {membership.cluster_index: (int(membership.has_joined), cut_weight, volume)}
+        if request.needs_summary:
+            membership.is_refreshed = False
+            summary = summarize_signature(membership.signature) if membership.signature else None
+        if totals or summary or membership.is_outlier or membership.is_refreshed:
+            return Survey(int(membership.is_outlier), int(membership.is_refreshed), totals, summary)
+        return None
+
+
+def merge_surveys(parts: Sequence[Survey]) -> Survey:
+    if len(parts) == 1:
+        return parts[0]
+    outlier_count = refreshed_count = 0
+    totals: dict[int, tuple[int, float, float]] = {}
+    summaries = []
+    for part in parts:
+        outlier_count += part.outlier_count
+        refreshed_count += part.refreshed_count
+        if part.totals:
+            for cluster_index, new in part.totals.items():
+                old = totals.get(cluster_index)
+                totals[cluster_index] = (
+                    (old[0] + new[0], old[1] + new[1], old[2] + new[2]) if old else new
+                )
+        if part.summary:
+            summaries.append(part.summary)
+    summary = merge_summaries(summaries) if len(summaries) > 1 else next(iter(summaries), None)
+    return Survey(outlier_count, refreshed_count, totals or None, summary)

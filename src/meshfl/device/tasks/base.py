@@ -1,0 +1,104 @@
+"""The states that a device's own answer passes through, in every wave.
+
+CATCHING_UP   The device fetches the epoch and the models that the request names.
+WORKING       It has applied the request, and waits for its write and its computations.
+READY         It waits for its children.
+ANSWERED      Its answer has left. Later replies hold only answers of late children.
+
+A timeout can take the answer in any state, so it is built when it leaves, and holds only what is
+durable by then. The device calls `resume` after every event that can end a state.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from enum import IntEnum, auto
+from typing import Generic, TypeVar
+
+from meshfl.device.replica import Replica
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.answers import Answer
+from meshfl.protocol.round_messages import Request
+
+
+class TaskState(IntEnum):
+    CATCHING_UP = auto()
+    WORKING = auto()
+    READY = auto()
+    ANSWERED = auto()
+
+
+class TaskEvent(IntEnum):
+    REQUEST_APPLIED = auto()
+    WORK_FINISHED = auto()
+    ANSWER_TAKEN = auto()
+
+
+CATCHING_UP, WORKING, READY, ANSWERED = TaskState
+REQUEST_APPLIED, WORK_FINISHED, ANSWER_TAKEN = TaskEvent
+
+TRANSITIONS = {
+    (CATCHING_UP, REQUEST_APPLIED): WORKING,
+    (CATCHING_UP, ANSWER_TAKEN): ANSWERED,
+    (WORKING, WORK_FINISHED): READY,
+    (WORKING, ANSWER_TAKEN): ANSWERED,
+    (READY, ANSWER_TAKEN): ANSWERED,
+    (ANSWERED, ANSWER_TAKEN): ANSWERED,
+}
+# The states in which the device has an answer of its own to add.
+ANSWERING_STATES = (WORKING, READY)
+
+RequestT = TypeVar("RequestT", bound=Request)
+
+
+class WaveTask(ABC, Generic[RequestT]):
+    """Implements mesh.waves.WaveContent."""
+
+    __slots__ = ("_replica", "_state", "_waves", "request")
+
+    def __init__(self, request: RequestT, waves: Waves, replica: Replica) -> None:
+        self.request = request
+        self._waves = waves
+        self._replica = replica
+        self._state = CATCHING_UP
+
+    def resume(self) -> None:
+        replica, header = self._replica, self.request.header
+        if self._state is CATCHING_UP:
+            if replica.head.number < header.head_epoch or not self._apply_request():
+                return
+            self._state = TRANSITIONS[CATCHING_UP, REQUEST_APPLIED]
+            if header.saved is not None and replica.head.hash == header.head_hash:
+                replica.set_saved(header.saved)
+        # A device that is ahead of the proposer has no work to do.
+        if self._state is WORKING and (
+            replica.head.hash != header.head_hash or self._advance_work()
+        ):
+            self._state = TRANSITIONS[WORKING, WORK_FINISHED]
+            self._waves.finish_own_answer()
+
+    @abstractmethod
+    def add_answer(self, child: int, answer: Answer) -> None:
+        """Raise ValueError if `answer` is of another wave's type."""
+
+    @abstractmethod
+    def take_answer(self) -> Answer:
+        """Return the merge of the device's own answer and of all that were not yet taken."""
+
+    def take_partial_answers(
+        self, last: Answer, is_only_pending_child: bool, subtree_size: int
+    ) -> Sequence[Answer]:
+        return ()
+
+    def take_final_answers(self) -> Sequence[Answer]:
+        return (self.take_answer(),)
+
+    @abstractmethod
+    def _apply_request(self) -> bool:
+        """Change the device's state, or return False while something is being fetched."""
+
+    @abstractmethod
+    def _advance_work(self) -> bool:
+        """Start the work that has become possible, and return whether all has finished."""
+
+    def _build_type_error(self, answer: Answer) -> ValueError:
+        return ValueError(f"{type(answer).__name__} cannot answer {type(self.request).__name__}")

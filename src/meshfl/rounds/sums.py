@@ -1,0 +1,42 @@
+"""Sums of a cluster's updates, and the rule for how many a version needs."""
+
+from collections.abc import Sequence
+
+from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
+from meshfl.protocol.workload import Aggregation
+
+
+def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterSum:
+    """Add the sums of one cluster. Only updates from the newest base model are kept."""
+    member_count = ineligible_count = update_count = 0
+    newest = sums[0]
+    updates: list[bytes] = []
+    for part in sums:
+        member_count += part.member_count
+        ineligible_count += part.ineligible_count
+        if part.update is None:
+            continue
+        if not updates or part.base_round > newest.base_round:
+            newest, updates, update_count = part, [part.update], part.update_count
+        elif part.base_round == newest.base_round:
+            updates.append(part.update)
+            update_count += part.update_count
+    return ClusterSum(
+        newest.cluster_index,
+        member_count,
+        ineligible_count,
+        update_count,
+        newest.base_round,
+        aggregation.merge_updates(updates) if len(updates) > 1 else newest.update,
+        newest.base_model,
+    )
+
+
+def count_eligible_members(entry: ClusterEntry, total: ClusterSum) -> int:
+    """Return the members with enough history. An absent one is presumed to have it."""
+    return max(entry.member_count, total.member_count) - total.ineligible_count
+
+
+def count_required_updates(entry: ClusterEntry, total: ClusterSum) -> int:
+    return max(count_eligible_members(entry, total) // 2 + 1, WITNESS_COUNT)

@@ -1,0 +1,152 @@
+"""Trains at most one round per epoch, and turns it into the device's term of the cluster's sum."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Protocol
+
+from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.effects import Port, UpdateJob
+from meshfl.protocol.history import Train
+from meshfl.protocol.records import Epoch, Version
+from meshfl.protocol.round_messages import Collect, Gossip, HandOver
+from meshfl.protocol.tree_view import TreeView
+from meshfl.protocol.workload import Platform
+from meshfl.rounds.models import ModelCache
+from meshfl.rounds.training import GossipSteps, RoundKey, TrainingRound, decline_offer
+
+# A device that relays for more clusters is among the busiest senders, and exchanges no estimates.
+MAX_GOSSIP_RELAY_CLUSTERS = 4
+
+
+class ServedVersion(Protocol):
+    serving: Version | None
+    served_model: bytes | None
+
+
+class Trainer:
+    __slots__ = (
+        "_gossip",
+        "_list_peers",
+        "_models",
+        "_on_finished",
+        "_platform",
+        "_port",
+        "_round",
+        "_tree",
+    )
+
+    def __init__(
+        self,
+        port: Port,
+        tree: TreeView,
+        models: ModelCache,
+        platform: Platform,
+        list_peers: Callable[[Epoch], Sequence[int]],
+        on_finished: Callable[[], None],
+    ) -> None:
+        """`list_peers` returns the neighbors that are known to be in the device's cluster."""
+        self._port = port
+        self._tree = tree
+        self._models = models
+        self._platform = platform
+        self._list_peers = list_peers
+        self._on_finished = on_finished
+        self._round: TrainingRound | None = None
+        self._gossip: GossipSteps | None = None
+
+    def advance_round(
+        self, request: Collect, epoch: Epoch, cluster_id: str, served: ServedVersion
+    ) -> bool:
+        """Start the round of `epoch` once its base model is here. Return whether it has ended.
+
+        The base is the head's model. If that is unreachable, it is the substitute that `request`
+        names, or else the newest model here.
+        """
+        if self._round is not None and self._round.epoch == epoch.number:
+            return self._round.is_finished
+        cluster_index = epoch.cluster_indexes[cluster_id]
+        head = epoch.record.clusters[cluster_index].head
+        bases = [(head.round, head.model_hash)]
+        if cluster_index in request.substitutes:
+            bases.append(request.substitutes[cluster_index])
+        for base_round, model_hash in bases:
+            if model := self._models.models.get(model_hash):
+                self._start_round(epoch, cluster_index, base_round, model.data)
+                return False
+            if model_hash in self._models.requests:
+                return False
+        if served.serving is not None and served.serving.cluster_id == cluster_id:
+            self._start_round(epoch, cluster_index, served.serving.round, served.served_model)
+        else:
+            self._start_round(epoch, cluster_index, -1, None)
+        return False
+
+    def build_sum(self, request: Collect, cluster_index: int) -> ClusterSum:
+        training = self._round
+        if training is None or training.epoch != request.header.head_epoch:
+            return ClusterSum(cluster_index, 1)
+        if training.update is None:
+            return ClusterSum(cluster_index, 1, int(not training.is_eligible))
+        is_missing = cluster_index in request.substitutes
+        base_model = training.base_model if is_missing else None
+        return ClusterSum(cluster_index, 1, 0, 1, training.base_round, training.update, base_model)
+
+    def hand_over_sum(self, request: Collect, epoch: Epoch, cluster_index: int) -> bool:
+        """Push the whole update and its weight to the parent, if that saves sending them later."""
+        tree = self._tree
+        for subtree in tree.children.values():
+            if subtree.cluster_mask >> cluster_index & 1:
+                return False
+        if not self._platform.settings.gossip_steps or tree.parent not in self._list_peers(epoch):
+            return False
+        own_sum = self.build_sum(request, cluster_index)
+        self._port.send(tree.parent, HandOver(request.header.wave_id, own_sum))
+        return True
+
+    def handle_gossip(self, source: int, gossip: Gossip) -> None:
+        if self._gossip is not None and not (gossip.is_offer and self._is_busy_relay()):
+            self._gossip.handle_gossip(source, gossip)
+        elif gossip.is_offer:
+            decline_offer(self._port, source, gossip)
+
+    def stop_waiting(self, peer: int | None = None) -> None:
+        """Give up on the gossip answer of `peer`, or of any peer."""
+        if self._gossip is not None:
+            self._gossip.stop_waiting(peer)
+
+    def _start_round(
+        self, epoch: Epoch, cluster_index: int, base_round: int, base_model: bytes | None
+    ) -> None:
+        port, entry = self._port, epoch.record.clusters[cluster_index]
+        port.record(Train(epoch.number, entry.head.cluster_id))
+        self._round = training = TrainingRound(
+            epoch.number, base_round, base_model, self._on_finished
+        )
+        rounded_count = 1 << entry.member_count.bit_length() >> 1
+        job = UpdateJob(base_model, entry.head.round + 1, 0, rounded_count)
+        aggregation, step_count = self._platform.aggregation, self._platform.settings.gossip_steps
+        if not (step_count and aggregation.has_local_steps):
+            port.compute(job, training.handle_update)
+            return
+        if self._gossip is not None:
+            self._gossip.cancel_steps()
+        self._gossip = GossipSteps(
+            port,
+            aggregation,
+            RoundKey(epoch.number, cluster_index, base_round),
+            job,
+            step_count,
+            partial(self._list_gossip_peers, epoch),
+            training.handle_update,
+        )
+
+    def _list_gossip_peers(self, epoch: Epoch) -> list[int]:
+        tree = self._tree
+        peers = () if self._is_busy_relay() else self._list_peers(epoch)
+        return [peer for peer in peers if peer == tree.parent or peer in tree.children]
+
+    def _is_busy_relay(self) -> bool:
+        cluster_mask = 0
+        for subtree in self._tree.children.values():
+            cluster_mask |= subtree.cluster_mask
+        return cluster_mask.bit_count() > MAX_GOSSIP_RELAY_CLUSTERS

@@ -1,0 +1,79 @@
+"""An exception in a model's code affects one cluster or one device, whose status names it."""
+
+from collections import Counter
+
+import pytest
+
+from meshfl.protocol.history import Start
+from meshfl.protocol.workload import describe_error
+from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
+from tests.rounds.support import create_simulation, get_rounds, list_events, run_to_round
+
+FLEET = LightFleet(100, 5, 3)
+
+
+@pytest.mark.parametrize(
+    ("owner", "method_name", "error_type"),
+    [
+        (LightAggregation, "build_candidate", ValueError),
+        (LightAggregation, "build_candidate", ZeroDivisionError),
+        (LightWorkload, "compute_updates", RuntimeError),
+        (LightWorkload, "score_models", IndexError),
+    ],
+)
+def test_an_error_on_one_model_pauses_only_its_cluster(monkeypatch, owner, method_name, error_type):
+    method = getattr(owner, method_name)
+
+    def raise_for_model(self, *arguments):
+        if model in arguments or (method_name == "score_models" and model in arguments[1]):
+            raise error_type("singular system")
+        return method(self, *arguments)
+
+    with create_simulation(FLEET) as simulation:
+        run_to_round(simulation, 4)
+        simulation.run_for(0.3)
+        statuses, start_count = simulation.get_statuses(), len(list_events(simulation, Start))
+        cluster_id = Counter(status.cluster_id for status in statuses.values()).most_common()[-1][0]
+        members = {index for index, status in statuses.items() if status.cluster_id == cluster_id}
+        (model,) = {statuses[index].served_model for index in members}
+        rounds = get_rounds(simulation)
+        monkeypatch.setattr(owner, method_name, raise_for_model)
+        simulation.run_for(5)
+        reasons = set()
+        for index, status in simulation.get_statuses().items():
+            if index in members:
+                assert (status.state, status.serving.round) == ("paused", rounds[index])
+                assert status.stale_reason
+                reasons.add(status.reason)
+            else:
+                assert (status.state, status.serving.round) == ("training", rounds[index] + 5)
+        assert any(f"{error_type.__name__}: singular system" in reason for reason in reasons)
+        assert len(list_events(simulation, Start)) == start_count
+
+        monkeypatch.undo()
+        run_to_round(simulation, 6)
+        assert {status.state for status in simulation.get_statuses().values()} == {"training"}
+
+
+@pytest.mark.parametrize("method_name", ["compute_signatures", "compute_updates", "refine_updates"])
+def test_an_error_in_one_kernel_affects_only_its_device(monkeypatch, method_name):
+    method = getattr(LightWorkload, method_name)
+
+    def raise_for_device(self, devices, *arguments):
+        if 7 in devices:
+            raise TypeError("bad window")
+        return method(self, devices, *arguments)
+
+    monkeypatch.setattr(LightWorkload, method_name, raise_for_device)
+    with create_simulation(LightFleet(100, 5, 3, has_local_steps=True)) as simulation:
+        run_to_round(simulation, 4)
+        statuses = simulation.get_statuses()
+    failed = statuses.pop(7)
+    assert (failed.state, failed.stale_reason) == ("paused", None)
+    assert failed.reason.endswith("raised TypeError: bad window")
+    assert {status.state for status in statuses.values()} == {"training"}
+
+
+def test_an_error_description_holds_no_reading():
+    error = ValueError("float32 loads [ 12.5 -3.25\n 1e+03 .75] exceed 7")
+    assert describe_error(error) == "ValueError: float32 loads [ # -# #e+# .#] exceed #"
