@@ -27,9 +27,11 @@ def test_batches_keep_the_mesh_and_each_cluster_majority(tmp_path, devices_per_n
         is_restarted = np.isin(graph.device_nodes, batch.nodes)
         components = graph.label_components(is_restarted)
         is_connected = components == np.bincount(components).argmax()
-        assert (~is_connected & ~is_restarted).sum() == batch.separated_device_count <= 3
-        assert (2 * np.bincount(clusters[is_connected]) > np.bincount(clusters)).all()
-        assert batch.keeps_quorums
+        assert (~is_connected & ~is_restarted).sum() == batch.separated_device_count
+        has_majorities = (2 * np.bincount(clusters[is_connected]) > np.bincount(clusters)).all()
+        assert batch.keeps_quorums == has_majorities
+        # The exception is a node that holds all bridges of a district.
+        assert (has_majorities and batch.separated_device_count <= 3) or len(batch.nodes) == 1
 
 
 def test_ring_restarts_one_node_at_a_time():

@@ -82,10 +82,9 @@ class BatchPlanner:
             is_restarted = np.isin(graph.device_nodes, nodes) & ~is_down
             after = graph.label_components(is_restarted | is_down)
             is_separated = find_separated_devices(before, after, is_restarted | is_down)
-            links = graph.links[is_separated[graph.links].any(axis=1)]
-            inner, outer = np.concatenate([links, links[:, ::-1]]).T
-            components = after[inner[is_restarted[outer]]]
-            border_nodes = graph.device_nodes[outer[is_restarted[outer]]]
+            running, restarted = _find_connecting_links(graph, is_restarted, is_down, after)
+            components = after[running[is_separated[running]]]
+            border_nodes = graph.device_nodes[restarted[is_separated[running]]]
             first_ranks = np.full(len(after), len(ranks))
             np.minimum.at(first_ranks, components, ranks[border_nodes])
             dropped_nodes = border_nodes[ranks[border_nodes] > first_ranks[components]]
@@ -96,9 +95,23 @@ class BatchPlanner:
             nodes = nodes[~np.isin(nodes, dropped_nodes)]
 
 
+def _find_connecting_links(
+    graph: MeshGraph, is_restarted: Mask, is_down: Mask, components: Integers
+) -> tuple[Integers, Integers]:
+    """Return the running and the restarted ends of the links that lead to another component."""
+    links = graph.links[is_restarted[graph.links[:, 0]] != is_restarted[graph.links[:, 1]]]
+    links = links[~is_down[links].any(axis=1)]
+    running, restarted = np.where(is_restarted[links[:, :1]], links[:, ::-1], links).T
+    groups = graph.label_components(~is_restarted)[restarted]
+    any_components = np.zeros_like(components)
+    any_components[groups] = components[running]
+    is_connecting = np.isin(groups, groups[any_components[groups] != components[running]])
+    return running[is_connecting], restarted[is_connecting]
+
+
 def _apply_limits(nodes: Integers, counts: Integers, limits: Integers) -> Integers:
-    """Keep the leading nodes of each quorum, or else the first node alone."""
+    """Keep the leading nodes of each quorum, or else the lowest-numbered node alone."""
     candidates = nodes[(counts[nodes] <= limits).all(axis=1)]
     costs = counts[candidates]
     fitting: Integers = candidates[((costs.cumsum(axis=0) <= limits) | (costs == 0)).all(axis=1)]
-    return fitting if len(fitting) else nodes[:1]
+    return fitting if len(fitting) else np.sort(nodes)[:1]
