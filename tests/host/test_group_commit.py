@@ -1,3 +1,5 @@
+import pytest
+
 from meshfl.host import archive
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
 from meshfl.protocol.answers import SavedHeads
@@ -35,6 +37,26 @@ def test_snapshots_bound_the_log_and_keep_every_version_and_state():
     assert models == [b"model %d" % number for number in range(1, count + 1)]
     reopened = GroupCommit(store)
     assert [reopened.get_durable_state(i).head.number for i in range(4)] == [count, 0, 0, -1]
+
+
+@pytest.mark.parametrize("device_count", [1, 2])
+def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witness(device_count):
+    store, count = MemoryStore(), 2 * SNAPSHOT_INTERVAL
+    archive.format_store(store, range(device_count), build_epoch(0, range(3)))
+    storage = GroupCommit(store)
+    for number in range(1, count + 1):
+        state = build_state(number)
+        state = state._replace(
+            models=state.models | {open_model(b"rejected %d" % number)},
+            witnessed_hashes=frozenset(model.hash for model in state.models if number == 7),
+        )
+        storage.queue_state(0, state)
+        write_queued_states(store, storage)
+    expected = [7] if device_count == 1 else list(range(1, count + 1))
+    assert [stored.version.version for stored in archive.list_versions(store)] == expected
+    models = {value for key, value in store.scan_prefix(b"host/") if b"/model/" in key}
+    assert models == {b"rejected %d" % count, *(b"model %d" % n for n in [*expected, count])}
+    assert GroupCommit(store).get_durable_state(0).models == state.models
 
 
 def test_a_replaced_state_still_archives_its_saved_version():

@@ -66,7 +66,7 @@ class Device:
         self.membership = membership = Membership(state.cluster_id)
         self._edges = edges = SimilarityEdges(port, waves, membership)
         self._surveyor = Surveyor(membership, edges)
-        self.models = models = ModelCache(port, waves, state.models)
+        self.models = models = ModelCache(port, waves, state.models, state.witnessed_hashes)
         self.replica = Replica(port, state, membership, models, self.receipts)
         self.trainer = Trainer(port, waves, models, platform, edges.list_peers, self._resume_task)
         self.proposer: EpochDriver | None = None

@@ -173,6 +173,7 @@ class Replica:
             membership.cluster_id if self.is_confirmed else None,
             models.pinned if head_model is None else models.pinned | {head_model},
             self._saved,
+            models.witnessed_hashes,
         )
         self.is_durable = False
         self._port.persist(self._submitted)

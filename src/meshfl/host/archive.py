@@ -4,8 +4,9 @@ host/format                 DISK_FORMAT_VERSION
 host/state/<sequence>       one group commit: distinct states, each with a bitmap of devices
 host/seal                   the seal of the last clean stop
 host/part/<hash>            an epoch record, roster or partition; deleted once unreferenced
-host/model/<hash>           a model; never deleted
-host/version/<number><id>   a committed version whose model is here; never deleted
+host/part/model/<hash>      a candidate, or a model that is only served; deleted once unreferenced
+host/model/<hash>           an archived model; never deleted
+host/version/<number><id>   a committed version whose model is archived; never deleted
 host/loss/<number><id>      that version's validation loss, if it has one
 host/saved/<number><id>     that version's witnesses, once it is known to be saved
 """
@@ -40,6 +41,7 @@ _FORMAT_KEY = b"host/format"
 _FORMAT_VALUE = str(DISK_FORMAT_VERSION).encode()
 _SEAL_KEY = b"host/seal"
 _MODEL_PREFIX = b"host/model/"
+_DISPOSABLE_MODEL_PREFIX = PART_PREFIX + b"model/"
 _VERSION_PREFIX = b"host/version/"
 _SAVED_PREFIX = b"host/saved/"
 _LOSS_PREFIX = b"host/loss/"
@@ -94,7 +96,8 @@ def list_versions(store: Store) -> list[StoredVersion]:
 
 
 def read_model(store: Store, model_hash: bytes) -> bytes | None:
-    return store.read_value(_MODEL_PREFIX + model_hash)
+    archived = store.read_value(_MODEL_PREFIX + model_hash)
+    return archived or store.read_value(_DISPOSABLE_MODEL_PREFIX + model_hash)
 
 
 def read_newest_epoch(store: Store) -> Epoch:
@@ -135,9 +138,18 @@ def encode_states(sequence: int, groups: Mapping[DurableState, list[int]]) -> di
     return {_FORMAT_KEY: _FORMAT_VALUE, build_state_key(sequence): msgpack.encode(rows)}
 
 
-def list_blobs(state: DurableState) -> dict[bytes, bytes]:
-    """Return the immutable values, by key, that must be durable together with `state`."""
-    blobs = {_MODEL_PREFIX + model.hash: model.data for model in state.models}
+def list_blobs(state: DurableState, *, archives_all_heads: bool = True) -> dict[bytes, bytes]:
+    """Return the immutable values, by key, that must be durable together with `state`.
+
+    Witnessed models are archived. With `archives_all_heads`, so is every committed one.
+    """
+    blobs, witnessed = {}, state.witnessed_hashes
+    heads = state.head.model_masks if archives_all_heads else ()
+    for model in state.models:
+        is_archived = witnessed is None or model.hash in witnessed or model.hash in heads
+        blobs[(_MODEL_PREFIX if is_archived else _DISPOSABLE_MODEL_PREFIX) + model.hash] = (
+            model.data
+        )
     for epoch in (state.head, state.accepted):
         if epoch is not None:
             blobs[PART_PREFIX + epoch.hash] = epoch.encoded_record
@@ -183,8 +195,13 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
         return epoch
 
     @cache
+    def is_archived(model_hash: bytes) -> bool:
+        return store.read_value(_MODEL_PREFIX + model_hash) is not None
+
+    @cache
     def load_model(model_hash: bytes) -> Model:
-        return open_model(read_blob(_MODEL_PREFIX + model_hash))
+        prefix = _MODEL_PREFIX if is_archived(model_hash) else _DISPOSABLE_MODEL_PREFIX
+        return open_model(read_blob(prefix + model_hash))
 
     states: dict[int, DurableState] = {}
     sequences = []
@@ -200,6 +217,7 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
                     None if row.accepted_hash is None else load_epoch(row.accepted_hash),
                     row.cluster_id,
                     frozenset(map(load_model, row.model_hashes)),
+                    witnessed_hashes=frozenset(filter(is_archived, row.model_hashes)),
                 )
                 states.update(dict.fromkeys(BitMap.deserialize(row.devices), state))
     except (msgspec.DecodeError, ValueError) as error:

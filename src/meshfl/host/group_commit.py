@@ -70,8 +70,10 @@ class GroupCommit:
         is_snapshot = len(self._sequences) >= SNAPSHOT_INTERVAL
         rows = group_devices(self._durable | states) if is_snapshot else groups
         blobs: dict[bytes, bytes] = {}
+        # Several devices share the cost of a complete chain. A field device cannot afford it.
+        has_several_devices = max(len(self._durable), len(states)) > 1
         for state in self._superseded | rows:
-            blobs |= archive.list_blobs(state)
+            blobs |= archive.list_blobs(state, archives_all_heads=has_several_devices)
         self._superseded = {}
         batch: dict[bytes, bytes | None] = {
             key: blobs[key] for key in sorted(blobs.keys() - self._blob_keys)

@@ -23,6 +23,9 @@ class DurableState(NamedTuple):
     cluster_id: str | None = None
     models: frozenset[Model] = frozenset()
     saved: SavedHeads | None = None
+    # Those of `models` for which the device may be named a witness; None stands for all. They stay
+    # on disk for good. The others may be deleted once no device's state holds them.
+    witnessed_hashes: frozenset[bytes] | None = None
 
 
 class SignatureJob(Struct, frozen=True):

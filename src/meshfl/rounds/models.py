@@ -10,17 +10,36 @@ from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 
 # Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
 MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
+_NO_HASHES: frozenset[bytes] = frozenset()
 
 
 class ModelCache:
-    __slots__ = ("_port", "_recipients", "_tree", "models", "pinned", "pushed_mask", "requests")
+    __slots__ = (
+        "_port",
+        "_recipients",
+        "_tree",
+        "models",
+        "pinned",
+        "pushed_mask",
+        "requests",
+        "witnessed_hashes",
+    )
 
-    def __init__(self, port: Port, tree: TreeView, models: frozenset[Model]) -> None:
+    def __init__(
+        self,
+        port: Port,
+        tree: TreeView,
+        models: frozenset[Model],
+        witnessed_hashes: frozenset[bytes] | None = None,
+    ) -> None:
         self._port = port
         self._tree = tree
         self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
-        # The models that this device witnesses. Others that it only relays stay in memory.
+        # The models that this device stores. Others that it only relays stay in memory.
         self.pinned = models
+        # Those that it pinned as committed heads, and so must keep for good.
+        hashes = frozenset(self.models) if witnessed_hashes is None else witnessed_hashes
+        self.witnessed_hashes = hashes or _NO_HASHES
         # For each hash requested from the parent, the neighbors that wait for it.
         self.requests: dict[bytes, set[int]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
@@ -47,6 +66,7 @@ class ModelCache:
         self.models = {key: model for key, model in self.models.items() if key in heads}
         if self.pinned:
             self.pinned = self.pinned.intersection(self.models.values())
+            self.witnessed_hashes = self.witnessed_hashes.intersection(heads)
         self._recipients.clear()
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
@@ -56,9 +76,11 @@ class ModelCache:
                 if model_hash in self.models and model_hash not in head.model_masks:
                     self.handle_transfer(ModelTransfer(self.models[model_hash].data, cluster_mask))
 
-    def pin_models(self, model_hashes: Iterable[bytes]) -> None:
-        keys = {*model_hashes, *(model.hash for model in self.pinned)}
+    def pin_models(self, model_hashes: Iterable[bytes], head: Epoch) -> None:
+        new_keys = self.models.keys() & model_hashes
+        keys = {*new_keys, *(model.hash for model in self.pinned)}
         self.pinned = frozenset(self.models[key] for key in keys & self.models.keys())
+        self.witnessed_hashes |= new_keys & head.model_masks.keys()
 
     def handle_transfer(self, transfer: ModelTransfer) -> None:
         self.add_model(transfer.model)

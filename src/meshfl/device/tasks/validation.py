@@ -63,7 +63,7 @@ class ValidationTask(WaveTask[Validation]):
         if any(key in models.requests for group in groups for key in group.model_hashes):
             return False
         for group in groups:
-            models.pin_models(group.model_hashes)
+            models.pin_models(group.model_hashes, replica.head)
             stride = group.score_stride
             is_drawn = stride and not hash((self._port.index, replica.head.number)) % stride
             is_member = group.cluster_index == self._membership.cluster_index
@@ -88,6 +88,9 @@ class ValidationTask(WaveTask[Validation]):
     def _add_own_results(self) -> None:
         durable = self._replica.durable
         stored = {model.hash for model in durable.models}
+        if durable.witnessed_hashes is not None:
+            # After a failed write, a head's model can be on the disk without being archived.
+            stored -= self._replica.head.model_masks.keys() - durable.witnessed_hashes
         own_index = durable.head.cluster_indexes.get(durable.cluster_id or "")
         for group in self.request.groups:
             if stored.issuperset(group.model_hashes):
