@@ -1,7 +1,11 @@
 PYTHON ?= python3
 BIN := .venv/bin
+# Together these use every dependency. The protocol's own tests would only double the time.
+LOWEST_TESTS ?= tests/readings tests/report tests/compatibility tests/end_to_end/test_demo.py \
+	tests/admin/test_placement.py tests/node/test_api.py tests/node/test_field_transport.py \
+	tests/operations/test_clients.py tests/operations/test_help.py
 
-.PHONY: install demo lint test
+.PHONY: install demo lint test test-lowest
 
 install: .venv/.installed
 
@@ -21,3 +25,13 @@ lint: install
 
 test: lint
 	$(BIN)/pytest --numprocesses auto --maxprocesses 12
+
+# Pins each dependency to its lower bound.
+.venv-lowest/.installed: pyproject.toml
+	$(PYTHON) -m venv .venv-lowest
+	sed -n 's/^ *"\(.*\)>=\(.*\)",$$/\1==\2/p' pyproject.toml > .venv-lowest/pins.txt
+	.venv-lowest/bin/pip install --quiet --requirement .venv-lowest/pins.txt --editable ".[dev]"
+	touch $@
+
+test-lowest: .venv-lowest/.installed
+	.venv-lowest/bin/pytest --numprocesses auto --maxprocesses 12 $(LOWEST_TESTS)
