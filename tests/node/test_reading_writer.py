@@ -87,7 +87,7 @@ def run_async(test):
     return wraps(test)(lambda **arguments: asyncio.run(test(**arguments)))
 
 
-def draw_request(random, known_timestamps, null_fraction):
+def draw_request(random, known_timestamps):
     """Return timestamps and loads: new, fine, late, repeated, withdrawn, or after an outage."""
     newest = max(known_timestamps, default=FIRST_TIMESTAMP)
     count = random.choice([1, 1, 3, 100, 1500])
@@ -99,7 +99,7 @@ def draw_request(random, known_timestamps, null_fraction):
     if random.random() < 0.2:
         random.shuffle(timestamps)
     loads = random.normal(10, 5, len(timestamps)).astype(np.float32)
-    loads[random.random(len(loads)) < null_fraction] = np.nan
+    loads[random.random(len(loads)) < random.choice([0, 0, 0, 0.5, 1])] = np.nan
     return timestamps.tolist(), loads.tolist()
 
 
@@ -108,8 +108,8 @@ def compute_expected_window(history, loads_by_timestamp):
         return history if len(history.values) else EMPTY_SERIES.copy_range(0, 1)
     sums, counts = defaultdict(float), defaultdict(int)
     for timestamp, load in sorted(loads_by_timestamp.items()):
-        sums[int(timestamp // 900)] += 0 if math.isnan(load) else load
-        counts[int(timestamp // 900)] += not math.isnan(load)
+        sums[int(timestamp // 900)] += load
+        counts[int(timestamp // 900)] += 1
     totals = StepTotals(*(np.array(list(c)) for c in (sums, sums.values(), counts.values())), 0)
     return build_window(history, totals, 900, ZoneInfo(ZONE)).get_series()
 
@@ -120,21 +120,20 @@ def check_window(node, device, loads_by_timestamp):
     assert_array_equal(node.buffer.get_window(device).values, expected.values)
 
 
-async def post_random_request(node, random, device, loads_by_timestamp, null_fraction):
-    timestamps, loads = draw_request(random, loads_by_timestamp, null_fraction)
+async def post_random_request(node, random, device, loads_by_timestamp):
+    timestamps, loads = draw_request(random, loads_by_timestamp)
     with suppress(StorageError):
         await node.post_readings(device, timestamps, loads)
         for timestamp, load in zip(timestamps, loads, strict=True):
-            if timestamp in loads_by_timestamp or not math.isnan(load):
+            loads_by_timestamp.pop(timestamp, None)
+            if not math.isnan(load):
                 loads_by_timestamp[timestamp] = load
 
 
 async def check_random_requests(node, random, device, loads_by_timestamp):
     before, revision = node.buffer.get_window(device), node.buffer.get_revision(device)
     past = before.copy_range(before.first_step, before.end_step - 1)
-    # A null need not withdraw the load of a concurrent request, so the two are not combined.
-    request_count, null_fraction = [(1, 0), (1, 0.5), (3, 0)][random.integers(3)]
-    arguments = node, random, device, loads_by_timestamp, null_fraction
+    request_count, arguments = random.choice([1, 3]), (node, random, device, loads_by_timestamp)
     await asyncio.gather(*(post_random_request(*arguments) for _ in range(request_count)))
     check_window(node, device, loads_by_timestamp)
     if node.buffer.get_revision(device) == revision:

@@ -73,6 +73,15 @@ def test_reading_years_later_keeps_history_in_local_time_and_other_windows(fleet
     assert_array_equal(get_window(buffer, 1)[1], range(384))
 
 
+@pytest.mark.parametrize("offsets", [[400 * DAY], 900 * np.arange(6000)])
+def test_withdrawing_all_posted_readings_restores_the_history(fleet_path, offsets):
+    buffer = open_buffer(fleet_path, "a")
+    for load in (5, np.nan):
+        buffer.add_readings(0, np.add(END, offsets), np.full(len(offsets), load))
+    assert get_window(buffer)[0] == START
+    assert_array_equal(get_window(buffer)[1], range(384))
+
+
 def test_window_is_bounded_and_ends_at_the_newest_reading(tmp_path):
     write_fleet(tmp_path, {"long": format_series(range(10_000)), "ended": format_series([1, 2])})
     buffer = open_buffer(tmp_path, ["long", "ended"])

@@ -22,7 +22,6 @@ from meshfl.readings.posted import (
     MICROSECONDS_PER_SECOND,
     StepTotals,
     build_entries,
-    remove_gaps,
     sum_steps,
 )
 from meshfl.readings.series import DAY_SECONDS, EMPTY_SERIES, MAX_TIMESTAMP, Series, SeriesBatch
@@ -74,6 +73,8 @@ class ReadingBuffer:
             steps = find_step_range(source, step_seconds)
             self._visible_end = steps.start + count_train_steps(len(steps), train_fraction)
         self._histories: dict[int, Series] = {}
+        # Devices whose history has left the window. Only its `end_step` is still in memory.
+        self._released_histories: set[int] = set()
         self._file_versions: dict[str, FileVersion] = {}
         self._log = log or ReadingLog()
         # Only devices with posted readings have one. The others' window is a view of the history.
@@ -137,6 +138,7 @@ class ReadingBuffer:
         for device, old in self._histories.items() if histories else ():
             if (new := histories.get(self._device_ids[device])) is not None:
                 self._histories[device] = self._trim_history(new)
+                self._released_histories.discard(device)
                 self._rebuild_window(device)
                 gain = new.clip_range(old.end_step, self._visible_end).count_readings()
                 self._record_gain(device, old.count_readings(), gain)
@@ -168,7 +170,7 @@ class ReadingBuffer:
         return indexes
 
     def apply_entries(self, entries: Entries) -> None:
-        """Update the windows for entries that the log already has. Calls may come in any order."""
+        """Update the windows for entries that the log already has, in the order of the log."""
         self.load_histories(set(entries["device"].tolist()))
         for device, records in split_entries(entries):
             window = self._windows.get(device)
@@ -184,7 +186,7 @@ class ReadingBuffer:
 
     def add_readings(self, device: int, timestamps: ArrayLike, loads: ArrayLike) -> None:
         """Add readings at Unix seconds without storing them durably."""
-        entries = remove_gaps(build_entries(device, timestamps, loads), self._log)
+        entries = build_entries(device, timestamps, loads)
         self._log.add_entries(entries)
         self.apply_entries(entries)
 
@@ -236,12 +238,15 @@ class ReadingBuffer:
             window.append_reading(*reading) for reading in READING_FORMAT.iter_unpack(records)
         ):
             return True
-        timestamps = np.frombuffer(records, READING_TYPE)["timestamp_us"]
+        readings = np.frombuffer(records, READING_TYPE)
+        timestamps, is_gap = readings["timestamp_us"], np.isnan(readings["load_kw"])
+        if (timestamps[is_gap] <= window.newest_us).any():
+            return False
         is_usable = timestamps >= self._get_logged_range(device).start
         if not is_usable.all():
             self._find_outlying_post(device)
         step_us = self.step_seconds * MICROSECONDS_PER_SECOND
-        if not len(posted_steps := timestamps[is_usable] // step_us):
+        if not len(posted_steps := timestamps[is_usable & ~is_gap] // step_us):
             return True
         steps = window.find_affected_steps(range(posted_steps.min(), posted_steps.max() + 1))
         if steps is None or len(steps) > MAX_WINDOW_STEPS:
@@ -257,10 +262,20 @@ class ReadingBuffer:
         if not self._log.has_readings(device):
             return
         self._find_outlying_post(device)
-        if totals := self._sum_steps(device, 0, MAX_TIMESTAMP_US):
-            history = self._get_visible_history(device)
-            self._windows[device] = build_window(history, totals, self.step_seconds, self._zone)
-            self._release_history(device, self._windows[device])
+        totals = self._sum_steps(device, 0, MAX_TIMESTAMP_US)
+        window = self._build_window(device, totals)
+        if device in self._released_histories and (window is None or window.needs_history()):
+            # Withdrawn readings have moved the window back.
+            self._released_histories.remove(device)
+            del self._histories[device]
+            window = self._build_window(device, totals)
+        if window:
+            self._windows[device] = window
+            self._release_history(device, window)
+
+    def _build_window(self, device: int, totals: StepTotals | None) -> Window | None:
+        history = self._get_visible_history(device)
+        return build_window(history, totals, self.step_seconds, self._zone) if totals else None
 
     def _sum_steps(self, device: int, start_us: int, stop_us: int) -> StepTotals | None:
         usable = self._get_logged_range(device)
@@ -280,10 +295,11 @@ class ReadingBuffer:
             return
 
     def _release_history(self, device: int, window: Window) -> None:
-        if not window.needs_history():
+        if not window.needs_history() and device not in self._released_histories:
             end_step = self._histories[device].end_step
             if end_step <= self._visible_end:
                 self._histories[device] = Series(end_step, EMPTY_SERIES.values)
+                self._released_histories.add(device)
 
     def _get_history(self, device: int) -> Series:
         if device not in self._histories:

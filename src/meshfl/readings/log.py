@@ -7,7 +7,8 @@ readings/clock       a Unix time that the node's clock had not passed at any jou
 A request costs one journal row, however many devices it names. The journal's content is also in
 memory, as each device's *pending* readings. Compaction merges them into chunks, and then deletes
 the journal rows. A timestamp keeps its last load, so after a crash between those two steps,
-replaying the journal over the chunks changes nothing. A NaN load withdraws the earlier one.
+replaying the journal over the chunks changes nothing. A pending NaN load withdraws the earlier
+one, and is not copied to a chunk.
 """
 
 import math
@@ -15,7 +16,7 @@ import struct
 import sys
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Protocol
 
 import numpy as np
@@ -37,6 +38,7 @@ _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
 _CLOCK_KEY = b"readings/clock"
 _COUNT_BYTES = 2
+_TIMESTAMP_BYTES = READING_TYPE["timestamp_us"].itemsize
 _OPAQUE_ENTRY_TYPE = np.dtype([("device", "<u4"), ("reading", f"V{READING_TYPE.itemsize}")])
 
 
@@ -103,35 +105,39 @@ class ReadingLog:
         pending = self.get_pending_readings(device)
         if len(pending):
             timestamps = pending["timestamp_us"]
-            pending = sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
+            pending = _sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
         for chunk_start_us, chunk in self._iterate_chunks(device, stop_us):
             readings = _clip_readings(chunk, start_us, stop_us)
             if len(pending) and pending["timestamp_us"][-1] >= chunk_start_us:
                 index = pending["timestamp_us"].searchsorted(chunk_start_us)
-                readings = sort_readings(join_readings([readings, pending[index:]]))
+                readings = _merge_readings(readings, pending[index:])
                 pending = pending[:index]
             if len(readings):
                 yield readings
             if chunk_start_us <= start_us:
                 break
-        if len(pending):
-            yield pending
+        if len(pending) and len(readings := _merge_readings(pending)):
+            yield readings
 
     def build_chunk_rows(self, device: int, readings: Readings) -> dict[bytes, bytes]:
         """Return the rows that merge `readings`, in order of arrival, into the device's chunks."""
         rows: dict[bytes, bytes] = {}
-        readings = sort_readings(readings)
+        readings = _sort_readings(readings)
         while len(readings):
             chunks = self._iterate_chunks(device, int(readings["timestamp_us"][-1]) + 1)
             start_us, chunk = next(chunks, (0, readings[:0]))
             index = readings["timestamp_us"].searchsorted(start_us)
             readings, added = readings[:index], readings[index:]
-            merged = sort_readings(join_readings([chunk, added]))
+            merged = _merge_readings(chunk, added)
             size = MAX_CHUNK_READINGS
-            if len(chunk) and added["timestamp_us"][0] < chunk["timestamp_us"][-1]:
+            if (
+                len(merged) > size
+                and len(chunk)
+                and added["timestamp_us"][0] < chunk["timestamp_us"][-1]
+            ):
                 # Equal parts, or each late reading for a full chunk would split off a tiny one.
                 size = math.ceil(len(merged) / math.ceil(len(merged) / size))
-            for offset in range(0, len(merged), size):
+            for offset in range(0, max(len(merged), 1), size):
                 key_us = int(merged["timestamp_us"][offset]) if offset else start_us
                 rows[_CHUNK_KEY.pack(b"c", device, key_us)] = _encode_chunk(merged[offset:][:size])
         return rows
@@ -172,12 +178,19 @@ def split_entries(entries: Entries) -> Iterator[tuple[int, bytes]]:
         yield device, records[offsets[index] : offsets[index + 1]]
 
 
-def join_readings(parts: list[Readings]) -> Readings:
+def join_readings(parts: Iterable[Readings]) -> Readings:
     # np.concatenate spends 10 microseconds on promoting the structured type.
     return np.frombuffer(b"".join([part.tobytes() for part in parts]), READING_TYPE)
 
 
-def sort_readings(readings: Readings) -> Readings:
+def _merge_readings(*parts: Readings) -> Readings:
+    """Return the readings that remain if each part corrects or withdraws those of earlier ones."""
+    readings = _sort_readings(join_readings(parts))
+    is_withdrawn = np.isnan(readings["load_kw"])
+    return readings.compress(~is_withdrawn) if is_withdrawn.any() else readings
+
+
+def _sort_readings(readings: Readings) -> Readings:
     """Return `readings` in time order. Of equal timestamps, only the last remains."""
     timestamps = readings["timestamp_us"]
     if (timestamps[1:] > timestamps[:-1]).all():
@@ -198,7 +211,7 @@ def _encode_chunk(readings: Readings) -> bytes:
     """
     differences = readings["timestamp_us"].copy()
     differences[1:] -= readings["timestamp_us"][:-1]
-    planes = differences.view(np.uint8).reshape(len(readings), -1).T.tobytes()
+    planes = differences.view(np.uint8).reshape(-1, _TIMESTAMP_BYTES).T.tobytes()
     header = len(readings).to_bytes(_COUNT_BYTES)
     return header + readings["load_kw"].tobytes() + zlib.compress(planes, zlib.Z_BEST_SPEED)
 
@@ -207,5 +220,5 @@ def _decode_chunk(value: bytes) -> Readings:
     readings = np.empty(int.from_bytes(value[:_COUNT_BYTES]), READING_TYPE)
     readings["load_kw"] = loads = np.frombuffer(value, "<f4", len(readings), _COUNT_BYTES)
     planes = np.frombuffer(zlib.decompress(value[_COUNT_BYTES + loads.nbytes :]), np.uint8)
-    readings["timestamp_us"] = planes.reshape(-1, len(readings)).T.copy().view("<i8").cumsum()
+    readings["timestamp_us"] = planes.reshape(_TIMESTAMP_BYTES, -1).T.copy().view("<i8").cumsum()
     return readings

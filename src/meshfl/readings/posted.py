@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.log import ENTRY_TYPE, Entries, ReadingLog, Readings, join_readings
+from meshfl.readings.log import ENTRY_TYPE, Entries, Readings, join_readings
 from meshfl.readings.series import MAX_LOAD_KW, MAX_TIMESTAMP
 
 MICROSECONDS_PER_SECOND = 1_000_000
@@ -15,7 +15,7 @@ MAX_TIMESTAMP_US = MAX_TIMESTAMP * MICROSECONDS_PER_SECOND
 
 
 class StepTotals(NamedTuple):
-    """The ascending steps that have posted readings. A withdrawn load is not counted."""
+    """The ascending steps that have posted readings."""
 
     steps: NDArray[np.int64]
     sums: NDArray[np.float64]
@@ -23,7 +23,7 @@ class StepTotals(NamedTuple):
     newest_us: int
 
     def compute_means(self) -> NDArray[np.float32]:
-        return (self.sums / np.where(self.counts, self.counts, np.nan)).astype(np.float32)
+        return (self.sums / self.counts).astype(np.float32)
 
 
 def build_entries(devices: ArrayLike, timestamps: ArrayLike, loads: ArrayLike) -> Entries:
@@ -42,26 +42,6 @@ def build_entries(devices: ArrayLike, timestamps: ArrayLike, loads: ArrayLike) -
     entries["device"], entries["load_kw"] = devices, values
     entries["timestamp_us"] = np.rint(seconds * MICROSECONDS_PER_SECOND)
     return entries
-
-
-def remove_gaps(entries: Entries, log: ReadingLog) -> Entries:
-    """Drop the NaN loads that withdraw nothing, so that they do not move a window."""
-    is_kept = ~np.isnan(entries["load_kw"])
-    if is_kept.all():
-        return entries
-    gap_indexes: dict[int, list[int]] = {}
-    loaded_keys = set()
-    for index, key in enumerate(entries[["device", "timestamp_us"]].tolist()):
-        if is_kept[index] or key in loaded_keys:
-            loaded_keys.add(key)
-            is_kept[index] = True
-        else:
-            gap_indexes.setdefault(key[0], []).append(index)
-    for device, indexes in gap_indexes.items():
-        timestamps = entries["timestamp_us"][indexes]
-        for readings in log.read_backward(device, int(timestamps.min()), int(timestamps.max()) + 1):
-            is_kept[indexes] |= np.isin(timestamps, readings["timestamp_us"])
-    return entries.compress(is_kept)
 
 
 def sum_steps(runs: Iterable[Readings], step_seconds: int, step_limit: int) -> StepTotals | None:
@@ -101,10 +81,8 @@ def _sum_readings(readings: Readings, step_us: int) -> StepTotals:
     steps, loads = readings["timestamp_us"] // step_us, readings["load_kw"]
     is_first = np.ones(len(steps), np.bool_)
     np.not_equal(steps[1:], steps[:-1], out=is_first[1:])
-    groups, steps, has_load = is_first.cumsum() - 1, steps[is_first], ~np.isnan(loads)
-    if not has_load.all():
-        groups, loads = groups[has_load], loads[has_load]
+    groups, steps = is_first.cumsum() - 1, steps[is_first]
     # Unlike np.add.reduceat, np.bincount adds strictly in order, as Window.append_reading does.
-    sums = np.asarray(np.bincount(groups, loads, len(steps)), np.float64)
-    counts = np.bincount(groups, minlength=len(steps))
+    sums = np.asarray(np.bincount(groups, loads), np.float64)
+    counts = np.bincount(groups)
     return StepTotals(steps, sums, counts, int(readings["timestamp_us"][-1]))

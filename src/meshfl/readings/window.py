@@ -28,8 +28,8 @@ _WEEK_SECONDS = 7 * DAY_SECONDS
 
 class Window:
     __slots__ = (
-        *("end_step", "history_end_step", "reading_count"),
-        *("_load_count", "_load_sum", "_newest_us", "_run_first_step", "_step_seconds", "_storage"),
+        *("end_step", "history_end_step", "newest_us", "reading_count"),
+        *("_load_count", "_load_sum", "_run_first_step", "_step_seconds", "_storage"),
     )
 
     def __init__(self, series: Series, step_seconds: int, run_first_step: int) -> None:
@@ -42,7 +42,7 @@ class Window:
         # Once the window starts after this step, it no longer depends on the history.
         self.history_end_step = self.end_step + _count_max_gap_steps(step_seconds)
         # The newest posted timestamp, and the sum and count of the loads posted in its step.
-        self._newest_us, self._load_sum, self._load_count = -1, 0.0, 0
+        self.newest_us, self._load_sum, self._load_count = -1, 0.0, 0
 
     def get_series(self) -> Series:
         return self._storage.clip_range(self.end_step - MAX_WINDOW_STEPS, self.end_step)
@@ -54,17 +54,17 @@ class Window:
         """Add a load that follows all others. Return False, and change nothing, for any other."""
         step_us = self._step_seconds * MICROSECONDS_PER_SECOND
         step = timestamp_us // step_us
-        if (
-            timestamp_us <= self._newest_us
-            or not 0 <= step - self.end_step + 1 <= _count_max_gap_steps(self._step_seconds)
-            or math.isnan(load_kw)
-        ):
+        if timestamp_us <= self.newest_us or step < self.end_step - 1:
             return False
-        if step != self._newest_us // step_us:
+        if math.isnan(load_kw):
+            return True
+        if step - self.end_step >= _count_max_gap_steps(self._step_seconds):
+            return False
+        if step != self.newest_us // step_us:
             self._load_sum, self._load_count = 0.0, 0
             self.reading_count += step >= self.end_step
             self._extend_range(step + 1)
-        self._newest_us = timestamp_us
+        self.newest_us = timestamp_us
         self._load_sum += load_kw
         self._load_count += 1
         self._storage.values[step - self._storage.first_step] = self._load_sum / self._load_count
@@ -80,7 +80,7 @@ class Window:
     def set_totals(self, totals: StepTotals) -> bool:
         """Replace the means of some steps. Return False if they need a new window."""
         gaps = np.diff(np.maximum(totals.steps, self.end_step - 1), prepend=self.end_step - 1)
-        if not totals.counts.all() or gaps.max() > _count_max_gap_steps(self._step_seconds):
+        if gaps.max() > _count_max_gap_steps(self._step_seconds):
             return False
         self._extend_range(int(totals.steps[-1]) + 1)
         start = totals.steps.searchsorted(self._storage.first_step)
@@ -91,8 +91,8 @@ class Window:
         return True
 
     def track_newest_step(self, totals: StepTotals) -> None:
-        if totals.newest_us >= self._newest_us:
-            self._newest_us = totals.newest_us
+        if totals.newest_us >= self.newest_us:
+            self.newest_us = totals.newest_us
             self._load_sum, self._load_count = float(totals.sums[-1]), int(totals.counts[-1])
 
     def _extend_range(self, end_step: int) -> None:
@@ -112,8 +112,7 @@ def build_window(history: Series, totals: StepTotals, step_seconds: int, zone: Z
     history_steps = np.arange(history.first_step, history.end_step)
     steps = np.concatenate([totals.steps[:start], history_steps, totals.steps[stop:]])
     loads = np.concatenate([means[:start], history.values, means[stop:]])
-    overlap = start + np.flatnonzero(totals.counts[start:stop])
-    loads[start + totals.steps[overlap] - history.first_step] = means[overlap]
+    loads[start + totals.steps[start:stop] - history.first_step] = means[start:stop]
     run_first_step = _shorten_gaps(steps, step_seconds, zone)
     end_step = int(steps[-1]) + 1
     first_step = find_window_start(int(steps[0]), end_step, step_seconds)

@@ -9,7 +9,6 @@ from meshfl.errors import StorageError
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import Entries, ReadingLog, build_clock_row, build_journal_key
-from meshfl.readings.posted import remove_gaps
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
 # when the journal takes at most 2 kB per device, but not below the minimum for the node.
@@ -35,6 +34,8 @@ class ReadingWriter:
         self.accepted_count = 0
         self._writer, self._log, self._buffer, self._fail_node = writer, log, buffer, fail_node
         self._next_sequence = log.journal_sequences.stop
+        # It is fair, so requests reach the windows in the order of their commits.
+        self._window_lock = asyncio.Lock()
         self._compaction: asyncio.Task[None] | None = None
 
     async def append_entries(self, entries: Entries) -> list[int]:
@@ -44,9 +45,9 @@ class ReadingWriter:
         """
         now = time.time()
         outlying_indexes = self._buffer.check_entries(entries, now)
-        if len(stored_entries := remove_gaps(entries, self._log)):
+        if len(entries):
             # Durable entries must reach the windows even if the request is cancelled.
-            await asyncio.shield(self._store_entries(stored_entries, now))
+            await asyncio.shield(self._store_entries(entries, now))
         self.accepted_count += len(entries)
         return outlying_indexes
 
@@ -65,6 +66,10 @@ class ReadingWriter:
         commit.add_done_callback(partial(self._finish_commit, entries, clock_bound))
         if not await commit:
             raise StorageError("the readings were not stored: the disk is full or failing")
+        async with self._window_lock:
+            await self._apply_entries(entries)
+
+    async def _apply_entries(self, entries: Entries) -> None:
         entries = entries.take(entries["device"].argsort(kind="stable"))
         while len(entries):
             # A slice ends with a whole device, so that no window is rebuilt twice.
