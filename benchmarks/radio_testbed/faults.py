@@ -15,7 +15,7 @@ from random import Random
 from benchmarks.promise_check.check import check_record
 from benchmarks.promise_check.fault_log import log_event, prepare_node, read_events
 from benchmarks.promise_check.record import read_record
-from benchmarks.radio_testbed.fleet import add_fleet_options, open_radio_fleet
+from benchmarks.radio_testbed.fleet import add_fleet_options, open_testbed, provision_fleet
 
 KILLED_FRACTION = 0.1
 ONE_WAY_FRACTION = 0.2
@@ -130,9 +130,10 @@ def main():
         default=90,
         help="time to notice a silent failure or its end, and to catch up",
     )
-    options = parser.parse_intermixed_args()
+    options = parser.parse_args()
     options.init_arguments += ["--round-interval", str(options.round_seconds)]
-    with open_radio_fleet(options, time.time() - READINGS_AGE_SECONDS) as fleet:
+    with open_testbed(options.devices, options) as fleet:
+        provision_fleet(fleet, options, time.time() - READINGS_AGE_SECONDS)
         run_faults(fleet, options)
         fleet.kill_nodes(fleet.nodes)
         exchanges = read_record(fleet.directory / "requests.record")

@@ -35,6 +35,10 @@ def add_fleet_options(parser):
     parser.add_argument("init_arguments", nargs="*", help="after --: options of meshfl init")
     parser.add_argument("--devices", type=int, default=40)
     parser.add_argument("--degree", type=int, default=20, help="mean number of neighbors")
+    add_radio_options(parser)
+
+
+def add_radio_options(parser):
     parser.add_argument("--bits-per-second", type=float, default=150_000)
     parser.add_argument("--hop-seconds", type=float, default=0.065)
     parser.add_argument("--loss", type=float, default=0.01)
@@ -44,45 +48,50 @@ def add_fleet_options(parser):
     parser.add_argument("--output", type=Path, help="new directory that keeps the state and logs")
 
 
+def write_table(path, header, rows):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text("\n".join([header, *rows, ""]))
+
+
+def write_readings(fleet_directory, device_id, load_kind, end_time, seed):
+    steps = int(end_time) // STEP_SECONDS + np.arange(-HISTORY_DAYS * STEPS_PER_DAY, 0)
+    timestamps = np.datetime_as_string((steps * STEP_SECONDS).astype("M8[s]"), timezone="UTC")
+    phases = 2 * np.pi * (steps / STEPS_PER_DAY + load_kind / LOAD_KIND_COUNT)
+    loads = np.random.default_rng(seed).normal(20 + 8 * np.sin(phases))
+    rows = map("{},{:.2f}".format, timestamps, loads)
+    write_table(fleet_directory / f"readings/{device_id}.csv", "timestamp,load_kw", rows)
+
+
 def write_fleet(directory, options, end_time):
     """Link the nearest pairs of random poles, and give each a daily cycle. Return the links."""
     generator, device_count = np.random.default_rng(options.seed), options.devices
     positions = generator.uniform((0, 0), AREA_METERS, (device_count, 2))
     pairs = np.column_stack(np.triu_indices(device_count, 1))
     links = pairs[np.argsort(pdist(positions))[: device_count * options.degree // 2]].tolist()
-    (directory / "readings").mkdir(parents=True)
-
-    def write_table(name, header, rows):
-        (directory / name).write_text("\n".join([header, *rows, ""]))
-
+    directory.mkdir()
     metadata = {"format_version": 1, "step_seconds": STEP_SECONDS, "time_zone": "UTC"}
     (directory / "fleet.json").write_text(json.dumps(metadata))
     rows = (f"pole-{node},{x:.0f},{y:.0f}" for node, (x, y) in enumerate(positions))
-    write_table("devices.csv", "device_id,x,y", rows)
-    write_table("links.csv", "source,target", (f"pole-{a},pole-{b}" for a, b in links))
-    steps = int(end_time) // STEP_SECONDS + np.arange(-HISTORY_DAYS * STEPS_PER_DAY, 0)
-    timestamps = np.datetime_as_string((steps * STEP_SECONDS).astype("M8[s]"), timezone="UTC")
+    write_table(directory / "devices.csv", "device_id,x,y", rows)
+    write_table(directory / "links.csv", "source,target", (f"pole-{a},pole-{b}" for a, b in links))
     for node in range(device_count):
-        phases = 2 * np.pi * (steps / STEPS_PER_DAY + node / LOAD_KIND_COUNT)
-        loads = generator.normal(20 + 8 * np.sin(phases))
-        rows = map("{},{:.2f}".format, timestamps, loads)
-        write_table(f"readings/pole-{node}.csv", "timestamp,load_kw", rows)
+        write_readings(directory, f"pole-{node}", node % LOAD_KIND_COUNT, end_time, generator)
     return links
 
 
 class RadioFleet:
-    """Node i hosts the device in row i of `directory`/fleet/devices.csv."""
+    """Node i has the address in line i of `directory`/hosts.txt."""
 
-    def __init__(self, directory, links, options):
-        self.directory, self.links = directory, links
-        self.state_directory = directory / "state"
-        self.nodes = range(options.devices)
-        self.namespaces = create_namespaces(options.devices, options.addresses)
-        hosts_path = directory / "hosts.txt"
-        hosts_path.write_text("\n".join(f"{entry.host}:{MESH_PORT}" for entry in self.namespaces))
-        command = [*MESHFL_COMMAND, "init", directory / "fleet", "--state", self.state_directory]
-        command += ["--hosts", f"@{hosts_path}", "--api-port", str(API_PORT), "--remote-api"]
-        subprocess.run([*command, *options.init_arguments], check=True, stdout=subprocess.DEVNULL)
+    def __init__(self, directory, node_count, options):
+        self.directory, self.state_directory = directory, directory / "state"
+        self.nodes, self.processes, self._options = range(node_count), {}, options
+        self.namespaces = create_namespaces(node_count, options.addresses)
+        addresses = (f"{namespace.host}:{MESH_PORT}\n" for namespace in self.namespaces)
+        (directory / "hosts.txt").write_text("".join(addresses))
+
+    def connect_nodes(self, links):
+        """Start the medium. Call this once `state_directory` is provisioned."""
+        options, self.links = self._options, links
         self.clients = connect_fleet(self.state_directory).nodes
         self.medium = Medium(
             self.namespaces,
@@ -92,7 +101,6 @@ class RadioFleet:
             loss=options.loss,
             seed=options.seed,
         )
-        self.processes = {}
 
     def get_config_path(self, node):
         return self.state_directory / f"node-{node}/node.toml"
@@ -134,13 +142,21 @@ class RadioFleet:
 
 
 @contextmanager
-def open_radio_fleet(options, readings_end_time):
+def open_testbed(node_count, options):
     if reason := find_missing_requirement():
         sys.exit(reason)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     with ExitStack() as cleanup:
         directory = options.output or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
-        links = write_fleet(directory / "fleet", options, readings_end_time)
-        fleet = RadioFleet(directory, links, options)
+        directory.mkdir(parents=True, exist_ok=True)
+        fleet = RadioFleet(directory.absolute(), node_count, options)
         cleanup.callback(lambda: fleet.kill_nodes(list(fleet.processes)))
         yield fleet
+
+
+def provision_fleet(fleet, options, readings_end_time):
+    links = write_fleet(fleet.directory / "fleet", options, readings_end_time)
+    command = [*MESHFL_COMMAND, "init", "fleet", "--state", "state", "--hosts", "@hosts.txt"]
+    command += ["--api-port", str(API_PORT), "--remote-api", *options.init_arguments]
+    subprocess.run(command, cwd=fleet.directory, check=True, stdout=subprocess.DEVNULL)
+    fleet.connect_nodes(links)

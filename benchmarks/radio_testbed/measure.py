@@ -11,60 +11,109 @@ import csv
 import json
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from contextlib import suppress
 
 import psutil
 
-from benchmarks.radio_testbed.fleet import add_fleet_options, open_radio_fleet
+from benchmarks.radio_testbed.fleet import (
+    MESHFL_COMMAND,
+    add_fleet_options,
+    open_testbed,
+    provision_fleet,
+)
 from benchmarks.radio_testbed.medium import Transmission
+from benchmarks.radio_testbed.simulated import SimulatedRun
+from meshfl.checker.capture import read_capture
+from meshfl.errors import ProtocolError
+from meshfl.protocol.frames import decode_message
 
-# A cluster's first rounds run back to back, and belong to no interval.
-INITIAL_ROUND_COUNT = 3
+# A cluster's first three rounds run back to back, and belong to no interval.
+MILESTONE_ROUNDS = {"first_model": 1, "third_round": 3}
 
 
-def summarize_traffic(fleet, start_time, end_time):
-    node_count = len(fleet.nodes)
-    sent = [entry for entry in fleet.medium.transmissions if start_time <= entry.time < end_time]
-    node_bytes, cause_bytes = Counter(), Counter()
-    for entry in sent:
-        node_bytes[entry.source] += entry.frame_bytes
-        cause_bytes[entry.cause] += entry.frame_bytes
-    links = {(entry.source, entry.target) for entry in sent}
-    return {
+class RealRun:
+    def __init__(self, fleet):
+        self._fleet, self._start_time = fleet, time.monotonic()
+        self._capture_directory = fleet.directory / "capture"
+        self.wait_for_round, self.wait_seconds = fleet.wait_for_round, time.sleep
+        for node in fleet.nodes:
+            command = [*MESHFL_COMMAND, "node", fleet.get_config_path(node)]
+            command += ["--history", fleet.directory / f"node-{node}.jsonl"]
+            fleet.start_node(node, [*command, "--capture", self._capture_directory])
+
+    def get_time(self):
+        return time.monotonic() - self._start_time
+
+    def count_traffic(self):
+        """Return the totals since the start."""
+        totals = defaultdict(Counter)
+        for packet in list(self._fleet.medium.transmissions):
+            totals["node"][packet.source] += packet.frame_bytes
+            totals["mean_bytes_by_cause"][packet.cause] += packet.frame_bytes
+            totals["mean_packets_by_cause"][packet.cause] += 1
+        for path in self._capture_directory.iterdir():
+            for _, _, payload in read_capture(path):
+                # A node may be in the middle of writing its last record.
+                with suppress(ProtocolError):
+                    name = type(decode_message(payload)).__name__
+                    totals["mean_payload_bytes_by_message"][name] += len(payload)
+                    totals["mean_messages"][name] += 1
+        return totals
+
+
+def summarize_traffic(totals, node_count):
+    node_bytes = totals.pop("node")
+    summary = {
         "mean_bytes": node_bytes.total() // node_count,
         "max_bytes": max(node_bytes.values(), default=0),
-        "mean_bytes_by_cause": {cause: size // node_count for cause, size in cause_bytes.items()},
-        "mean_packets": round(len(sent) / node_count, 1),
-        "mean_links_used": round(len(links) / node_count, 1),
     }
+    for name, counts in totals.items():
+        summary[name] = {key: round(count / node_count, 1) for key, count in counts.most_common()}
+    return summary
 
 
-def measure_fleet(fleet, options):
-    start_time = time.monotonic()
-    for node in fleet.nodes:
-        fleet.start_node(node)
+def measure_run(run, options):
     result = {}
-    for name, round_number in (
-        ("nodes_up", 0),
-        ("first_model", 1),
-        ("third_round", INITIAL_ROUND_COUNT),
-    ):
-        is_reached = fleet.wait_for_round(round_number, options.timeout_seconds)
-        now = time.monotonic()
-        seconds = round(now - start_time, 1) if is_reached else None
-        result[name] = {"seconds": seconds} | summarize_traffic(fleet, start_time, now)
+    for name, round_number in MILESTONE_ROUNDS.items():
+        is_reached = run.wait_for_round(round_number, options.timeout_seconds)
+        result[name] = {"seconds": round(run.get_time(), 1) if is_reached else None}
+        result[name] |= summarize_traffic(run.count_traffic(), options.devices)
         print(name, json.dumps(result[name]), file=sys.stderr)
         if not is_reached:
             return result
     if options.window_seconds:
-        time.sleep(options.settle_seconds)
-        window_start_time = time.monotonic()
-        time.sleep(options.window_seconds)
-        result["window"] = summarize_traffic(fleet, window_start_time, time.monotonic())
+        run.wait_seconds(options.settle_seconds)
+        before = run.count_traffic()
+        run.wait_seconds(options.window_seconds)
+        totals = {name: counts - before[name] for name, counts in run.count_traffic().items()}
+        result["window"] = summarize_traffic(totals, options.devices)
+    return result
+
+
+def compare_results(simulated, real):
+    """Return simulated over real values. Simulated nodes start at once, so start-up is left out."""
+    ratios = {}
+    for name in simulated.keys() & real.keys():
+        ratios[f"{name}_bytes"] = simulated[name]["mean_bytes"] / max(real[name]["mean_bytes"], 1)
+        if simulated[name].get("seconds") and real[name].get("seconds"):
+            real_seconds = real[name]["seconds"] - real["start_up_seconds"]
+            ratios[f"{name}_seconds"] = simulated[name]["seconds"] / real_seconds
+    return {name: round(ratio, 2) for name, ratio in sorted(ratios.items())}
+
+
+def measure_fleet(fleet, options):
+    run = RealRun(fleet)
+    run.wait_for_round(0, options.timeout_seconds)
+    result = {"start_up_seconds": round(run.get_time(), 1)} | measure_run(run, options)
+    with (fleet.directory / "packets.csv").open("w") as file:
+        csv.writer(file).writerows([Transmission._fields, *fleet.medium.transmissions])
     rounds = list(map(fleet.get_served_round, fleet.nodes))
     sizes = [psutil.Process(process.pid).memory_info().rss for process in fleet.processes.values()]
+    used_links = {(packet.source, packet.target) for packet in fleet.medium.transmissions}
     return result | {
         "final_rounds": [min(rounds), max(rounds)],
+        "mean_links_used": round(len(used_links) / options.devices, 1),
         "max_resident_megabytes": round(max(sizes) / 1e6, 1),
         "queue_overflows": fleet.medium.overflow_count,
         "max_medium_lateness_seconds": round(fleet.medium.max_lateness_seconds, 2),
@@ -76,13 +125,19 @@ def main():
     add_fleet_options(parser)
     parser.add_argument("--settle-seconds", type=float, default=60)
     parser.add_argument("--window-seconds", type=float, default=900, help="0 skips the window")
-    options = parser.parse_intermixed_args()
-    with open_radio_fleet(options, time.time()) as fleet:
+    parser.add_argument("--simulate", action="store_true", help="then compare with the simulator")
+    options = parser.parse_args()
+    with open_testbed(options.devices, options) as fleet:
+        provision_fleet(fleet, options, time.time())
         result = measure_fleet(fleet, options)
-        with (fleet.directory / "packets.csv").open("w") as file:
-            csv.writer(file).writerows([Transmission._fields, *fleet.medium.transmissions])
+        fleet.kill_nodes(fleet.nodes)
+        if options.simulate:
+            run = SimulatedRun(fleet, options)
+            with run.simulation:
+                result["simulated"] = measure_run(run, options)
+            result["simulated_over_real"] = compare_results(result["simulated"], result)
     print(json.dumps(result))
-    sys.exit("final_rounds" not in result)
+    sys.exit(result["first_model"]["seconds"] is None)
 
 
 if __name__ == "__main__":

@@ -48,9 +48,9 @@ class Namespace:
 
 def find_missing_requirement():
     """Return why this machine cannot run the testbed, or None."""
-    for program in ("ip", "nsenter", "unshare"):
+    for program in ("curl", "ip", "nsenter", "unshare"):
         if not shutil.which(program):
-            return f"the testbed needs the program {program} (packages iproute2 and util-linux)"
+            return f"the testbed needs the program {program}; install curl, iproute2 and util-linux"
     commands = "tuntap add mode tun\nlink add type veth\nlink add type bridge\n"
     probe = subprocess.run(
         ["unshare", "--net", "ip", "-batch", "-"], input=commands, text=True, capture_output=True

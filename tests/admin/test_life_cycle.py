@@ -50,12 +50,12 @@ def test_enroll_replace_and_revoke_with_one_device_per_node(create_fleet):
     fleet.start_node(2)
     fleet.wait_for_new_version(0, 2)
     assert fleet.get_device_id(2) == device_ids[2]
-    wait_until(lambda: get_metric(fleet.get_client(3), "meshfl_peer_up", peer="node-2"))
 
     change_fleet(fleet, "revoke", device_ids[1])
     assert fleet.wait_for_exit(1) == ExitCode.REVOKED
     fleet.wait_for_new_version(0, 2, 3)
     assert get_metric(fleet.get_client(3), "meshfl_peer_up", peer="node-1") is None
+    wait_until(lambda: get_metric(fleet.get_client(3), "meshfl_peer_up", peer="node-2"))
     fleet.check_histories()
 
 

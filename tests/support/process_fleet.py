@@ -18,12 +18,13 @@ RECOVERY_TIMEOUT_SECONDS = 30
 
 
 class ProcessFleet:
-    def __init__(self, directory, device_count, node_count, scenario="uniform"):
+    def __init__(self, directory, device_count, node_count, scenario="uniform", transport="stream"):
         """The default scenario has one cluster, which keeps 3 members while a node is down."""
         self.directory, self.state = directory, directory / "state"
         self.processes = {}
         generate_fleet(directory / "fleet", device_count, days=7, scenario=scenario)
         arguments = ["--state", self.state, "--nodes", node_count, "--round-interval", 0.5]
+        arguments += ["--transport", transport]
         assert run_command("init", directory / "fleet", *arguments).exit_code == 0
 
     def get_entry(self, node):

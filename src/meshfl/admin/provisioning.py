@@ -48,7 +48,9 @@ def provision_fleet(
         )
     sites = plan_sites(node_count, hosts, api_port, remote_api)
     placement = plan_placement(fleet, [site.failure_domain for site in sites])
-    transport = transport or TransportName.STREAM
+    if transport is None:
+        has_one_device_per_node = len(sites) == len(placement.device_ids)
+        transport = TransportName.DTLS if has_one_device_per_node else TransportName.STREAM
     state_directory.mkdir(parents=True, exist_ok=True)
     # Of two concurrent calls, only one passes this line.
     (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)

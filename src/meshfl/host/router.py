@@ -110,6 +110,16 @@ class Router(ABC):
                 kept = tuple(neighbor for neighbor in other.neighbors if neighbor != index)
                 self.specs[local] = replace(other, neighbors=kept)
 
+    def has_link_up(self, name: str) -> bool:
+        """Return whether any link to a device of the peer `name` is up."""
+        devices = self._peers[name].devices if name in self._peers else ()
+        return any(
+            remote in self._routes.get(local, ())
+            for remote, local_devices in self._boundary.items()
+            if remote in devices
+            for local in local_devices
+        )
+
     def disconnect_peer(self, name: str) -> None:
         self.connect_peer(name, ())
         del self._peers[name]

@@ -79,6 +79,8 @@ class ChangeExchange:
 
     def revoke_session(self, session: Session) -> None:
         self._peers[session].visible_count = len(self._signed_changes)
+        # The peer delays its exit until it hears that this node has the revocation.
+        self._send_acknowledgment(session)
 
     def remove_session(self, session: Session) -> None:
         if (peer := self._peers.pop(session, None)) and peer.timer:

@@ -1,0 +1,46 @@
+"""Runs the simulator of `meshfl simulate` on a testbed's fleet, settings and radio."""
+
+from collections import Counter
+from dataclasses import replace
+
+from benchmarks.radio_testbed.fleet import POLL_SECONDS
+from meshfl.node.config import read_config
+from meshfl.readings.fleet import open_fleet
+from meshfl.simulator.fleet_run import FleetSimulation
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
+
+
+class SimulatedRun:
+    """Has the methods of measure.RealRun."""
+
+    def __init__(self, fleet, options):
+        profile = LINK_PROFILES["wisun-150"]
+        radio = replace(
+            profile.radio, bits_per_second=options.bits_per_second, frame_loss=options.loss
+        )
+        self.simulation = FleetSimulation(
+            open_fleet(fleet.directory / "fleet"),
+            read_config(fleet.get_config_path(0)).settings,
+            SimulationOptions(options.seed, replace(profile, radio=radio)),
+            node_count=options.devices,
+        )
+
+    def get_time(self):
+        return self.simulation.time
+
+    def wait_seconds(self, seconds):
+        self.simulation.run_for(seconds)
+
+    def wait_for_round(self, round_number, timeout_seconds):
+        deadline = self.get_time() + timeout_seconds
+        while self.get_time() < deadline:
+            self.wait_seconds(POLL_SECONDS)
+            statuses = self.simulation.get_statuses().values()
+            if all(status.serving and status.serving.round >= round_number for status in statuses):
+                return True
+        return False
+
+    def count_traffic(self):
+        hosts = self.simulation.get_hosts().items()
+        return {"node": Counter({node: host.counters.bytes_sent for node, host in hosts})}
