@@ -2,7 +2,8 @@
 
 One round stands for 15 minutes. A round's departures are spread over the duration of the previous
 round, and each device returns one such duration later with its disk intact. During the bootstrap,
-and whenever no epoch arrives for 15 minutes, devices leave at the rate per clock hour.
+and whenever no epoch arrives for 15 minutes, devices leave at the rate per clock hour. On field
+radio they always do, since a round there takes its real time.
 """
 
 import math
@@ -84,8 +85,17 @@ class DepartureProcess:
 class Churn:
     """Call `advance` after each Host.advance and at `next_deadline`; it is O(1) when idle."""
 
-    def __init__(self, host: DeviceHost, fraction_per_hour: float, seed: int, now: float) -> None:
+    def __init__(
+        self,
+        host: DeviceHost,
+        fraction_per_hour: float,
+        seed: int,
+        now: float,
+        *,
+        follows_rounds: bool = True,
+    ) -> None:
         self._host = host
+        self._follows_rounds = follows_rounds
         self._random = Random(seed)
         self._fraction_per_hour = fraction_per_hour
         self._departures = DepartureProcess(fraction_per_hour * len(host.specs), self._random, now)
@@ -102,7 +112,8 @@ class Churn:
             self._update_deadline()
 
     def advance(self, now: float) -> None:
-        if (epoch_number := self._host.newest_epoch.number) > self._epoch_number:
+        epoch_number = self._host.newest_epoch.number
+        if epoch_number > self._epoch_number and self._follows_rounds:
             self._epoch_number = epoch_number
             self._start_round(now)
         elif self.next_deadline is None or now < self.next_deadline:

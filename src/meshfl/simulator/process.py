@@ -78,7 +78,13 @@ class SimulatedProcess:
             for peer in connections.peers.values():
                 self._set_connection(peer, RADIO_CONNECTION_ID)
         self.host.start(self._now)
-        self._churn = Churn(self.host, options.churn_per_hour, random.getrandbits(64), self._now)
+        self._churn = Churn(
+            self.host,
+            options.churn_per_hour,
+            random.getrandbits(64),
+            self._now,
+            follows_rounds=not profile.radio,
+        )
         self._wake_time = time
 
     def get_slice_time(self) -> float:
