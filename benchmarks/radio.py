@@ -1,30 +1,36 @@
-"""Simulate a fleet on field radio: bootstrap, rounds, time to model, traffic and queues.
+"""Simulate a fleet on field radio: time to model, then rounds and traffic per 15 minutes.
 
 python benchmarks/radio.py --devices 400000 --link-profile wisun-150
-python benchmarks/radio.py --devices 20000 --scenario bridges --cut
+python benchmarks/radio.py --devices 20000 --scenario bridges --fault cut --intervals 6
+python benchmarks/radio.py --devices 2000 --line-reach 1 --churn 0
 """
 
 import argparse
+import math
 import sys
 import tempfile
 import time
-from itertools import product
+from collections import Counter, defaultdict, deque
 from pathlib import Path
+from random import Random
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import shortest_path
 from threadpoolctl import threadpool_limits
 
-from meshfl.admin.settings import (
-    build_settings,
-    convert_values,
-    get_run_defaults,
-    parse_assignments,
-)
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.radio_faults import FAULTS, INTERVAL_SECONDS, LINK_FAULTS
+from meshfl.admin.settings import build_settings, convert_values, parse_assignments
 from meshfl.checker.verify import verify_entries
-from meshfl.faults.actions import SetCuts
-from meshfl.protocol.history import Traffic
+from meshfl.faults.schedule import FaultSchedule, LossyLinks
+from meshfl.host.port import DevicePort
+from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
+from meshfl.protocol import history
+from meshfl.protocol.frames import encode_message
 from meshfl.readings.fleet import open_fleet
-from meshfl.report.progress import ProgressDisplay
+from meshfl.readings.topology import write_topology
 from meshfl.report.summary import build_summary
 from meshfl.report.time_to_model import measure_time_to_model
 from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
@@ -32,132 +38,236 @@ from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.synthetic.generator import SCENARIOS, generate_fleet
 
-MINORITY_SHARE = 0.4
-CUT_EPOCH_COUNT = 3
-EPOCH_TIMEOUT_SECONDS = 7200
+WARM_UP_TIMEOUT_SECONDS = 20_000
+# A measured interval begins this long before its round, so that it includes the check-in.
+INTERVAL_LEAD_SECONDS = 60
+# A first model needs two epochs of two waves each, and then the commit: 9 traversals of the mesh.
+# Four of them carry a full packet: signatures, the partition, sums and models.
+TRAVERSAL_COUNT = 9
+LOADED_TRAVERSAL_COUNT = 4
 
 
 def parse_arguments():
+    radio_profiles = [name for name, profile in LINK_PROFILES.items() if profile.radio]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--devices", type=int, default=10_000)
     parser.add_argument("--scenario", choices=SCENARIOS, default="regional")
+    parser.add_argument("--degree", type=float, default=20)
+    parser.add_argument("--line-reach", type=int, help="one line; a pole reaches this many ahead")
     parser.add_argument("--fleet", type=Path, help="a fleet directory, instead of generating one")
-    parser.add_argument("--link-profile", choices=LINK_PROFILES, default="wisun-150")
-    parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--round-interval", type=float)
+    parser.add_argument("--link-profile", choices=radio_profiles, default="wisun-150")
+    parser.add_argument("--message-loss", type=float, default=0, help="on top of the profile's")
     parser.add_argument("--churn", type=float, default=0.05)
-    parser.add_argument("--cut", action="store_true", help="then cut the mesh 60/40 and heal it")
+    parser.add_argument("--intervals", type=int, default=2, help="with 0, stop after round 1")
+    parser.add_argument("--fault", choices=FAULTS, help="from interval 2; see radio_faults.py")
     parser.add_argument("--set", action="append", metavar="NAME=VALUE", help="a fleet setting")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--nodes", type=int)
     parser.add_argument("--workers", type=int)
     parser.add_argument("--list-waves", action="store_true")
+    parser.add_argument("--list-messages", action="store_true", help="needs --workers 1")
     return parser.parse_args()
 
 
-def create_simulation(arguments, fleet):
-    defaults = get_run_defaults(arguments.rounds, needs_held_out_range=True)
-    given = convert_values(
-        {"round_interval_seconds": arguments.round_interval, "seed": arguments.seed}
+def create_fleet(arguments, directory):
+    if arguments.fleet:
+        return open_fleet(arguments.fleet)
+    fleet = generate_fleet(
+        directory,
+        arguments.devices,
+        seed=arguments.seed,
+        scenario=arguments.scenario,
+        mean_degree=arguments.degree,
     )
-    settings = build_settings("radio", fleet, defaults | given | parse_assignments(arguments.set))
+    if arguments.line_reach:
+        rows = np.arange(arguments.devices)
+        steps = range(1, arguments.line_reach + 1)
+        links = np.concatenate([np.column_stack([rows[:-step], rows[step:]]) for step in steps])
+        write_topology(directory, fleet.device_ids, np.column_stack([50.0 * rows, rows % 2]), links)
+    return open_fleet(directory)
+
+
+def create_simulation(arguments, fleet):
+    given = convert_values({"seed": arguments.seed, "train_fraction": 0.8})
+    settings = build_settings("radio", fleet, given | parse_assignments(arguments.set))
+    device_count = len(fleet.device_ids)
     options = SimulationOptions(
         arguments.seed,
         LINK_PROFILES[arguments.link_profile],
+        FaultSchedule((LossyLinks(loss=arguments.message_loss),) if arguments.message_loss else ()),
         churn_per_hour=arguments.churn,
-        worker_count=arguments.workers or choose_worker_count(len(fleet.device_ids)),
+        worker_count=arguments.workers or choose_worker_count(device_count),
     )
-    return FleetSimulation(fleet, settings, options, node_count=arguments.nodes)
+    node_count = device_count if arguments.fault in LINK_FAULTS else arguments.nodes
+    return FleetSimulation(fleet, settings, options, node_count=node_count)
 
 
-def take_byte_counts(simulation):
-    """Return the bytes that each device sent since the previous call."""
-    first_position = len(simulation.entries)
-    simulation.record_traffic()
-    events = (entry.event for entry in simulation.entries[first_position:])
-    return np.concatenate([event.byte_counts for event in events if isinstance(event, Traffic)])
+def compute_floor(plan):
+    """Return the least height of a tree, and the time to a first model on it without any queue.
+
+    The limit on the busiest device allows a relay only two large children.
+    """
+    placement, profile = plan.placement, plan.options.profile
+    targets, radio = placement.neighbor_indexes, profile.radio
+    graph = csr_array((np.ones(len(targets)), targets, placement.neighbor_offsets))
+    hops = shortest_path(graph, unweighted=True, indices=placement.election_ranks.argmin())
+    height = max(int(hops[np.isfinite(hops)].max()), int(math.log2(len(hops))))
+    byte_count = TRAVERSAL_COUNT * radio.header_bytes + LOADED_TRAVERSAL_COUNT * radio.payload_bytes
+    airtime_seconds = 8 * byte_count / radio.bits_per_second / radio.unicast_share
+    return height, height * (TRAVERSAL_COUNT * profile.hop_seconds + airtime_seconds)
 
 
-def format_bytes(byte_counts):
-    mean, busiest = byte_counts.mean(), byte_counts.max()
-    return f"mean {mean:,.0f}, busiest {busiest:,.0f} ({busiest / mean:.1f} times the mean)"
+def count_messages():
+    """Return a dictionary that accumulates each device's payload bytes by message type."""
+    payload_bytes, multicast = defaultdict(Counter), DevicePort.multicast
+
+    def count_multicast(port, targets, message):
+        targets = [target for target in targets if target >= 0]
+        byte_count = len(targets) * len(encode_message(message))
+        payload_bytes[port.index][type(message).__name__] += byte_count
+        multicast(port, targets, message)
+
+    DevicePort.multicast = count_multicast
+    DevicePort.send = lambda port, target, message: count_multicast(port, (target,), message)
+    return payload_bytes
 
 
-def build_minority_cut(simulation):
-    """Return the action that separates MINORITY_SHARE of the nodes from the others."""
-    nodes = range(len(simulation.plan.placement.node_ranges))
-    boundary = round(MINORITY_SHARE * len(nodes))
-    minority, majority = nodes[:boundary], nodes[boundary:]
-    return SetCuts(frozenset((*product(minority, majority), *product(majority, minority))))
+def format_counter(counter, divisor=1):
+    return ", ".join(f"{name} {size / divisor:,.0f}" for name, size in counter.most_common(10))
 
 
-def measure_heal(simulation, refresh_display):
-    """Cut the mesh, heal it at a decision, and describe the time up to each of the next two."""
-    observer = simulation.observer
+class RadioRun:
+    def __init__(self, arguments, simulation):
+        self.first_model_bytes = None
+        self._arguments = arguments
+        self._simulation = simulation
+        self._observer = simulation.observer
+        self._actions = deque()
+        self._payload_bytes = count_messages() if arguments.list_messages else None
 
-    def run_until(condition):
-        timeout_seconds = CUT_EPOCH_COUNT * EPOCH_TIMEOUT_SECONDS
-        if not simulation.run_until(lambda: refresh_display() or condition(), timeout_seconds):
-            sys.exit(f"the fleet stalled in epoch {observer.epoch}")
+    def run(self):
+        arguments = self._arguments
+        duration_seconds = arguments.intervals * INTERVAL_SECONDS
+        if arguments.fault in LINK_FAULTS:
+            self._schedule_fault(0, 0, duration_seconds + 3 * INTERVAL_SECONDS)
+        self._finish_round(1)
+        if self._simulation.plan.options.worker_count == 1:
+            hosts = self._simulation.get_hosts().values()
+            self.first_model_bytes = sum(host.counters.bytes_sent for host in hosts)
+        if not arguments.intervals:
+            return
+        self._finish_round(WARM_UP_ROUND_COUNT)
+        start_time = self._list_round_starts(0)[-1] + INTERVAL_SECONDS - INTERVAL_LEAD_SECONDS
+        self._run_until(start_time)
+        self._take_byte_counts()
+        for interval in range(1, arguments.intervals + 1):
+            round_seconds = self._report_interval(interval)
+            if interval == 1 and arguments.fault and arguments.fault not in LINK_FAULTS:
+                start_time = self._simulation.time + INTERVAL_LEAD_SECONDS
+                self._schedule_fault(start_time, round_seconds[0], duration_seconds)
 
-    simulation.apply_action(build_minority_cut(simulation))
-    heal_epoch = observer.epoch + CUT_EPOCH_COUNT
-    run_until(lambda: observer.epoch >= heal_epoch)
-    take_byte_counts(simulation)
-    simulation.apply_action(SetCuts(frozenset()))
-    lines = []
-    for epoch_count in (1, 2):
-        start_time = simulation.time
-        run_until(lambda epoch=heal_epoch + epoch_count: observer.epoch >= epoch)
-        lines.append(
-            f"Round {epoch_count} after the heal: {simulation.time - start_time:.1f} s; "
-            f"bytes: {format_bytes(take_byte_counts(simulation))}"
+    def _schedule_fault(self, start_time, round_seconds, duration_seconds):
+        plan_fault, random = FAULTS[self._arguments.fault], Random(self._arguments.seed)
+        actions = plan_fault(self._simulation, random, round_seconds, duration_seconds)
+        actions.sort(key=lambda pair: pair[0])
+        self._actions.extend((start_time + seconds, action) for seconds, action in actions)
+
+    def _run_until(self, end_time, condition=lambda: False):
+        simulation, actions = self._simulation, self._actions
+        while actions and actions[0][0] < end_time:
+            if simulation.run_until(condition, actions[0][0] - simulation.time):
+                return True
+            simulation.apply_action(actions.popleft()[1])
+        return simulation.run_until(condition, end_time - simulation.time)
+
+    def _finish_round(self, round_number):
+        def is_finished():
+            return self._observer.has_finished_round(round_number)
+
+        if not self._run_until(WARM_UP_TIMEOUT_SECONDS, is_finished):
+            sys.exit(f"round {round_number} did not finish in {WARM_UP_TIMEOUT_SECONDS} s")
+
+    def _list_fleet_waves(self, start_time):
+        """Return the waves since `start_time`, without those of small orphaned subtrees."""
+        min_count = self._observer.device_count / 10
+        waves = self._observer.waves
+        return [
+            (end, wave) for end, wave in waves if end > start_time and wave.reply_count > min_count
+        ]
+
+    def _list_round_starts(self, start_time):
+        waves = self._list_fleet_waves(start_time)
+        return [end - wave.duration_seconds for end, wave in waves if wave.kind == "collect"]
+
+    def _take_byte_counts(self):
+        """Return the bytes that each device sent since the previous call."""
+        previous_counts = self._observer.get_byte_counts()
+        self._simulation.record_traffic()
+        return self._observer.get_byte_counts() - previous_counts
+
+    def _report_interval(self, interval):
+        """Run one interval, and return the durations of the rounds that it completed."""
+        simulation, observer = self._simulation, self._observer
+        start_time, entry_count = simulation.time, len(simulation.entries)
+        if self._payload_bytes is not None:
+            self._payload_bytes.clear()
+        self._run_until(start_time + INTERVAL_SECONDS)
+        byte_counts = self._take_byte_counts()
+        rounds = [done for done in observer.rounds if done.elapsed_seconds > start_time]
+        durations = [done.elapsed_seconds - done.start_seconds for done in rounds]
+        update_counts = defaultdict(dict)
+        for event in (entry.event for entry in simulation.entries[entry_count:]):
+            if isinstance(event, getattr(history, "Candidate", ())):
+                update_counts[event.round][event.cluster_id] = event.update_count
+        descriptions = [
+            f"round {done.round} in {seconds:.1f} s with "
+            f"{sum(update_counts[done.round].values()) / done.connected_count:.1%} of the updates"
+            for done, seconds in zip(rounds, durations, strict=True)
+        ]
+        mean, busiest = byte_counts[byte_counts > 0].mean(), byte_counts.max()
+        print(
+            f"Interval {interval}: {', '.join(descriptions) or 'no round'}; "
+            f"{len(self._list_fleet_waves(start_time))} waves; "
+            f"mean {mean / 1000:.2f} kB, busiest {busiest / 1000:.1f} kB "
+            f"({busiest / mean:.1f} times)",
+            flush=True,
         )
-    return lines
-
-
-def describe_rounds(simulation, fleet):
-    observer = simulation.observer
-    byte_counts = take_byte_counts(simulation) / len(observer.rounds)
-    summary = build_summary(observer, fleet)
-    durations = (f"{done.elapsed_seconds - done.start_seconds:.1f} s" for done in observer.rounds)
-    return [
-        f"{len(observer.heads)} clusters, adjusted Rand index {summary['adjusted_rand_index']}",
-        f"Bootstrap: {observer.bootstrap_seconds:.1f} s",
-        f"Rounds: {', '.join(durations)}",
-        *(
-            "  {count} {kind} waves: p50 {p50:.1f} s, p99 {p99:.1f} s".format(kind=kind, **waves)
-            for kind, waves in summary["wave_seconds"].items()
-        ),
-        f"Bytes per device and round: {format_bytes(byte_counts)}",
-    ]
+        if self._payload_bytes is not None:
+            total = sum(self._payload_bytes.values(), Counter())
+            print("  mean payload:", format_counter(total, observer.device_count))
+            print("  busiest payload:", format_counter(self._payload_bytes[byte_counts.argmax()]))
+        return durations
 
 
 def run_benchmark(arguments, fleet):
     start_time = time.monotonic()
     simulation = create_simulation(arguments, fleet)
-    observer = simulation.observer
-    with simulation, ProgressDisplay(observer, arguments.rounds) as display:
-        simulation.run_rounds(arguments.rounds, lambda: display.refresh(simulation.time))
-        wall_seconds = time.monotonic() - start_time
-        lines = describe_rounds(simulation, fleet)
-        if arguments.cut:
-            lines += measure_heal(simulation, lambda: display.refresh(simulation.time))
-    if arguments.list_waves:
-        print(*(f"{seconds:8.1f} s  {wave}" for seconds, wave in observer.waves), sep="\n")
-    fields = simulation.get_report_fields()
+    observer, run = simulation.observer, RadioRun(arguments, simulation)
+    print(f"Simulated: {observer.device_count:,} devices, {arguments.link_profile}", flush=True)
+    try:
+        with simulation:
+            run.run()
+    finally:
+        for seconds, wave in observer.waves if arguments.list_waves else ():
+            print(
+                f"{seconds:8.1f} s  {wave.kind} {wave.reply_count} in {wave.duration_seconds:.1f} s"
+            )
+    fields, summary = simulation.get_report_fields(), build_summary(observer, fleet)
+    print(f"{len(observer.heads)} clusters, adjusted Rand index {summary['adjusted_rand_index']}")
     print(
-        f"Simulated: {observer.device_count:,} devices, {arguments.link_profile}", *lines, sep="\n"
+        f"Sessions opened per device: {2 * fields['handshake_count'] / observer.device_count:.2f}"
     )
-    print(f"Timed-out waves: {sum(wave.timed_out for _, wave in observer.waves)}")
-    print(f"Longest radio queue: {fields.get('longest_radio_queue_seconds', 0):.1f} s")
+    if run.first_model_bytes:
+        print(f"Sent until round 1: {run.first_model_bytes / observer.device_count / 1000:.1f} kB")
+    print(f"Longest radio queue: {fields['longest_radio_queue_seconds']:.1f} s")
     print(
-        f"Wall time up to round {arguments.rounds} (measured): {wall_seconds:.0f} s "
+        f"Wall time (measured): {time.monotonic() - start_time:.0f} s "
         f"on {simulation.plan.options.worker_count} workers; {fields['message_count']:,} messages",
         flush=True,
     )
     verdict = verify_entries(simulation.entries, assume_complete=True)
     print(verdict.format_text(), flush=True)
+    print("Floor (computed): {} hops, {:.1f} s to a model".format(*compute_floor(simulation.plan)))
     result = measure_time_to_model(observer, fleet, simulation.plan.settings, simulation.read_model)
     print(result.format_text())
     return verdict.passed and result.seconds is not None
@@ -167,13 +277,7 @@ def main():
     arguments = parse_arguments()
     threadpool_limits(1)
     with tempfile.TemporaryDirectory() as directory:
-        if arguments.fleet:
-            fleet = open_fleet(arguments.fleet)
-        else:
-            fleet = generate_fleet(
-                directory, arguments.devices, seed=arguments.seed, scenario=arguments.scenario
-            )
-        sys.exit(0 if run_benchmark(arguments, fleet) else 1)
+        sys.exit(0 if run_benchmark(arguments, create_fleet(arguments, Path(directory))) else 1)
 
 
 if __name__ == "__main__":

@@ -11,7 +11,6 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.radio import format_bytes
 from experiments import tree_model
 
 
@@ -50,7 +49,8 @@ def main():
         network.run_events()
         parent_count = sum(len(tree.parents) for tree in trees) / mesh.device_count
         print(
-            f"{name}: bytes {format_bytes(network.sent_bytes)}; sums {sum_seconds:.1f} s, "
+            f"{name}: bytes {tree_model.format_bytes(network.sent_bytes)}; "
+            f"sums {sum_seconds:.1f} s, "
             f"models {network.time - sum_seconds:.1f} s; {parent_count:.2f} parents per device",
             flush=True,
         )

@@ -18,7 +18,7 @@ from scipy.sparse.csgraph import dijkstra
 from benchmarks.forecast_accuracy import load_workload
 from meshfl.admin.placement import plan_placement
 from meshfl.host.router import ENVELOPE_BYTES
-from meshfl.mesh.waves import MAX_LOAD, MIN_CHILDREN, RECORD_LOAD
+from meshfl.mesh.load import CHILD_LOAD, MAX_LOAD, MIN_CHILD_COUNT
 from meshfl.protocol.answers import ClusterSum, CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.mesh_messages import Reply
@@ -85,9 +85,12 @@ class TreeBuilder:
         return tree
 
     def _reserve_parent(self, candidates, cluster_count):
-        loads, load = self._loads, RECORD_LOAD + cluster_count
+        loads, load = self._loads, CHILD_LOAD + cluster_count
         for parent in candidates:
-            if self._child_counts[parent] < MIN_CHILDREN or loads[parent] + load <= self._max_load:
+            if (
+                self._child_counts[parent] < MIN_CHILD_COUNT
+                or loads[parent] + load <= self._max_load
+            ):
                 break
         else:
             parent = min(candidates, key=loads.__getitem__)
@@ -157,8 +160,13 @@ def start_model_broadcast(network, tree, model_bytes):
         forward_model(tree.root, cluster)
 
 
+def format_bytes(byte_counts):
+    mean, busiest = byte_counts.mean(), byte_counts.max()
+    return f"mean {mean:,.0f}, busiest {busiest:,.0f} ({busiest / mean:.1f} times the mean)"
+
+
 def measure_reply_bytes(answer):
-    return len(encode_message(Reply(1 << 62, 1, True, 1, 1, 1, (0,), answer))) + ENVELOPE_BYTES
+    return len(encode_message(Reply(1 << 62, True, 1, 1, 1, (0,), answer))) + ENVELOPE_BYTES
 
 
 def measure_message_bytes():

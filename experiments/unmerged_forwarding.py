@@ -13,7 +13,6 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.radio import format_bytes
 from experiments import tree_model
 from meshfl.synthetic.geometry import BRIDGES_PER_GAP, TOWN_COUNT
 
@@ -32,7 +31,7 @@ def find_bridges(rows):
 
 def format_bridge_load(byte_counts, bridges):
     ratios = ", ".join(f"{ratio:.1f}" for ratio in byte_counts[bridges] / byte_counts.mean())
-    return f"{format_bytes(byte_counts)}; bridges at {ratios} times the mean"
+    return f"{tree_model.format_bytes(byte_counts)}; bridges at {ratios} times the mean"
 
 
 def simulate_rounds(network, tree, round_count, interval_seconds):

@@ -12,7 +12,6 @@ from pyroaring import BitMap
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.radio import format_bytes
 from experiments import tree_model
 from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
 from meshfl.protocol.answers import CollectAnswer
@@ -100,7 +99,7 @@ def describe_wave(mesh, tree, sizes, *, needs_fsync=False):
         )
         network.run_events()
         durations.append(f"{name} {network.time:.1f} s")
-    return f"bytes {format_bytes(network.sent_bytes)}; {', '.join(durations)}"
+    return f"bytes {tree_model.format_bytes(network.sent_bytes)}; {', '.join(durations)}"
 
 
 def compare_costs(mesh):

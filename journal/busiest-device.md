@@ -12,7 +12,7 @@ rounds were at 5.6 to 7.7 times. A typical busiest device had two children with 
 | Collect and propose requests | 2.7 |
 
 All figures are simulated: 4,000 devices, wisun-150, 5% churn, on `regional`, `bridges` and
-`rural-line`. `python benchmarks/busiest_device.py --scenario NAME --seed N` runs the schedule. It
+`rural-line`. `busiest_device.py` in commit `d512fb0` runs the schedule. It
 measures single epochs. An average over the first rounds gives a lower ratio, since their mean is higher.
 
 ## Kept: do not push a model to a child that fetched it

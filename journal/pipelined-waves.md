@@ -13,7 +13,7 @@ forwarded whole, it pays that at each of over 200 hops.
 | Sequential | 159.0 s | 498.0 s | 2,787 | 10,628 |
 | Pipelined | 44.5 s | 115.3 s | 2,826 | 10,880 |
 
-With `--devices 4000 --protocol`: the whole protocol in the simulator, wisun-150, 5% churn, one seed.
+The whole protocol of commit `d512fb0` in the simulator: 4,000 devices, wisun-150, 5% churn, one seed.
 
 | `pipelined_waves` | Collect wave, p50 | Rounds 1 to 3 | Mean bytes | Busiest |
 |---|---|---|---|---|
