@@ -159,7 +159,7 @@ def test_a_watched_link_reveals_a_restart_and_a_death():
     pair.links[0].watch_link(1, 30, pair.now)
     pair.blocked_senders = {1}
     pair.run_for(50)
-    assert pair.received[0] == [DOWN, UP, DOWN]
+    assert pair.received[0] == [DOWN, UP, LinkEvent.STALLED, DOWN]
 
 
 def test_short_messages_overtake_long_ones_on_other_links():

@@ -61,8 +61,11 @@ def test_losing_the_busiest_relay_during_a_wave_does_not_cost_its_subtree_the_ro
         simulation.run_for(0.5)
         node = int(simulation.plan.placement.get_nodes([relay])[0])
         simulation.apply_action(SetDeviceRunning(node, relay, False))
-        run_to_round(simulation, 4)
-        clusters = simulation.get_hosts()[node].newest_epoch.record.clusters
+        host = simulation.get_hosts()[node]
+        assert simulation.run_until(lambda: host.newest_epoch.number == 5, 100)
+        clusters = host.newest_epoch.record.clusters
+        # The relay's leaves notice its silence within a round.
+        run_to_round(simulation, 6)
     assert sum(entry.answered_count for entry in clusters) >= 0.95 * DEVICE_COUNT
     waves = [entry for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     assert not any(wave.event.timed_out for wave in waves)

@@ -288,6 +288,8 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     mesh_messages.PathRequest: lambda device, *args: device.tree.handle_path_request(*args),
     mesh_messages.PathReply: lambda device, *args: device.tree.handle_path_reply(*args),
     mesh_messages.RootTransfer: lambda device, *args: device.tree.handle_root_transfer(*args),
+    mesh_messages.Probe: lambda device, *args: device.tree.handle_probe(*args),
+    mesh_messages.LinkStall: lambda device, *args: device.tree.handle_link_stall(*args),
     round_messages.Signature: lambda device, *args: device._edges.handle_signature(*args),
     Census: Device._handle_census,
     Collect: Device._handle_collect,

@@ -12,8 +12,16 @@ from meshfl.errors import ProtocolError
 from meshfl.mesh.link import LinkOptions
 from meshfl.mesh.links import LinkEvent, Links
 from meshfl.protocol.frames import Envelope, decode_message, encode_message
-from meshfl.protocol.messages import LinkDown, LinkUp
+from meshfl.protocol.mesh_messages import LinkStall
+from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.packets import Packet
+
+_EVENT_MESSAGES: dict[LinkEvent, Message] = {
+    LinkEvent.UP: LinkUp(),
+    LinkEvent.DOWN: LinkDown(),
+    LinkEvent.STALLED: LinkStall(is_stalled=True),
+    LinkEvent.RESUMED: LinkStall(is_stalled=False),
+}
 
 
 class LinkModel(Protocol):
@@ -128,8 +136,7 @@ class PacketExchange:
 
     def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
         if isinstance(item, LinkEvent):
-            event = LinkUp() if item is LinkEvent.UP else LinkDown()
-            self._router.inbox.append((source, target, event))
+            self._router.inbox.append((source, target, _EVENT_MESSAGES[item]))
             return
         try:
             self._router.inbox.append((source, target, decode_message(item)))

@@ -30,6 +30,9 @@ class LinkOptions:
     # At a loss of p in each direction, an exchange fails with probability (2p - p²) ** attempts:
     # 5e-5 at 10%. Each further attempt delays the detection of a death by up to the ceiling below.
     attempt_count: int = 6
+    # A watched link counts as stalled after this many attempts, about 3 s. Fewer make devices look
+    # for another parent after ordinary loss; more let each death delay a wave for longer.
+    stall_attempt_count: int = 3
     # Time for a reply to carry the acknowledgment, which saves a packet. Every timeout includes it.
     ack_delay_seconds: float = 0.15
     # The timeout before the first round trip has been measured; it covers a handshake.
@@ -69,6 +72,7 @@ class Link:
         "in_flight_bytes",
         "incarnation",
         "is_gap_expected",
+        "is_stalled",
         "is_up",
         "peer_incarnation",
         "probe_interval_seconds",
@@ -101,6 +105,7 @@ class Link:
         self._lost: tuple[int, ...] = ()
         self.queued_bytes = self.in_flight_bytes = self.timeout_count = 0
         self.retry_time = math.inf
+        self.is_stalled = False
         self._next_sequence += 1
 
     def clear_receiver(self) -> None:

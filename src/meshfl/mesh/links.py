@@ -39,6 +39,9 @@ _INCARNATION_MODULUS = (1 << 32) - 1
 class LinkEvent(Enum):
     UP = "up"
     DOWN = "down"
+    # An early warning for a watched link. RESUMED or DOWN follows.
+    STALLED = "stalled"
+    RESUMED = "resumed"
 
 
 # Receives the neighbor, and an encoded message or a change of the link.
@@ -111,6 +114,9 @@ class Links:
             link.is_up, link.probe_interval_seconds = True, math.inf
             self._deliver(neighbor, LinkEvent.UP)
         link.heard_time = now
+        if link.is_stalled:
+            link.is_stalled = False
+            self._deliver(neighbor, LinkEvent.RESUMED)
         if link.in_flight:
             link.receive_ack(packet, now)
         if packet.sequence:
@@ -132,7 +138,7 @@ class Links:
         for neighbor, link in self._links.items():
             if link.in_flight:
                 if link.retry_time <= now:
-                    link.handle_timeout()
+                    self._handle_timeout(neighbor, link)
                 if not link.timeout_count:
                     # A neighbor that may be dead does not hold up the others.
                     in_flight_bytes += link.in_flight_bytes
@@ -183,6 +189,13 @@ class Links:
             if link.is_up:
                 link.is_up = False
                 self._deliver(neighbor, LinkEvent.DOWN)
+
+    def _handle_timeout(self, neighbor: int, link: Link) -> None:
+        link.handle_timeout()
+        is_stalled = link.timeout_count >= self._options.stall_attempt_count
+        if is_stalled and not link.is_stalled and link.probe_interval_seconds < math.inf:
+            link.is_stalled = True
+            self._deliver(neighbor, LinkEvent.STALLED)
 
     def _close_link(self, neighbor: int, link: Link, now: float) -> None:
         """The receiver's state stays, so that no message is delivered a second time."""

@@ -1,6 +1,6 @@
 """The load that children put on their parent, in units of one model transfer."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import accumulate
 
 from meshfl.protocol.mesh_messages import Beacon, Reply
@@ -23,13 +23,16 @@ def can_carry(children: Mapping[int, Beacon | Reply], load: int) -> bool:
     return load <= MAX_LOAD or len(children) < MIN_CHILD_COUNT
 
 
-def list_excess_children(children: Mapping[int, Beacon | Reply]) -> list[int]:
-    """Return the smallest subtrees that exceed MAX_LOAD."""
+def list_excess_children(
+    children: Mapping[int, Beacon | Reply], immovable: Container[int]
+) -> list[int]:
+    """Return the smallest movable subtrees that exceed MAX_LOAD. The largest always stays."""
     load = CHILD_LOAD * len(children)
     for subtree in children.values():
         load += subtree.cluster_mask.bit_count()
     if load <= MAX_LOAD:
         return []
     by_size = sorted(children, key=lambda child: -children[child].device_count)
+    by_size[1:] = sorted(by_size[1:], key=lambda child: child not in immovable)
     loads = accumulate(compute_load(children[child].cluster_mask) for child in by_size)
     return by_size[max(MIN_CHILD_COUNT, sum(load <= MAX_LOAD for load in loads)) :]

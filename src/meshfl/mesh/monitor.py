@@ -1,7 +1,10 @@
-"""Decides which field links to probe, and how often, so that silent failures are found.
+"""Finds the silent failures of field links early, and limits what each costs.
 
-A device watches only a neighbor that it waits for. In a pause between rounds it watches none, and
-shortly before the pause ends it checks in with its parent, so that all repairs run in parallel.
+- A device has only those neighbors probed that it waits for. In a pause between rounds it waits for
+  none. Shortly before the pause ends it checks in with its parent, so all repairs run in parallel.
+- A wave does not wait for a child whose link has stalled, although that is not down yet.
+- A reply is never sent to a second parent. So a relay holds its replies back until it has heard
+  from its parent recently. Its probe runs ahead along the path, which costs one round trip in all.
 """
 
 import math
@@ -10,33 +13,54 @@ from functools import partial
 
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
+from meshfl.protocol.mesh_messages import Probe, Reply
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
-# A parent probes a pending child at this interval, since its death stalls the whole wave.
-PENDING_INTERVAL_SECONDS = 6.0
-# Between waves, a child probes its parent every LEAF_INTERVAL_SECONDS / sqrt(subtree size). For a
+# A parent probes a pending child after this silence, plus PENDING_SECONDS_PER_HOP for each hop of
+# the child's height, up to the maximum. A tall subtree takes 4 times that to reply anyway, and its
+# relays are the busiest devices.
+MIN_PENDING_SECONDS = 3.0
+PENDING_SECONDS_PER_HOP = 0.07
+MAX_PENDING_SECONDS = 10.0
+# Between waves, a child probes its parent every WaveHeader.poll_seconds / sqrt(subtree size). For a
 # fixed number of probes in the fleet, the square root minimizes the mean delay of a device.
-LEAF_INTERVAL_SECONDS = 240.0
+MIN_POLL_SECONDS = 6.0
+# A subtree with this share of the roster polls at the minimum, so that a small fleet soon notices
+# the death of its root.
+MAJOR_SHARE = 0.05
+# For a leaf: about one probe in a round of 400,000 devices.
+MAX_POLL_SECONDS = 160
 # The other end of a link waits this much longer, so it hears those probes and sends none itself.
-PASSIVE_FACTOR = 1.5
-# Time for the link layer to give up on a dead parent, and for the repair.
-CHECK_IN_LEAD_SECONDS = 45.0
+PASSIVE_FACTOR = 1.3
+# Time for the link layer to give up on a dead parent, and for the repair. More costs polls.
+CHECK_IN_LEAD_SECONDS = 22.0
 # A parent leaves its children this long to check in before it probes them.
-CHECK_IN_GRACE_SECONDS = 8.0
+CHECK_IN_GRACE_SECONDS = 6.0
+# A subtree of this many devices replies only to a parent heard within FRESH_SECONDS. At 5% churn an
+# hour, each second loses 0.15% of the updates on a path of 110 relays; each probe costs 0.3 kB.
+MIN_PROBING_DEVICE_COUNT = 12
+FRESH_SECONDS = 2.0
 
 
-def compute_poll_interval(device_count: int) -> float:
-    return max(PENDING_INTERVAL_SECONDS, LEAF_INTERVAL_SECONDS / math.sqrt(device_count))
+def compute_pending_interval(height: int) -> float:
+    return min(MIN_PENDING_SECONDS + PENDING_SECONDS_PER_HOP * height, MAX_PENDING_SECONDS)
 
 
 class LinkMonitor:
     __slots__ = (
+        "_heard_time",
         "_intervals",
+        "_is_probing",
         "_on_check_in",
+        "_outbox",
         "_pause_count",
         "_port",
+        "_stalled",
         "_watches_children",
         "_watches_parent",
         "_waves",
+        "poll_seconds",
+        "roster_size",
     )
 
     def __init__(self, port: Port, waves: Waves, on_check_in: Callable[[], None]) -> None:
@@ -44,49 +68,117 @@ class LinkMonitor:
         self._waves = waves
         self._on_check_in = on_check_in
         self._intervals: dict[int, float] = {}
+        self.poll_seconds = MAX_POLL_SECONDS
+        self.roster_size = MAX_DEVICE_COUNT
         self._pause_count = 0
         self._watches_parent = self._watches_children = True
-        waves.on_change = self.update_watches
+        # For each neighbor whose link has stalled, the wave that stopped waiting for it, or 0.
+        self._stalled: dict[int, int] = {}
+        self._outbox: tuple[Reply, ...] = ()
+        self._heard_time = -math.inf
+        self._is_probing = False
 
-    def expect_pause(self, pause_seconds: float) -> None:
-        """The next wave is due `pause_seconds` after the one that is arriving."""
+    def start_wave(self, pause_seconds: float) -> None:
+        """A request has arrived, and the next one is due `pause_seconds` later."""
+        self._outbox, self._heard_time = (), self._port.get_time()
         self._pause_count += 1
         delay_seconds = pause_seconds - CHECK_IN_LEAD_SECONDS
         self._watches_parent = self._watches_children = delay_seconds <= 0
         if delay_seconds > 0:
             self._port.call_later(delay_seconds, partial(self._check_in, self._pause_count))
 
+    def confirm_parent(self) -> None:
+        """The parent, which may be a new one, has just been heard."""
+        self._heard_time, self._is_probing = self._port.get_time(), False
+        replies, self._outbox = self._outbox, ()
+        for reply in replies:
+            self._port.send(self._waves.parent, reply)
+        self.update_watches()
+
+    def send_reply(self, reply: Reply) -> None:
+        is_valuable = reply.answer is not None and reply.device_count >= MIN_PROBING_DEVICE_COUNT
+        if self._outbox or (is_valuable and self._probe_parent(FRESH_SECONDS)):
+            self._outbox += (reply,)
+        else:
+            self._port.send(self._waves.parent, reply)
+
+    def handle_probe(self, source: int, probe: Probe) -> None:
+        if probe.is_request:
+            self._port.send(source, Probe(is_request=False))
+            if self._waves.pending == {source}:
+                self._probe_parent(FRESH_SECONDS / 2)
+        elif source == self._waves.parent:
+            self.confirm_parent()
+
+    def set_stalled(self, neighbor: int, is_stalled: bool) -> None:
+        waves = self._waves
+        if is_stalled:
+            self._stalled[neighbor] = 0
+            self.update_watches()
+        elif self._stalled.pop(neighbor, None) == waves.wave_id and neighbor in waves.children:
+            waves.wait_for(neighbor)
+
+    def remove_link(self, neighbor: int) -> None:
+        self._stalled.pop(neighbor, None)
+        self._intervals.pop(neighbor, None)
+
     def update_watches(self) -> None:
         waves = self._waves
+        for child in self._stalled:
+            if child in waves.pending:
+                self._stalled[child] = waves.wave_id
+                waves.stop_waiting(child, waves.children.get(child), is_silent=True)
         intervals = {}
-        device_count = 1
+        for neighbor in waves.pending:
+            if neighbor >= 0:
+                intervals[neighbor] = MIN_PENDING_SECONDS
+        device_count, height = 1, 0
         for child, subtree in waves.children.items():
             device_count += subtree.device_count
-            if self._watches_children:
-                intervals[child] = PASSIVE_FACTOR * compute_poll_interval(subtree.device_count)
-        for child in waves.pending:
-            if child >= 0:
-                intervals[child] = PENDING_INTERVAL_SECONDS
+            height = max(height, subtree.height + 1)
+            if child in intervals:
+                intervals[child] = compute_pending_interval(subtree.height)
+            elif self._watches_children:
+                intervals[child] = PASSIVE_FACTOR * self._compute_poll_interval(
+                    subtree.device_count
+                )
         if waves.parent >= 0 and waves.is_open:
-            intervals[waves.parent] = PASSIVE_FACTOR * PENDING_INTERVAL_SECONDS
-        elif waves.parent >= 0 and self._watches_parent:
-            intervals[waves.parent] = compute_poll_interval(device_count)
+            intervals[waves.parent] = PASSIVE_FACTOR * compute_pending_interval(height)
+        elif waves.parent >= 0 and (self._watches_parent or self._outbox):
+            intervals[waves.parent] = self._compute_poll_interval(device_count)
         former_intervals, self._intervals = self._intervals, intervals
         for neighbor in former_intervals | intervals:
             if intervals.get(neighbor) != former_intervals.get(neighbor):
                 self._port.watch_link(neighbor, intervals.get(neighbor))
 
+    def _compute_poll_interval(self, device_count: int) -> float:
+        if device_count >= MAJOR_SHARE * self.roster_size:
+            return MIN_POLL_SECONDS
+        return max(MIN_POLL_SECONDS, self.poll_seconds / math.sqrt(device_count or 1))
+
+    def _probe_parent(self, max_silence_seconds: float) -> bool:
+        """Probe the parent unless it was heard within `max_silence_seconds`; return whether so."""
+        if self._port.get_time() <= self._heard_time + max_silence_seconds:
+            return False
+        if not self._is_probing:
+            self._is_probing = True
+            self._port.send(self._waves.parent, Probe(is_request=True))
+        return True
+
     def _check_in(self, pause_count: int) -> None:
-        if pause_count == self._pause_count:
-            self._watches_parent = True
-            self._port.probe_link(self._waves.parent)
-            self.update_watches()
-            self._on_check_in()
-            for child in self._waves.children:
-                self._intervals[child] = CHECK_IN_GRACE_SECONDS
-                self._port.watch_link(child, CHECK_IN_GRACE_SECONDS)
-            end_check_in = partial(self._end_check_in, pause_count)
-            self._port.call_later(CHECK_IN_GRACE_SECONDS + 0.01, end_check_in)
+        if pause_count != self._pause_count:
+            return
+        self._watches_parent = True
+        self._port.probe_link(self._waves.parent)
+        self.update_watches()
+        self._on_check_in()
+        for child in self._waves.children:
+            self._intervals[child] = CHECK_IN_GRACE_SECONDS
+            self._port.watch_link(child, CHECK_IN_GRACE_SECONDS)
+        if self._waves.children:
+            # After the probes of silent children, and before those of any that have checked in.
+            delay_seconds = CHECK_IN_GRACE_SECONDS + self._waves.hop_seconds / 2
+            self._port.call_later(delay_seconds, partial(self._end_check_in, pause_count))
 
     def _end_check_in(self, pause_count: int) -> None:
         if pause_count == self._pause_count:

@@ -12,6 +12,7 @@ from typing import Protocol
 
 from pyroaring import BitMap
 
+from meshfl.mesh.monitor import MAX_POLL_SECONDS
 from meshfl.mesh.runner import WaveRunner
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import WAKE_SAMPLE_COUNT, Waves
@@ -200,6 +201,9 @@ class Pacer:
         if self._waves.has_field_links:
             round_seconds = self._port.get_time() - self._round_start
             self._early_round_time = self._round_start + round_seconds / EARLY_ROUND_DUTY_CYCLE
+            # A leaf whose parent has died misses at most one round.
+            period_seconds = math.ceil(max(round_seconds, self._round_interval_seconds))
+            self._runner.poll_seconds = min(period_seconds, MAX_POLL_SECONDS)
         if is_stalled:
             return self._take_retry_delay()
         self._retry_seconds = self._min_delay_seconds

@@ -58,7 +58,10 @@ class Repair:
         self._search = _Search(candidates[::-1], request)
         self._ask_next_candidate(self._search, len(candidates))
 
-    def cancel(self) -> None:
+    def end_search(self) -> None:
+        self._search = None
+
+    def leave_tree(self) -> None:
         self._search = None
         for limit in list(self._deferred):
             self._answer_deferred(limit)
@@ -122,9 +125,9 @@ class Repair:
                 )
                 return
         # A link that just went down may come back at once.
-        self._port.call_later(self._waves.get_repair_seconds(), partial(self._end_search, search))
+        self._port.call_later(self._waves.get_repair_seconds(), partial(self._fail_search, search))
 
-    def _end_search(self, search: _Search) -> None:
+    def _fail_search(self, search: _Search) -> None:
         if search is self._search and not search.awaited:
             self._search = None
             self._on_finished(None)

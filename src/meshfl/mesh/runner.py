@@ -8,6 +8,7 @@ from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
 
+from meshfl.mesh.monitor import MAX_POLL_SECONDS
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, SavedHeads
@@ -49,6 +50,12 @@ TIMEOUT_MARGIN = 3
 # work has become slower for good.
 BACKOFF_FACTOR = 1.5
 MAX_BACKOFF = 4
+# Field links add the time to find a dead relay and to repair around it.
+FIELD_REPAIR_SECONDS = 30.0
+# There, waiting for a lost subtree delays a wave by about 10 s, and a large fleet loses small ones
+# in every wave. So a wave waits only for this share of the updates, or of the votes.
+AWAITED_UPDATE_SHARE = 0.01
+AWAITED_VOTE_SHARE = 0.1
 
 
 class WaveRunner:
@@ -77,6 +84,7 @@ class WaveRunner:
         self._on_answer: Callable[[Answer], None] | None = None
         self._is_decided: Callable[[], bool] | None = None
         self.census_seconds = 0.0
+        self.poll_seconds = MAX_POLL_SECONDS
 
     def schedule_step(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         """Set the root's only timer, replacing the previous one."""
@@ -99,6 +107,8 @@ class WaveRunner:
             self._waves.sequence + 1,
             tree.draw_nonce(),
             round(self._hop_seconds * 1e6),
+            self._compute_min_awaited_count(),
+            self.poll_seconds,
             head.number,
             head.hash,
             saved,
@@ -115,7 +125,8 @@ class WaveRunner:
         """The wave ends without its stragglers as soon as `is_decided` returns True."""
         self._on_answer, self._is_decided = on_answer, is_decided
         self.start_time, self._is_flushed = self._port.get_time(), False
-        self.schedule_step(self._get_timeout(), self.flush_wave)
+        repair_seconds = FIELD_REPAIR_SECONDS if self._waves.has_field_links else 0
+        self.schedule_step(self._get_timeout() + repair_seconds, self.flush_wave)
         self._start_wave(request)
 
     def flush_wave(self) -> None:
@@ -134,6 +145,12 @@ class WaveRunner:
     def _run_step(self, step: int, callback: Callable[[], None]) -> None:
         if step == self._step:
             callback()
+
+    def _compute_min_awaited_count(self) -> int:
+        if not self._waves.has_field_links:
+            return 2
+        share = AWAITED_UPDATE_SHARE if self._kind is WaveKind.COLLECT else AWAITED_VOTE_SHARE
+        return max(2, int(share * self._waves.measure_subtree()[0]))
 
     def _get_timeout(self) -> float:
         return self._timeouts.get(self._kind) or self._compute_initial_timeout()

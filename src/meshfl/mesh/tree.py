@@ -28,8 +28,10 @@ from meshfl.protocol.mesh_messages import (
     Beacon,
     CensusPlan,
     Flush,
+    LinkStall,
     PathReply,
     PathRequest,
+    Probe,
     RootTransfer,
     WaveHeader,
 )
@@ -109,7 +111,7 @@ class Tree:
         self._overloaded_parents: tuple[int, ...] = ()
         self._has_flooded = self._is_new = False
         self._repair: Repair | None = None
-        self._monitor = (
+        self._monitor = waves.monitor = (
             LinkMonitor(port, waves, self._return_to_uplink) if waves.has_field_links else None
         )
 
@@ -173,11 +175,28 @@ class Tree:
 
     def handle_link_down(self, neighbor: int) -> None:
         del self.links[neighbor]
+        if self._monitor is not None:
+            self._monitor.remove_link(neighbor)
         if neighbor == self._waves.parent:
             self._drop_parent()
         elif self._repair is not None:
             self._repair.remove_candidate(neighbor)
         self._waves.remove_child(neighbor, is_lost=True)
+
+    def handle_link_stall(self, neighbor: int, stall: LinkStall) -> None:
+        if self._monitor is None:
+            return
+        self._monitor.set_stalled(neighbor, stall.is_stalled)
+        if neighbor != self._waves.parent or self.tree_id == NO_TREE:
+            return
+        if not stall.is_stalled:
+            self._get_repair().end_search()
+        elif self._waves.children:
+            self._replace_parent(neighbor)
+
+    def handle_probe(self, source: int, probe: Probe) -> None:
+        if self._monitor is not None:
+            self._monitor.handle_probe(source, probe)
 
     def handle_beacon(self, source: int, beacon: Beacon) -> None:
         waves = self._waves
@@ -192,6 +211,8 @@ class Tree:
         elif is_same_tree:
             if beacon.is_flood and not self._has_flooded:
                 self._send_beacon(source)
+            elif beacon.sequence > waves.sequence:
+                self._port.probe_link(waves.parent)
             waves.remove_child(source)
         elif not self._is_better(beacon):
             self._send_beacon(source)
@@ -245,7 +266,9 @@ class Tree:
             self._follow_census_plan(plan)
         self._is_new = False
         if self._monitor is not None:
-            self._monitor.expect_pause(0 if plan is None else plan.pause_seconds)
+            self._monitor.poll_seconds = header.poll_seconds
+            self._monitor.roster_size = len(self._listener.get_head().roster)
+            self._monitor.start_wave(0 if plan is None else plan.pause_seconds)
         return True
 
     def _follow_census_plan(self, plan: CensusPlan) -> None:
@@ -316,8 +339,11 @@ class Tree:
         if self.tree_id == NO_TREE:
             self._join_uplink(former_parent)
         else:
-            candidates = self._list_candidates((former_parent,), MAX_FIELD_REPAIR_CANDIDATES)
-            self._get_repair().search_parent(candidates)
+            self._replace_parent(former_parent)
+
+    def _replace_parent(self, parent: int) -> None:
+        candidates = self._list_candidates((parent,), MAX_FIELD_REPAIR_CANDIDATES)
+        self._get_repair().search_parent(candidates)
 
     def _return_to_uplink(self) -> None:
         """Undo earlier repairs, so that the tree does not deepen over time."""
@@ -360,11 +386,11 @@ class Tree:
         waves = self._waves
         former_parent, waves.parent = waves.parent, parent
         self._port.multicast((parent, former_parent), self._build_beacon())
+        if self._monitor is not None:
+            self._monitor.confirm_parent()
         if self.tree_id != NO_TREE:
             self._listener.handle_parent_change()
             waves.reply_if_complete()
-        if self._monitor is not None:
-            self._monitor.update_watches()
 
     def _become_root(self, term: int) -> None:
         rank = self._spec.election_rank
@@ -384,7 +410,7 @@ class Tree:
     ) -> None:
         waves, former_trees = self._waves, self._former_trees
         if self._repair is not None:
-            self._repair.cancel()
+            self._repair.leave_tree()
             self._repair = None
         sequence = former_trees.pop(tree_id, (0, 0))[1]
         if self.tree_id != NO_TREE:
@@ -409,8 +435,8 @@ class Tree:
         if parent != former_parent:
             self._listener.handle_parent_change()
         if self._monitor is not None:
-            self._monitor.expect_pause(0)
-            self._monitor.update_watches()
+            self._monitor.start_wave(0)
+            self._monitor.confirm_parent()
 
     def _send_beacon(self, neighbor: int) -> None:
         self._port.send(neighbor, self._build_beacon())

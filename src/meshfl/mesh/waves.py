@@ -7,7 +7,7 @@ long enough for that to arrive. Every wait ends with a message or a LinkDown fro
 a wave completes at any depth.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -29,7 +29,7 @@ REPAIR_HOP_COUNT = 12
 # Covers the scheduling delays of a busy host, where a hop takes microseconds.
 MIN_REPAIR_SECONDS = 0.1
 # On field links, the parent and the children of a dead relay give up on it up to this far apart.
-FIELD_HOLD_SECONDS = 10.0
+FIELD_HOLD_SECONDS = 8.0
 # Bounds the traffic of a relay below which many links flap.
 MAX_REPORTS_PER_WAVE = 8
 # The root chooses CensusPlan.wake_stride so that this many wakes are reason for a census. With
@@ -67,11 +67,19 @@ class RootListener(Protocol):
     def handle_wake(self) -> None: ...
 
 
+class Monitor(Protocol):
+    def send_reply(self, reply: Reply) -> None: ...
+
+    def update_watches(self) -> None:
+        """The neighbors that the device waits for have changed."""
+
+
 class Waves:
     __slots__ = (
         "_hold_deadline",
         "_invited",
         "_is_flushed",
+        "_min_awaited_count",
         "_moving_children",
         "_port",
         "_report_count",
@@ -84,7 +92,7 @@ class Waves:
         "hop_seconds",
         "is_open",
         "level",
-        "on_change",
+        "monitor",
         "own_cluster_mask",
         "own_domains",
         "parent",
@@ -106,8 +114,9 @@ class Waves:
         self.own_domains: tuple[int, ...] = ()
         # Each child's subtree statistics. The child that replied last comes last.
         self.children: dict[int, Beacon | Reply] = {}
-        # Called after the neighbors that the device waits for have changed.
-        self.on_change: Callable[[], None] | None = None
+        # Only on field links.
+        self.monitor: Monitor | None = None
+        self._min_awaited_count = 0
         self.enter_tree(ORPHANED, 0.0, 0, ())
 
     def enter_tree(self, parent: int, level: float, sequence: int, invited: Iterable[int]) -> None:
@@ -124,7 +133,8 @@ class Waves:
         self._hold_deadline = 0.0
         self._reported: Subtree = (1, 0, 0, ())
         self._request: Request | None = None
-        self._moving_children: tuple[int, ...] = ()
+        # The wave after which each child was asked to move.
+        self._moving_children: dict[int, int] = {}
 
     def open_wave(
         self,
@@ -137,6 +147,7 @@ class Waves:
         self.content = content
         self.wave_id = header.wave_id
         self.hop_seconds = header.hop_microseconds * 1e-6
+        self._min_awaited_count = header.min_awaited_count
         self.is_open = True
         self._is_flushed = False
         self._report_count = self._wake_count = 0
@@ -154,8 +165,8 @@ class Waves:
             for child, child_request in routes:
                 self.pending.add(child)
                 self._port.send(child, child_request)
-        if self.on_change is not None:
-            self.on_change()
+        if self.monitor is not None:
+            self.monitor.update_watches()
 
     def finish_own_answer(self) -> None:
         self.pending.discard(_OWN_ANSWER)
@@ -175,7 +186,7 @@ class Waves:
             del children[source]
             children[source] = reply
             if source not in pending and (answer is not None or not reply.is_final):
-                self._wait_for(source)
+                self.wait_for(source)
         if reply.is_final:
             pending.discard(source)
         if not self.is_open:
@@ -190,8 +201,8 @@ class Waves:
                 parts = self.content.take_partial_answers(answer, is_only_child, self._reported[0])
                 if parts:
                     self._send_replies(parts, is_final=False)
-            if reply.is_final and self.on_change is not None:
-                self.on_change()
+            if reply.is_final and self.monitor is not None:
+                self.monitor.update_watches()
 
     def flush_wave(self, flush: Flush) -> None:
         """Stop waiting for local work, and have each pending neighbor confirm its state."""
@@ -222,9 +233,9 @@ class Waves:
             self._invited.discard(child)
         if sequence < self.sequence and self._request is not None:
             self._port.send(child, self._request)
-            self._wait_for(child)
+            self.wait_for(child)
         elif sequence == self.sequence and beacon.is_pending:
-            self._wait_for(child)
+            self.wait_for(child)
         elif child in self.pending:
             self.pending.remove(child)
             self.reply_if_complete()
@@ -238,16 +249,20 @@ class Waves:
         if self._invited:
             self._invited.discard(child)
         if child in self.pending:
-            self.pending.remove(child)
-            if subtree and subtree.device_count > 1 and child not in self._moving_children:
-                is_silent = is_lost and self.has_field_links
-                self._start_hold(FIELD_HOLD_SECONDS if is_silent else self.get_repair_seconds())
-            elif not self.pending:
-                self.reply_if_complete()
+            self.stop_waiting(child, subtree, is_silent=is_lost and self.has_field_links)
         elif subtree is not None:
             self._report_changes()
-        if self.on_change is not None:
-            self.on_change()
+        self._moving_children.pop(child, None)
+        if self.monitor is not None:
+            self.monitor.update_watches()
+
+    def stop_waiting(self, child: int, subtree: Beacon | Reply | None, *, is_silent: bool) -> None:
+        self.pending.remove(child)
+        is_awaited = subtree is not None and subtree.device_count >= self._min_awaited_count
+        if is_awaited and (is_silent or child not in self._moving_children):
+            self._start_hold(FIELD_HOLD_SECONDS if is_silent else self.get_repair_seconds())
+        elif not self.pending:
+            self.reply_if_complete()
 
     def reply_if_complete(self) -> None:
         if self.pending or not self.is_open or self.parent == ORPHANED:
@@ -263,8 +278,8 @@ class Waves:
         else:
             self.is_open = False
             self.root_listener.handle_progress(True)
-        if self.on_change is not None:
-            self.on_change()
+        if self.monitor is not None:
+            self.monitor.update_watches()
 
     def measure_subtree(self) -> Subtree:
         device_count, height = 1, 0
@@ -284,28 +299,36 @@ class Waves:
     def get_repair_seconds(self) -> float:
         return max(MIN_REPAIR_SECONDS, REPAIR_HOP_COUNT * self.hop_seconds)
 
-    def _wait_for(self, child: int) -> None:
+    def wait_for(self, child: int) -> None:
         if not self.is_open:
-            is_minor = self.children[child].device_count * LATE_RATIO < self.measure_subtree()[0]
+            min_count = self.measure_subtree()[0] / LATE_RATIO
+            if self.has_field_links:
+                min_count = min(min_count, self._min_awaited_count)
+            is_minor = self.children[child].device_count < min_count
             if is_minor or not self.wave_id or self.parent == NO_DEVICE:
                 return
             self.is_open = True
             self._send_replies((None,), is_final=False)
         self.pending.add(child)
-        if self.on_change is not None:
-            self.on_change()
+        if self.monitor is not None:
+            self.monitor.update_watches()
 
     def _send_replies(self, answers: Sequence[Answer | None], *, is_final: bool) -> None:
         """Send one reply per answer. `is_final` applies to the last."""
         self._reported = subtree = self.measure_subtree()
-        for answer in answers[:-1]:
-            self._port.send(self.parent, Reply(self.wave_id, False, *subtree, answer))
-        self._port.send(self.parent, Reply(self.wave_id, is_final, *subtree, answers[-1]))
+        remaining_count = len(answers)
+        for answer in answers:
+            remaining_count -= 1
+            reply = Reply(self.wave_id, is_final and not remaining_count, *subtree, answer)
+            if self.monitor is None:
+                self._port.send(self.parent, reply)
+            else:
+                self.monitor.send_reply(reply)
 
     def _report_changes(self) -> None:
         """Tell the parent about repairs that affect routing, or whether it should wait."""
-        if self.on_change is not None:
-            self.on_change()
+        if self.monitor is not None:
+            self.monitor.update_watches()
         if self.parent == NO_DEVICE or self.sequence == 0:
             return
         count, _, cluster_mask, domains = subtree = self.measure_subtree()
@@ -332,11 +355,12 @@ class Waves:
 
     def _request_reparenting(self) -> bool:
         """Ask the children that overload this device to move, each once. Return whether any."""
-        excess = list_excess_children(self.children)
+        moving = self._moving_children
+        immovable = [child for child in moving if moving[child] < self.sequence] if moving else ()
+        excess = list_excess_children(self.children, immovable)
         if not excess:
             return False
-        moving = self._moving_children
         unasked = [child for child in excess if child not in moving]
-        self._moving_children = (*(child for child in moving if child in self.children), *unasked)
+        moving |= dict.fromkeys(unasked, self.sequence)
         self._port.multicast(unasked, ReparentRequest())
         return bool(unasked)

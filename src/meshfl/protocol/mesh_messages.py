@@ -82,6 +82,10 @@ class WaveHeader(WireStruct, frozen=True):
     # Unique across roots and boots; replies name it.
     wave_id: int
     hop_microseconds: Count
+    # The wave waits for a lost subtree of at least this many devices to find a new parent.
+    min_awaited_count: Count
+    # On field links, a leaf probes a parent that has been silent this long.
+    poll_seconds: Count
     # The proposer's newest committed epoch.
     head_epoch: int
     head_hash: bytes
@@ -115,6 +119,27 @@ class Wake(WireStruct, frozen=True, tag=19):
     """A sampled device joined the sender's subtree. Enough of these end the root's pause."""
 
 
+class Probe(WireStruct, frozen=True, tag=23):
+    """A child's request for a sign of life before it sends its replies, or that sign."""
+
+    is_request: bool
+
+
+class LinkStall(WireStruct, frozen=True, tag=24):
+    """From the link layer: the source has stopped acknowledging, or is heard again."""
+
+    is_stalled: bool
+
+
 MeshMessage = (
-    Beacon | ReparentRequest | PathRequest | PathReply | RootTransfer | Flush | Reply | Wake
+    Beacon
+    | ReparentRequest
+    | PathRequest
+    | PathReply
+    | RootTransfer
+    | Flush
+    | Reply
+    | Wake
+    | Probe
+    | LinkStall
 )
