@@ -45,6 +45,13 @@ class RealRun:
     def get_time(self):
         return time.monotonic() - self._start_time
 
+    def read_boot_times(self):
+        start_unix_time, boot_times = time.time() - self.get_time(), {}
+        for node in self._fleet.nodes:
+            with (self._fleet.directory / f"node-{node}.jsonl").open() as history:
+                boot_times[node] = json.loads(history.readline())["time"] - start_unix_time
+        return boot_times
+
     def count_traffic(self):
         """Return the totals since the start."""
         totals = defaultdict(Counter)
@@ -92,26 +99,27 @@ def measure_run(run, options):
 
 
 def compare_results(simulated, real):
-    """Return simulated over real values. Simulated nodes start at once, so start-up is left out."""
+    """Return simulated over real values. Times count from the boot of the last node."""
     ratios = {}
     for name in simulated.keys() & real.keys():
         ratios[f"{name}_bytes"] = simulated[name]["mean_bytes"] / max(real[name]["mean_bytes"], 1)
         if simulated[name].get("seconds") and real[name].get("seconds"):
-            real_seconds = real[name]["seconds"] - real["start_up_seconds"]
-            ratios[f"{name}_seconds"] = simulated[name]["seconds"] / real_seconds
+            times = [
+                result[name]["seconds"] - real["start_up_seconds"] for result in (simulated, real)
+            ]
+            ratios[f"{name}_seconds"] = times[0] / times[1]
     return {name: round(ratio, 2) for name, ratio in sorted(ratios.items())}
 
 
-def measure_fleet(fleet, options):
-    run = RealRun(fleet)
-    run.wait_for_round(0, options.timeout_seconds)
-    result = {"start_up_seconds": round(run.get_time(), 1)} | measure_run(run, options)
+def measure_fleet(fleet, run, options):
+    result = measure_run(run, options)
     with (fleet.directory / "packets.csv").open("w") as file:
         csv.writer(file).writerows([Transmission._fields, *fleet.medium.transmissions])
     rounds = list(map(fleet.get_served_round, fleet.nodes))
     sizes = [psutil.Process(process.pid).memory_info().rss for process in fleet.processes.values()]
     used_links = {(packet.source, packet.target) for packet in fleet.medium.transmissions}
     return result | {
+        "start_up_seconds": round(max(run.read_boot_times().values()), 1),
         "final_rounds": [min(rounds), max(rounds)],
         "mean_links_used": round(len(used_links) / options.devices, 1),
         "max_resident_megabytes": round(max(sizes) / 1e6, 1),
@@ -129,11 +137,13 @@ def main():
     options = parser.parse_args()
     with open_testbed(options.devices, options) as fleet:
         provision_fleet(fleet, options, time.time())
-        result = measure_fleet(fleet, options)
+        real_run = RealRun(fleet)
+        result = measure_fleet(fleet, real_run, options)
         fleet.kill_nodes(fleet.nodes)
         if options.simulate:
             run = SimulatedRun(fleet, options)
             with run.simulation:
+                run.replay_boots(real_run.read_boot_times())
                 result["simulated"] = measure_run(run, options)
             result["simulated_over_real"] = compare_results(result["simulated"], result)
     print(json.dumps(result))

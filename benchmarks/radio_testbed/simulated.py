@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import replace
 
 from benchmarks.radio_testbed.fleet import POLL_SECONDS
+from meshfl.faults.actions import StartNode, StopNode
 from meshfl.node.config import read_config
 from meshfl.readings.fleet import open_fleet
 from meshfl.simulator.fleet_run import FleetSimulation
@@ -25,6 +26,14 @@ class SimulatedRun:
             SimulationOptions(options.seed, replace(profile, radio=radio)),
             node_count=options.devices,
         )
+
+    def replay_boots(self, boot_times):
+        """Start each node at the time at which the real one had finished loading."""
+        for node in boot_times:
+            self.simulation.apply_action(StopNode(node, "power_loss"))
+        for node in sorted(boot_times, key=boot_times.get):
+            self.wait_seconds(boot_times[node] - self.get_time())
+            self.simulation.apply_action(StartNode(node))
 
     def get_time(self):
         return self.simulation.time

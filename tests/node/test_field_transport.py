@@ -186,6 +186,19 @@ def test_simultaneous_dials_and_restarts_of_either_end(fleet, carrier):
     uvloop.run(run_scenario())
 
 
+def test_session_outlasts_the_16_bit_record_number(fleet):
+    async def run_scenario():
+        sender, relay, receiver = await create_relayed_pair(fleet)
+        await sender.deliver_frame(receiver, b"first")
+        for _ in range(70_000):
+            sender.transport.send_frame("node-1", b"")
+            await asyncio.sleep(0)
+        await sender.deliver_frame(receiver, b"last")
+        assert len({HEADER.unpack_from(datagram)[1] for datagram in relay.datagrams}) == 1
+
+    uvloop.run(run_scenario())
+
+
 def test_damaged_and_replayed_datagrams_change_nothing(fleet):
     generator = random.Random(0)
 

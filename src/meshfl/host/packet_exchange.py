@@ -62,7 +62,7 @@ class PacketExchange:
         self.links: dict[int, Links] = {}
         # Those that may have packets to send.
         self.changed_links: dict[int, Links] = {}
-        self.invalid_count = 0
+        self.invalid_count = self.link_failure_count = 0
         self._router = router
         self._options = options
         self._draw_nonce = draw_nonce
@@ -136,6 +136,7 @@ class PacketExchange:
 
     def _deliver(self, target: int, source: int, item: bytes | LinkEvent) -> None:
         if isinstance(item, LinkEvent):
+            self.link_failure_count += item is LinkEvent.DOWN
             self._router.inbox.append((source, target, _EVENT_MESSAGES[item]))
             return
         try:

@@ -61,6 +61,7 @@ RECENT_RECORD_COUNT = 8
 PLAINTEXT_HEADER_BYTES = 13
 CIPHERTEXT_HEADER_BYTES = 5
 CIPHERTEXT_FIRST_BYTES = range(0x2C, 0x30)
+HELLO_PREFIX = b"\x16"
 
 SocketAddress = tuple[Any, ...]
 # The dialer's address, or None if this node dialed, and the session identifier.
@@ -104,6 +105,7 @@ class DtlsSession(Session):
     ) -> None:
         super().__init__(SecureChannel(carrier.context, name is not None, MAX_BODY_BYTES), name)
         self.key, self.address = key, address
+        self.start_time = time.monotonic()
         self.flight_count = 0
         # Set when the handshake sends a new flight, completes or fails.
         self.progress = asyncio.Event()
@@ -215,6 +217,7 @@ class DtlsCarrier(Carrier):
                         continue
                 if session.flight_count == 1:
                     if not is_needed():
+                        retry_seconds = INITIAL_RETRY_SECONDS
                         continue
                     session.address = next(addresses)
                 session.send_flight()
@@ -280,15 +283,20 @@ class DtlsCarrier(Carrier):
                 self.send_datagram(DatagramKind.RESET, key, body[-RESET_ECHO_BYTES:], source)
             case DatagramKind.HANDSHAKE if session:
                 session.receive_handshake(body, source)
-            case DatagramKind.HANDSHAKE if is_from_dialer and self.acquire_answer_token():
-                self._accept_session(key, source).receive_handshake(body, source)
+            case DatagramKind.HANDSHAKE if is_from_dialer and body.startswith(HELLO_PREFIX):
+                self._accept_session(key, source, body)
             case DatagramKind.RESET if session:
                 session.receive_reset(body)
 
-    def _accept_session(self, key: SessionKey, source: SocketAddress) -> DtlsSession:
+    def _accept_session(self, key: SessionKey, source: SocketAddress, hello: bytes) -> None:
         if len(self._handshakes) == MAX_ACCEPTED_HANDSHAKE_COUNT:
-            next(iter(self._handshakes)).close()
-        session = self._sessions[key] = DtlsSession(self, key, source, None)
-        loop = asyncio.get_running_loop()
-        self._handshakes[session] = loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, session.close)
-        return session
+            oldest = next(iter(self._handshakes))
+            # Otherwise many neighbors that dial at once would evict each other without end.
+            if time.monotonic() - oldest.start_time < MAX_RETRY_SECONDS:
+                return
+            oldest.close()
+        if self.acquire_answer_token():
+            session = self._sessions[key] = DtlsSession(self, key, source, None)
+            loop = asyncio.get_running_loop()
+            self._handshakes[session] = loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, session.close)
+            session.receive_handshake(hello, source)

@@ -50,6 +50,8 @@ SESSIONS_PER_PEER = 2
 MAX_UNLISTED_PEER_COUNT = 8
 # Datagrams that wait for a handshake: more than the link layer's window.
 MAX_HELD_RECORD_COUNT = 8
+# A datagram after a longer gap is a retransmission of the link layer, and replaces the held ones.
+RETRANSMISSION_GAP_SECONDS = 2.0
 # A silent peer is dialed for this long after the newest datagram for it, which gives a lone probe
 # of a dead neighbor two attempts.
 DIAL_DEMAND_SECONDS = 3.0
@@ -107,6 +109,8 @@ class FieldTransport(Transport):
         )
         is_ipv6 = parse_address(config.mesh_listen).is_ipv6
         self._ip_header_bytes = IPV6_HEADER_BYTES if is_ipv6 else IPV4_HEADER_BYTES
+        # Bytes of discarded datagrams, which the host has counted as sent.
+        self._unsent_bytes = 0
         self._addresses: dict[str, str] = {}
         # Only nodes that have been dialed or have dialed.
         self._peers: dict[str, Peer] = {}
@@ -217,7 +221,9 @@ class FieldTransport(Transport):
             peer.sessions[-1].send_record(lost_record)
 
     def count_packet(self, payload_bytes: int) -> None:
-        self._listener.add_wire_bytes(self._ip_header_bytes + payload_bytes)
+        byte_count = self._ip_header_bytes + payload_bytes - self._unsent_bytes
+        self._unsent_bytes = max(-byte_count, 0)
+        self._listener.add_wire_bytes(max(byte_count, 0))
 
     def _get_peer(self, name: str) -> Peer:
         return self._peers.get(name) or self._peers.setdefault(name, Peer(name))
@@ -230,6 +236,8 @@ class FieldTransport(Transport):
         del self._peers[peer.name]
 
     def _hold_record(self, peer: Peer, record: bytes) -> None:
+        if time.monotonic() - peer.held_time > RETRANSMISSION_GAP_SECONDS:
+            self._discard_held_records(peer)
         peer.held_time = time.monotonic()
         if record not in peer.held_records:
             peer.held_records.append(record)
@@ -248,6 +256,11 @@ class FieldTransport(Transport):
             self.record_refusal(f"cannot resolve {address} of {peer.name}: {error.strerror}")
         except OSError as error:
             logger.debug("cannot reach %s at %s: %r", peer.name, address, error)
+        self._discard_held_records(peer)
+
+    def _discard_held_records(self, peer: Peer) -> None:
+        overhead_bytes = self._ip_header_bytes + self._carrier.packet_overhead_bytes
+        self._unsent_bytes += sum(overhead_bytes + len(record) for record in peer.held_records)
         peer.held_records.clear()
 
     def _send_control_record(self, session: Session, record: bytes) -> None:
