@@ -8,7 +8,6 @@ import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
-from meshfl.readings.series import MAX_TIMESTAMP
 from meshfl.readings.tables import FORMULA_TEXT, TableFile
 
 NULL_WORDS = (
@@ -123,14 +122,6 @@ def parse_instants(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
         ]
         seconds = np.array(distinct, np.int64)[indexes]
     return seconds
-
-
-def check_instants(table: TableFile, seconds: NDArray[np.int64]) -> None:
-    invalid = seconds[((seconds < 0) & (seconds != NO_TIMESTAMP)) | (seconds >= MAX_TIMESTAMP)]
-    if len(invalid):
-        raise table.build_value_error(
-            str(invalid[0].astype("datetime64[s]")), "is outside the years 1970 to 2099"
-        )
 
 
 def parse_readings(

@@ -17,7 +17,7 @@ from meshfl.errors import InputError
 from meshfl.readings.averaging import History, StepAverager
 from meshfl.readings.cells import encode_text, parse_readings
 from meshfl.readings.history_cache import Averagers, HistoryCache
-from meshfl.readings.tables import TableFile, open_named_columns
+from meshfl.readings.tables import PARQUET_BATCH_ROWS, TableFile, open_named_columns
 
 _LINE_ENDINGS = (b"\n", b"\r")
 
@@ -89,9 +89,29 @@ def _scan_parquet(
         groups = [group for group in groups if _find_group_end(table, group) > offset]
     # Rewriting a file with more rows usually extends its last row group: checkpoint before it too.
     for part in filter(None, (groups[:-1], groups[-1:])):
-        for chunk in table.read_row_groups(columns, part, columns[2:]):
+        for chunk in read_parquet_chunks(table, columns, part):
             _add_parquet_chunk(table, chunk, averagers)
         cache.save_checkpoint(_find_group_end(table, part[-1]))
+
+
+def read_parquet_chunks(
+    table: TableFile, columns: list[int], groups: Sequence[int]
+) -> Iterator[list[pa.Array]]:
+    """Join small row groups, since a chunk has a fixed cost of about 0.4 ms."""
+    chunks: list[list[pa.Array]] = []
+    row_count = 0
+    for chunk in table.read_row_groups(columns, groups, columns[2:]):
+        if chunks and row_count + len(chunk[0]) > PARQUET_BATCH_ROWS:
+            yield _join_chunks(chunks)
+            chunks, row_count = [], 0
+        chunks.append(chunk)
+        row_count += len(chunk[0])
+    if chunks:
+        yield _join_chunks(chunks)
+
+
+def _join_chunks(chunks: list[list[pa.Array]]) -> list[pa.Array]:
+    return chunks[0] if len(chunks) == 1 else list(map(pa.concat_arrays, zip(*chunks, strict=True)))
 
 
 def _add_parquet_chunk(table: TableFile, chunk: list[pa.Array], averagers: Averagers) -> None:

@@ -23,7 +23,7 @@ from meshfl.readings.decoded_file import (
     encode_head,
     read_source_version,
 )
-from meshfl.readings.files import open_reading_file, split_devices
+from meshfl.readings.files import open_reading_file, read_parquet_chunks, split_devices
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.history_cache import MIN_CACHED_READINGS
 from meshfl.readings.tables import TableFile
@@ -95,7 +95,7 @@ def _decode_row_groups(task_number: int, groups: NDArray[np.int64]) -> NDArray[n
     """Write the blocks of each device in `groups`, and return their index entries."""
     table, columns, step_seconds, descriptor = _worker_input
     averagers: dict[str, StepAverager] = defaultdict(partial(StepAverager, step_seconds))
-    for chunk in table.read_row_groups(columns, groups.tolist(), columns[2:]):
+    for chunk in read_parquet_chunks(table, columns, groups.tolist()):
         for device_id, timestamps, loads in split_devices(table, chunk):
             averagers[device_id].add_readings(timestamps, loads)
     entries, offset = [], task_number * _TASK_STRIDE_BYTES
