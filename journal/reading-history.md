@@ -39,7 +39,7 @@ shuffled file got a step that was too long. Unsorted samples now use the greates
   gaps above three weeks shrink by whole local weeks. The season is then wrong until new data dominates.
 - **Conflicts.** With last write wins, a retried old request undoes a newer one. The first load stays and
   the second is refused. The first error message quoted the stored load, which let a request read a reading
-  back; it now names only the timestamp.
+  back. The status code alone did so too: see [posted readings](posted-readings.md) for the present rule.
 
 ## Import
 
