@@ -135,7 +135,7 @@ def test_empty_voters_count_half(empty_count, expected):
     entries = build_history(1)
     empty = [entry for entry in entries if entry.devices[0] < empty_count]
     others = [entry for entry in entries if entry.devices[0] >= empty_count]
-    entries = change_events(empty, events.Vote, standing="empty") + others
+    entries = change_events(empty, events.Vote, voter_status="empty") + others
     assert get_rules(verify_entries(entries, assume_complete=True)) == expected
 
 

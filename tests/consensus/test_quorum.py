@@ -1,3 +1,4 @@
+import zlib
 from random import Random
 
 import pytest
@@ -5,9 +6,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from pyroaring import BitMap
 
-from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
+from meshfl.consensus.quorum import (
+    VoterStatus,
+    count_votes,
+    decode_vote_set,
+    encode_vote,
+    merge_vote_sets,
+)
 
-CONFIRMED, UNCONFIRMED, EMPTY = VoterStatus
+CONFIRMED, VOUCHED, UNCONFIRMED, EMPTY = VoterStatus
 
 
 def encode_votes(statuses):
@@ -50,10 +57,37 @@ def test_a_large_vote_set_is_exact_and_under_two_bytes_per_absent_device():
 
 
 @settings(derandomize=True, max_examples=50, deadline=None)
-@given(st.lists(st.tuples(st.integers(0, 9), st.sampled_from([CONFIRMED, UNCONFIRMED, EMPTY]))))
+@given(st.lists(st.tuples(st.integers(0, 9), st.sampled_from(VoterStatus))))
 def test_a_device_counts_once_at_its_weakest_status(votes):
     encoded = encode_votes(votes)
     tally = count_votes(merge_vote_sets([encoded, encoded]), BitMap(range(10)))
-    lowest = list(dict(sorted(votes)).values())
+    statuses = dict(sorted(votes))
+    assert set(tally.present) == statuses.keys()
+    assert set(tally.confirmed) == {index for index in statuses if statuses[index] is CONFIRMED}
+    lowest = [CONFIRMED if status is VOUCHED else status for status in statuses.values()]
     expected = tuple(map(lowest.count, (CONFIRMED, UNCONFIRMED, EMPTY)))
     assert (tally.confirmed_count, tally.unconfirmed_count, tally.empty_count) == expected
+
+
+@pytest.mark.parametrize(
+    ("confirmed", "unconfirmed", "empty", "expected"),
+    [(5, 0, 0, (5, 7)), (4, 2, 0, (4, 7)), (1, 6, 2, (8, 10)), (0, 6, 3, (7, 10))],
+)
+def test_the_shortfall_is_that_of_the_closer_rule(confirmed, unconfirmed, empty, expected):
+    statuses = [CONFIRMED] * confirmed + [UNCONFIRMED] * unconfirmed + [EMPTY] * empty
+    tally = count_votes(encode_votes(enumerate(statuses)), BitMap(range(13)))
+    assert tally.get_shortfall() == expected
+
+
+def test_only_a_large_vote_set_is_deflated_and_merges_like_any_other():
+    small = merge_vote_sets([encode_vote(1, CONFIRMED), encode_vote(5, CONFIRMED)])
+    large = merge_vote_sets([BitMap(range(2, 2000, 2)).serialize(), small])
+    assert (BitMap.deserialize(small), large[0]) == (BitMap([1, 5]), 0)
+    merged = merge_vote_sets([large, encode_vote(7, CONFIRMED)])
+    assert decode_vote_set(merged) == BitMap([1, 5, 7, *range(2, 2000, 2)])
+
+
+@pytest.mark.parametrize("body", [b"not deflated", zlib.compress(b"\xff" * 8)])
+def test_a_malformed_vote_set_is_refused(body):
+    with pytest.raises(ValueError, match="malformed vote set"):
+        decode_vote_set(b"\0" + body)

@@ -44,6 +44,11 @@ class EpochLog:
             if not self._is_formatted(number, epoch_hash):
                 self._check_decisions(number, epoch_hash, entry)
         self._check_membership()
+        for (epoch_hash, sealed_hashes), entry in self._evidence.vouched_votes.items():
+            record = self._proposals.get(epoch_hash)
+            if record and record.parent_hash not in sealed_hashes:
+                message = f"a vouched vote on epoch {record.epoch} is outside its seal"
+                self._findings.add_violation("P2", "expired_seal", message, entry)
 
     def _is_formatted(self, number: int, epoch_hash: str) -> bool:
         """Return whether `init` or `recover` wrote the epoch, which then needs no votes."""
@@ -90,10 +95,11 @@ class EpochLog:
         record = self._proposals.get(decide.epoch_hash)
         parent = self._proposals.get(record.parent_hash) if record else None
         roster = expand_ranges(parent.roster if parent else decide.previous_roster)
-        confirmed, unconfirmed, empty = (
-            self._evidence.voters[decide.epoch_hash, decide.ballot, standing] & roster
-            for standing in ("confirmed", "unconfirmed", "empty")
+        confirmed, vouched, unconfirmed, empty = (
+            self._evidence.voters[decide.epoch_hash, decide.ballot, status] & roster
+            for status in ("confirmed", "vouched", "unconfirmed", "empty")
         )
+        confirmed |= vouched
         if is_quorum(len(roster), confirmed, unconfirmed, empty):
             return
         unrecorded = self._evidence.find_unrecorded_devices(roster, decide.epoch)

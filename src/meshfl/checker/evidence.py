@@ -56,8 +56,10 @@ class Evidence:
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()
         self.saves: EventIndex[Save] = EventIndex()
-        # Keyed by (epoch hash, ballot, standing).
+        # Keyed by (epoch hash, ballot, voter status).
         self.voters: dict[tuple[str, Ballot, str], BitMap] = defaultdict(BitMap)
+        # Keyed by the record's hash and the hashes in the voters' seal.
+        self.vouched_votes: dict[tuple[str, tuple[str, ...]], Entry] = {}
         # The devices on which each model hash has been durable.
         self.model_holders: dict[str, BitMap] = defaultdict(BitMap)
 

@@ -30,8 +30,11 @@ class NodeReplay:
         self.serving = BitMap()
         self._confirmed = BitMap()
         self._blank = BitMap()
+        self._vouched = BitMap()
+        self._sealed_hashes: tuple[str, ...] = ()
         self._current_epochs: dict[int, int] = {}
         # Across restarts:
+        self._vouches: dict[int, Entry] = {}
         self.served_versions: dict[int, int] = {}
         self._durable_records: dict[str, BitMap] = defaultdict(BitMap)
         self._trained: dict[int, BitMap] = defaultdict(BitMap)
@@ -46,6 +49,7 @@ class NodeReplay:
             history.Stop: self._apply_stop,
             history.Persist: self._apply_persist,
             history.Vote: self._apply_vote,
+            history.Vouch: self._apply_vouch,
             history.Commit: self._apply_commit,
             history.Train: self._apply_train,
             history.Serve: self._apply_serve,
@@ -107,6 +111,7 @@ class NodeReplay:
         self.devices |= devices
         self.running |= devices
         self.serving -= devices
+        self._vouched -= devices
         self._confirmed -= devices
         self._blank = self._blank | devices if event.epoch < 0 else self._blank - devices
 
@@ -129,11 +134,20 @@ class NodeReplay:
             message = f"voted for epoch {event.epoch} before the record was durable"
             self._report("P2", "vote_before_fsync", volatile.min(), message, entry)
         unconfirmed = devices - self._confirmed
-        overstated = unconfirmed if event.standing == "confirmed" else unconfirmed & self._blank
-        if overstated and event.standing != "empty":
-            message = f"voted as {event.standing}, which no commit since its start justifies"
+        overstated = unconfirmed if event.voter_status == "confirmed" else unconfirmed & self._blank
+        if event.voter_status == "vouched":
+            overstated |= unconfirmed - self._vouched
+            self._evidence.vouched_votes[event.epoch_hash, self._sealed_hashes] = entry
+        if overstated and event.voter_status != "empty":
+            message = f"voted as {event.voter_status}, which no commit since its start justifies"
             self._report("P2", "overstated_standing", overstated.min(), message, entry)
-        self._evidence.voters[event.epoch_hash, event.ballot, event.standing] |= devices
+        self._evidence.voters[event.epoch_hash, event.ballot, event.voter_status] |= devices
+
+    def _apply_vouch(self, entry: Entry, event: history.Vouch) -> None:
+        if (first := self._vouches.setdefault(event.seal_nonce, entry)) is not entry:
+            message = f"two boots of {entry.node} were vouched for with one seal"
+            self._findings.add_violation("P2", "reused_seal", message, first, entry)
+        self._vouched, self._sealed_hashes = BitMap(entry.devices), event.epoch_hashes
 
     def _apply_commit(self, entry: Entry, event: history.Commit) -> None:
         self._evidence.commits.add_entry(event, entry)

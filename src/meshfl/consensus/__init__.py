@@ -10,5 +10,6 @@ proposer        chooses ballots, recovers accepted records and decides
 promises        merges votes on their way to the proposer
 quorum          vote sets and the quorum rule
 confirmation    proves to a restarted device that a record is newer than its boot
+seals           let a node keep its votes across a planned restart
 roster          who votes in the next epoch
 """

@@ -21,6 +21,7 @@ from meshfl.consensus.events import (
     Poll,
     ReceiptVerified,
     Request,
+    Vouched,
 )
 from meshfl.consensus.quorum import VoterStatus, encode_vote
 from meshfl.protocol.records import NO_BALLOT, Epoch, open_bundle
@@ -52,7 +53,17 @@ def _report_head(head: Epoch) -> Votes:
 
 
 class Acceptor:
-    __slots__ = ("_grant", "_held_vote", "_is_durable", "_receipts", "index", "state", "status")
+    __slots__ = (
+        "_abandoned",
+        "_grant",
+        "_held_vote",
+        "_is_durable",
+        "_receipts",
+        "_sealed_hashes",
+        "index",
+        "state",
+        "status",
+    )
 
     def __init__(self, index: int, state: AcceptorState) -> None:
         """Boot the acceptor of device `index` from the `state` on its disk."""
@@ -61,10 +72,14 @@ class Acceptor:
         self._is_durable = True
         self._held_vote: Votes | None = None
         self._receipts: tuple[bytes, ...] = ()
+        self._sealed_hashes: tuple[bytes, ...] = ()
+        self._abandoned = NO_BALLOT
         self._set_status(VoterStatus.EMPTY if state.is_empty else VoterStatus.UNCONFIRMED)
 
     def step(self, event: AcceptorEvent) -> Ready:
         """Apply `event`. Raise ConflictError if it contradicts the head."""
+        if isinstance(event, Request):
+            return self._answer_request(event)
         if isinstance(event, Persisted):
             if event.state != self.state:
                 return _NOTHING
@@ -81,7 +96,13 @@ class Acceptor:
         if isinstance(event, ReceiptVerified):
             self._receipts = (event.epoch_hash, *self._receipts)[:MAX_RECEIPT_COUNT]
             return Ready(self.state, is_newly_confirmed=True) if self._confirm_boot() else _NOTHING
-        return self._answer_request(event)
+        if isinstance(event, Vouched):
+            if self.status is VoterStatus.UNCONFIRMED:
+                self._sealed_hashes = event.epoch_hashes
+                self._apply_seal()
+        elif event.head_number == self.state.head.number:
+            self._abandoned = event.ballot
+        return _NOTHING
 
     def _answer_request(self, request: Request) -> Ready:
         self._held_vote = None
@@ -102,7 +123,8 @@ class Acceptor:
                 state = replace(state, promised=ballot)
                 if state.accepted is not None:
                     bundle = state.accepted.build_successor_bundle(head)
-                    vote = replace(vote, accepted=(state.accepted_ballot, bundle))
+                    accepted = state.accepted_ballot, bundle
+                    vote = replace(vote, accepted=accepted, abandoned=self._abandoned)
             if state != self.state:
                 self.state, self._held_vote, self._is_durable = state, vote, False
                 return Ready(state)
@@ -132,7 +154,9 @@ class Acceptor:
     def _advance_head(self, epoch: Epoch) -> Ready:
         self.state = replace(self.state, head=epoch, accepted_ballot=NO_BALLOT, accepted=None)
         vote = None if self._held_vote is None else _report_head(epoch)
-        self._is_durable, self._held_vote = False, None
+        self._is_durable, self._held_vote, self._abandoned = False, None, NO_BALLOT
+        if self._sealed_hashes:
+            self._apply_seal()
         is_newly_confirmed = bool(self._receipts) and self._confirm_boot()
         return Ready(self.state, vote, epoch, is_newly_confirmed)
 
@@ -145,8 +169,12 @@ class Acceptor:
             return False
         self._set_status(VoterStatus.CONFIRMED)
         self.state = replace(self.state, is_empty=False)
-        self._is_durable, self._receipts = False, ()
+        self._is_durable, self._receipts, self._sealed_hashes = False, (), ()
         return True
+
+    def _apply_seal(self) -> None:
+        is_listed = self.state.head.hash in self._sealed_hashes
+        self._set_status(VoterStatus.VOUCHED if is_listed else VoterStatus.UNCONFIRMED)
 
     def _set_status(self, status: VoterStatus) -> None:
         self.status = status

@@ -48,17 +48,19 @@ class ReceiptRouter:
             del self._sources[next(iter(self._sources))]
         return (nonce, *[nonces[0] for _, nonces in sources])
 
-    def route_receipt(self, receipt: Receipt, links: Collection[int]) -> Ready:
-        """Pass `receipt` on over `links`, the neighbors whose link is up."""
+    def route_receipt(
+        self, receipt: Receipt, links: Container[int], flood_links: Collection[int]
+    ) -> Ready:
+        """Pass `receipt` on. `links` are up, and a bypass uses only `flood_links` among them."""
         messages: list[tuple[Collection[int], Receipt]] = []
         if receipt.bypassed in self._neighbors and receipt not in self._flooded:
             self._flooded = (receipt, *self._flooded)[:MAX_ENTRY_COUNT]
-            messages.append((links, receipt))
+            messages.append((flood_links, receipt))
         own_nonces = self._sources.keys() & receipt.nonces
         for nonce in sorted(own_nonces):
             for child, nonces in self._sources.pop(nonce):
                 if child in links:
                     messages.append(((child,), Receipt(receipt.epoch_hash, nonces[:1])))
                 elif len(nonces) > 1:
-                    messages.append((links, Receipt(receipt.epoch_hash, nonces[1:], child)))
+                    messages.append((flood_links, Receipt(receipt.epoch_hash, nonces[1:], child)))
         return Ready(bool(own_nonces), messages)

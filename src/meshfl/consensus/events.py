@@ -62,6 +62,19 @@ class ReceiptVerified(Event, frozen=True):
     epoch_hash: bytes
 
 
+class Vouched(Event, frozen=True):
+    """This boot's disk has a seal that lists these records; see meshfl.consensus.seals."""
+
+    epoch_hashes: tuple[bytes, ...]
+
+
+class Abandoned(Event, frozen=True):
+    """The local proposer created a record under `ballot`, and will never decide it."""
+
+    head_number: int
+    ballot: Ballot
+
+
 class Persisted(Event, frozen=True):
     """`state` is durable. Writes complete in order, but any except the newest may be skipped."""
 
@@ -93,8 +106,9 @@ class ProposeRecord(Event, frozen=True):
     roster: AbstractBitMap
     partition: bytes = b""
     clusters: tuple[ClusterEntry, ...] = ()
+    vacancy_count: int = 0
 
 
 Request = Poll | Prepare | Accept
-AcceptorEvent = Request | Learn | LearnHash | ReceiptVerified | Persisted
+AcceptorEvent = Request | Learn | LearnHash | ReceiptVerified | Vouched | Abandoned | Persisted
 ProposerEvent = StartPoll | StartPrepare | VotesReceived | ProposeRecord

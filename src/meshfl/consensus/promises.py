@@ -10,7 +10,8 @@ from meshfl.protocol.votes import Votes
 def merge_votes(parts: Iterable[Votes], nonces: tuple[int, ...] = ()) -> Votes:
     """Return the merge of votes on one request. `nonces` replaces those of the parts."""
     vote_sets = []
-    count, refused, accepted, newer = 0, NO_BALLOT, None, None
+    count, refused, abandoned = 0, NO_BALLOT, NO_BALLOT
+    accepted, newer, members, leavers = None, None, None, None
     for part in parts:
         if part.voters:
             vote_sets.append(part.voters)
@@ -21,5 +22,16 @@ def merge_votes(parts: Iterable[Votes], nonces: tuple[int, ...] = ()) -> Votes:
             accepted = part.accepted
         if part.newer and (newer is None or part.newer[0] > newer[0]):
             newer = part.newer
+        if part.abandoned > abandoned:
+            abandoned = part.abandoned
+        if part.members:
+            members = _merge_by_cluster(members or {}, part.members)
+        if part.leavers:
+            leavers = _merge_by_cluster(leavers or {}, part.leavers)
     voters = merge_vote_sets(vote_sets) if vote_sets else None
-    return Votes(voters, count, nonces, refused, accepted, newer)
+    return Votes(voters, count, nonces, refused, accepted, newer, abandoned, members, leavers)
+
+
+def _merge_by_cluster(first: dict[int, bytes], second: dict[int, bytes]) -> dict[int, bytes]:
+    shared = {key: merge_vote_sets((first[key], second[key])) for key in first if key in second}
+    return first | second | shared

@@ -11,6 +11,10 @@
 
 Every epoch has its own phase 1, because the same wave collects the updates. A ballot carries over
 to the next epoch, which saves the acceptors a write, but never to a second record for one epoch.
+
+Only a ballot's proposer counts its votes. If it created a record and abandons it, nothing was
+decided under that ballot or a lower one. A later phase 1 whose highest accepted ballot is that one
+is therefore free to create a new record, which unlike a recovered one confirms restarted devices.
 """
 
 from enum import Enum, auto
@@ -18,6 +22,7 @@ from enum import Enum, auto
 from msgspec import Struct
 
 from meshfl.consensus.events import (
+    Abandoned,
     Accept,
     Poll,
     Prepare,
@@ -59,6 +64,8 @@ class Ready(Struct, frozen=True, kw_only=True):
     # A committed epoch for the local acceptor: decided here, or reported by a voter.
     decided: Epoch | None = None
     learned: Epoch | None = None
+    # For the local acceptor, which reports it in its promises.
+    abandoned: Abandoned | None = None
 
 
 def choose_epoch_number(head: Epoch, tally: Tally, nonce: int) -> int:
@@ -79,8 +86,9 @@ class Proposer:
         self._head = NO_EPOCH
         self._request: Request | None = None
         self._ballot = self._highest_refusal = NO_BALLOT
-        # The hash of the newest head whose successor was proposed under _ballot.
-        self._proposed_parent_hash: bytes | None = None
+        # The newest head whose successor was proposed under _ballot.
+        self._used_head = NO_EPOCH
+        self._is_record_new = False
         # For a new record: its nonce and number, and the nonces that its receipt echoes.
         self._nonce = self._next_number = 0
         self._receipt_nonces: tuple[int, ...] = ()
@@ -108,13 +116,13 @@ class Proposer:
     def _start_prepare(self, event: StartPrepare) -> Ready:
         highest = max(self._ballot, self._highest_refusal, event.promised)
         if highest > self._ballot or highest == NO_BALLOT or self._is_ballot_used(event.head):
-            self._ballot, self._proposed_parent_hash = (highest[0] + 1, event.nonce), None
+            self._ballot, self._used_head = (highest[0] + 1, event.nonce), NO_EPOCH
         self.phase, self._head, self._nonce = Phase.PREPARING, event.head, event.nonce
         self._request = Prepare(event.head.number, self._ballot)
         return Ready(request=self._request)
 
     def _is_ballot_used(self, head: Epoch) -> bool:
-        return self._proposed_parent_hash == head.hash
+        return head.number <= self._used_head.number
 
     def _count_votes(self, votes: Votes) -> Ready:
         phase, request, head = self.phase, self._request, self._head
@@ -123,11 +131,14 @@ class Proposer:
         if votes.newer is not None:
             return Ready(learned=open_bundle(votes.newer[1], head))
         tally = count_votes(votes.voters, head.roster)
+        if isinstance(request, Accept):
+            if tally.has_quorum():
+                return Ready(tally=tally, decided=open_bundle(request.bundle, head))
+            if self._is_record_new:
+                return Ready(tally=tally, abandoned=Abandoned(head.number, request.ballot))
         if phase is Phase.POLLING or not tally.has_quorum():
             return Ready(tally=tally)
-        if isinstance(request, Accept):
-            return Ready(tally=tally, decided=open_bundle(request.bundle, head))
-        if votes.accepted is not None:
+        if votes.accepted is not None and votes.accepted[0] != votes.abandoned:
             recovered = open_bundle(votes.accepted[1], head)
             if recovered is None:
                 raise ValueError(f"an accepted record after epoch {head.number} lacks a part")
@@ -146,11 +157,13 @@ class Proposer:
             event.clusters,
             self._head,
             self._nonce,
+            event.vacancy_count,
         )
         return self._start_accept(epoch, None, Receipt(epoch.hash, self._receipt_nonces))
 
     def _start_accept(self, epoch: Epoch, tally: Tally | None, receipt: Receipt | None) -> Ready:
         head = self._head
-        self.phase, self._proposed_parent_hash = Phase.ACCEPTING, head.hash
+        self.phase, self._used_head = Phase.ACCEPTING, head
+        self._is_record_new = receipt is not None
         self._request = Accept(head.number, self._ballot, epoch.build_successor_bundle(head))
         return Ready(tally=tally, receipt=receipt, request=self._request, proposed=epoch)

@@ -21,10 +21,12 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 class VoterStatus(IntEnum):
     # The device has committed a record that was created after its boot.
     CONFIRMED = 0
+    # A seal covers its head. For a quorum, it counts as confirmed.
+    VOUCHED = 1
     # Its disk may be old.
-    UNCONFIRMED = 1
+    UNCONFIRMED = 2
     # Its disk was blank.
-    EMPTY = 2
+    EMPTY = 3
 
 
 STATUS_NAMES = tuple(status.name.lower() for status in VoterStatus)
@@ -81,7 +83,7 @@ def _decode_runs(vote_set: bytes) -> BitMap:
 @dataclass(frozen=True)
 class Tally:
     roster_size: int
-    # Voters in the roster, by status.
+    # Voters in the roster, by status. Vouched ones count as confirmed here.
     confirmed_count: int
     unconfirmed_count: int
     empty_count: int
@@ -114,16 +116,17 @@ class Tally:
 def count_votes(vote_set: bytes | None, roster: AbstractBitMap) -> Tally:
     """Count a vote set. A device that restarted and voted twice counts at its weaker status."""
     votes = decode_vote_set(vote_set)
-    confirmed, unconfirmed, empty = (
+    confirmed, vouched, unconfirmed, empty = (
         votes.shift(-status * MAX_DEVICE_COUNT) & _ALL_INDEXES for status in VoterStatus
     )
     unconfirmed -= empty
-    confirmed -= unconfirmed | empty
+    vouched -= unconfirmed | empty
+    confirmed -= vouched | unconfirmed | empty
     return Tally(
         len(roster),
-        confirmed.intersection_cardinality(roster),
+        (confirmed | vouched).intersection_cardinality(roster),
         unconfirmed.intersection_cardinality(roster),
         empty.intersection_cardinality(roster),
-        present=confirmed | unconfirmed | empty,
+        present=confirmed | vouched | unconfirmed | empty,
         confirmed=confirmed,
     )

@@ -1,89 +1,66 @@
-"""A proposer's changes to the roster and to the clusters' member counts.
+"""Chooses the next epoch's roster. Its size falls only against evidence.
 
-Both shrink slowly, so that a sequence of cuts cannot turn a minority into a quorum. The timers are
-volatile: a new proposer starts them again, which only delays a change.
+Silence cannot tell a dead device from one that is cut off, so no timeout removes a voter. A voter
+leaves when it is revoked, or when it is absent and an admitted device takes its seat. The roster is
+thus never smaller than the most devices that were connected at once, less the revoked ones, and no
+sequence of cuts gives a minority of those a quorum.
 """
 
 from itertools import chain, islice
+from typing import NamedTuple
 
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.consensus.quorum import Tally
-from meshfl.protocol.records import WITNESS_COUNT, Epoch
+from meshfl.protocol.records import Epoch
 
-MAX_SHRINK_PER_HOUR = 0.1
-# A changed roster goes to every device. Above this size, changes wait for a full batch.
+# A changed roster goes to every device. Above about one radio packet, changes wait until they
+# affect this share of the roster: about once an hour at 5% churn.
 SMALL_ROSTER_BYTES = 1024
 BATCH_FRACTION = 1 / 32
+# A revoked voter's seat stays vacant for its replacement, which would otherwise evict a second
+# voter. If no replacement comes, dead voters end up keeping that many seats. With one vacancy per
+# 8 voters, the larger side of a 60/40 cut then still has 53% of the roster.
+VOTERS_PER_VACANCY = 8
+# Absences are ordered by the epoch of their start. The order only improves the guess of which
+# absent voter is dead; beyond this many epochs, recent ones are merged.
+MAX_ABSENCE_SET_COUNT = 16
 
 
-def compute_shrink_allowance(count: int, elapsed_seconds: float) -> int:
-    """Return by how much `count` may shrink, `elapsed_seconds` after it last did."""
-    hourly_limit = count * MAX_SHRINK_PER_HOUR
-    return int(min(hourly_limit * elapsed_seconds / 3600, max(1, hourly_limit)))
+class RosterPlan(NamedTuple):
+    roster: AbstractBitMap
+    vacancy_count: int
+    # All devices that may be members of a cluster: voters, present devices and those that wait
+    # for admission.
+    devices: AbstractBitMap
 
 
 class RosterPlanner:
-    def __init__(self, eviction_timeout_seconds: float) -> None:
-        self._eviction_timeout_seconds = eviction_timeout_seconds
-        self._planned_length: int | None = None
-        self._restart_timers(0.0)
+    def __init__(self) -> None:
+        # Disjoint sets of absent voters; the longest absent come first.
+        self._absences: list[BitMap] = []
+        # Confirmed devices that wait for the next batch.
+        self._admitted = BitMap()
 
-    def _restart_timers(self, now: float) -> None:
-        # The allowance for evictions has been used up to this time.
-        self._eviction_time = now
-        # The time and count of the last hour's evictions.
-        self._evictions: list[tuple[float, int]] = []
-        # Disjoint sets of absent voters, each with the time since when; the oldest comes first.
-        self._absences: list[tuple[float, BitMap]] = []
-        self._shrink_times: dict[str, float] = {}
+    def plan_roster(
+        self, head: Epoch, tally: Tally, revoked: AbstractBitMap, *, may_wait: bool
+    ) -> RosterPlan:
+        """Plan the epoch after `head`. With `may_wait`, a large roster changes in batches."""
+        roster = BitMap(head.roster) - revoked
+        admitted = self._admitted = (self._admitted | tally.confirmed) - roster - revoked
+        self._track_absences(roster - tally.present)
+        seat_count = len(head.roster) + head.record.vacancy_count
+        excess_count = max(0, len(roster) + len(admitted) - seat_count)
+        roster -= BitMap(islice(chain.from_iterable(self._absences), excess_count))
+        roster |= admitted
+        max_vacancy_count = len(roster) // VOTERS_PER_VACANCY + 1
+        vacancy_count = max(0, min(seat_count - len(roster), max_vacancy_count))
+        is_minor = len(roster ^ head.roster) < BATCH_FRACTION * len(head.roster)
+        if not roster or (may_wait and is_minor and len(head.encoded_roster) > SMALL_ROSTER_BYTES):
+            roster, vacancy_count = BitMap(head.roster), head.record.vacancy_count
+        return RosterPlan(roster, vacancy_count, (roster | admitted | tally.present) - revoked)
 
-    def plan_roster(self, head: Epoch, tally: Tally, now: float) -> AbstractBitMap:
-        """Return the roster of the epoch after `head`, given the tally of its collect wave."""
-        length = head.record.ancestor_count
-        if self._planned_length is None or length > self._planned_length:
-            # Another proposer has committed epochs, and may have used the allowances.
-            self._restart_timers(now)
-        self._planned_length = length + 1
-        roster = BitMap(head.roster)
-        overdue = self._track_absences(roster - tally.present, now)
-        device_seconds = 3600 / (MAX_SHRINK_PER_HOUR * len(roster))
-        # An unused allowance does not accumulate.
-        self._eviction_time = (
-            max(self._eviction_time, now - max(3600, device_seconds)) if overdue else now
-        )
-        self._evictions = [(time, count) for time, count in self._evictions if time > now - 3600]
-        recent_count = sum(count for _, count in self._evictions)
-        allowance = min(
-            max(1, int(MAX_SHRINK_PER_HOUR * (len(roster) + recent_count))) - recent_count,
-            int((now - self._eviction_time) / device_seconds + 1e-9),
-            len(roster) - WITNESS_COUNT,
-        )
-        evicted = BitMap(islice(chain.from_iterable(overdue), max(0, allowance)))
-        admitted = tally.confirmed - roster
-        is_large = len(head.encoded_roster) > SMALL_ROSTER_BYTES
-        if is_large and len(evicted) + len(admitted) < BATCH_FRACTION * len(roster):
-            return roster
-        self._eviction_time += device_seconds * len(evicted)
-        if evicted:
-            self._evictions.append((now, len(evicted)))
-        return (roster - evicted) | admitted
-
-    def _track_absences(self, absent: BitMap, now: float) -> list[BitMap]:
-        """Return the voters that have been absent for the timeout, the longest absent first."""
-        absences = [(since, kept) for since, old in self._absences if (kept := old & absent)]
-        timeout_seconds = self._eviction_timeout_seconds
-        # Merging a recent set into the new one, under the later time, bounds the list.
-        if len(absences) > 1 and now - absences[-2][0] < timeout_seconds / 8:
-            absences.pop()
-        self._absences = [*absences, (now, absent.difference(BitMap(), *(v for _, v in absences)))]
-        return [voters for since, voters in absences if now - since >= timeout_seconds]
-
-    def plan_member_count(
-        self, cluster_id: str, member_count: int, answered_count: int, now: float
-    ) -> int:
-        since = self._shrink_times.setdefault(cluster_id, now)
-        allowance = compute_shrink_allowance(member_count, now - since)
-        if allowance or answered_count >= member_count:
-            self._shrink_times[cluster_id] = now
-        return max(answered_count, member_count - allowance)
+    def _track_absences(self, absent: BitMap) -> None:
+        absences = [kept for voters in self._absences if (kept := voters & absent)]
+        del absences[MAX_ABSENCE_SET_COUNT:]
+        self._absences = [*absences, absent.difference(BitMap(), *absences)]

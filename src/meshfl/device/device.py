@@ -7,7 +7,6 @@ from meshfl.clustering.edges import SimilarityEdges
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.survey import Surveyor
 from meshfl.consensus.confirmation import ReceiptRouter
-from meshfl.device.epoch_builder import EpochBuilder
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import WaveTask
@@ -131,16 +130,14 @@ class Device:
             settings.exchange_interval_rounds,
             self.get_head,
         )
-        builder = EpochBuilder(settings.eviction_timeout_seconds, port.get_time)
         return EpochDriver(
             port,
             self.replica,
             self.tree,
             waves,
             runner,
-            settings.round_interval_seconds,
+            self._platform,
             validation,
-            builder,
             self.receipts.draw_nonce,
             self._get_proposal_votes,
         )
@@ -298,7 +295,7 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     mesh_messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
     mesh_messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
     round_messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
-        receipt, device.tree.list_session_links()
+        receipt, device.tree.links, device.tree.list_session_links()
     ),
     round_messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
         source, request

@@ -20,10 +20,11 @@ from meshfl.consensus.events import (
 )
 from meshfl.consensus.proposer import Proposer, Ready
 from meshfl.consensus.quorum import Tally
-from meshfl.device.epoch_builder import EpochBuilder, Selections
+from meshfl.device.epoch_builder import EpochBuilder, Selections, add_versions
 from meshfl.device.epoch_history import describe_decision, describe_proposal
 from meshfl.device.replica import Replica
 from meshfl.device.validation import ValidationDriver
+from meshfl.device.write_timeout import WriteTimeout
 from meshfl.mesh.pacing import Pacer
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.tree import Tree
@@ -32,7 +33,12 @@ from meshfl.protocol.answers import Answer, CollectAnswer, VoteAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import CensusPlan, WaveHeader
 from meshfl.protocol.round_messages import Census, Collect, Propose, Request
-from meshfl.protocol.votes import Votes
+from meshfl.protocol.votes import EpochOptions, Votes
+from meshfl.protocol.workload import Platform
+
+# A root whose disk is slow or failing at the end of this many epochs in a row hands its role to
+# another machine. After one, a single slow fsync would cost a new tree.
+STEP_DOWN_EPOCH_COUNT = 2
 
 # Receives the core's output, its tally and the wave's answer.
 _AnswerHandler = Callable[[Ready, Tally, Answer], None]
@@ -46,9 +52,8 @@ class EpochDriver:
         tree: Tree,
         waves: Waves,
         runner: WaveRunner,
-        round_interval_seconds: float,
+        platform: Platform,
         validation: ValidationDriver,
-        builder: EpochBuilder,
         draw_nonce: Callable[[], int],
         get_votes: Callable[[], Votes],
     ) -> None:
@@ -57,6 +62,8 @@ class EpochDriver:
         self._replica = replica
         self._tree = tree
         self.runner = runner
+        self._failure_domain = platform.failure_domain
+        round_interval_seconds = platform.settings.round_interval_seconds
         self._pacer = Pacer(
             port,
             tree,
@@ -70,7 +77,10 @@ class EpochDriver:
         self._draw_nonce = draw_nonce
         self._get_votes = get_votes
         self._proposer = Proposer()
-        self._builder = builder
+        self._builder = EpochBuilder()
+        inherited_seconds = replica.options.write_timeout_milliseconds / 1000
+        self._write_timeout = WriteTimeout(round_interval_seconds, inherited_seconds)
+        self._failing_epoch_count = 0
 
     def start(self) -> None:
         self.runner.schedule_step(0, self._pacer.start_next_wave)
@@ -86,6 +96,8 @@ class EpochDriver:
             ready = self._proposer.step(VotesReceived(started.request, answer.votes or Votes()))
             if ready.learned is not None:
                 self._replica.commit_epoch(ready.learned)
+            if ready.abandoned is not None:
+                self._replica.inform_acceptor(ready.abandoned)
             if ready.tally is not None and self._replica.head.hash == request.header.head_hash:
                 on_answer(ready, ready.tally, answer)
             else:
@@ -106,12 +118,17 @@ class EpochDriver:
         event = StartPrepare(head, self._replica.get_promise(), self._draw_nonce())
         ready = self._proposer.step(event)
         assert isinstance(ready.request, Prepare)
+        timeout_seconds = self._write_timeout.start_attempt(head, self._port.get_time())
+        options = EpochOptions(
+            round(1000 * timeout_seconds), self._builder.get_roll_call_mask(head)
+        )
         request = Collect(
             self._build_header(WaveKind.COLLECT),
             ready.request.ballot,
             needs_summary=self._builder.is_survey_due(head),
             needs_edges=any(entry.conductance_permille is None for entry in head.record.clusters),
             substitutes=self._validation.prepare_substitutes(),
+            options=options,
         )
         self._run_wave(ready, request, self._handle_collect)
 
@@ -123,13 +140,12 @@ class EpochDriver:
             self._start_propose(ready, None)
             return
         assert isinstance(answer, CollectAnswer)
-        builder = self._builder
-        builder.add_answer(head, tally, answer)
+        record = self._builder.build_record(head, tally, answer, self._port.get_revoked_devices())
 
         def propose_round(selections: Selections) -> None:
-            self._propose_record(builder.build_round(number, selections), selections)
+            self._propose_record(add_versions(record, number, selections), selections)
 
-        if record := builder.build_repartition():
+        if record.partition != head.partition:
             self._propose_record(record, {})
         elif not head.partition:
             self._pacer.retry_later()
@@ -144,7 +160,8 @@ class EpochDriver:
         accept = ready.request
         assert isinstance(accept, Accept) and ready.proposed is not None
         if ready.receipt is not None:
-            self._replica.handle_receipt(ready.receipt, self._tree.list_session_links())
+            tree = self._tree
+            self._replica.handle_receipt(ready.receipt, tree.links, tree.list_session_links())
         self._port.record(describe_proposal(ready.proposed, self._replica.head))
         header = self._build_header(WaveKind.PROPOSE)
         request = Propose(
@@ -162,10 +179,15 @@ class EpochDriver:
         self._port.record(describe_decision(epoch, self._replica.head, accept.ballot))
         self._replica.commit_epoch(epoch)
         delay_seconds = self._pacer.finish_epoch(epoch, is_recovered=selections is None)
-        start_next_wave = partial(
-            self.runner.schedule_step, delay_seconds, self._pacer.start_next_wave
-        )
         if selections:
-            self._validation.certify_heads(selections, start_next_wave)
+            self._validation.certify_heads(selections, partial(self._finish_epoch, delay_seconds))
         else:
-            start_next_wave()
+            self._finish_epoch(delay_seconds)
+
+    def _finish_epoch(self, delay_seconds: float) -> None:
+        self._write_timeout.finish_epoch(self._port.get_time())
+        self.runner.schedule_step(delay_seconds, self._pacer.start_next_wave)
+        is_failing = self._port.is_storage_failing()
+        self._failing_epoch_count = self._failing_epoch_count + 1 if is_failing else 0
+        if self._failing_epoch_count >= STEP_DOWN_EPOCH_COUNT:
+            self._tree.transfer_root(self._failure_domain)

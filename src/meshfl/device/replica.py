@@ -4,12 +4,13 @@ The head advances in memory at once, so that relaying never waits for the disk. 
 serving and the reported cluster follow `durable`.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Container, Sequence
 
 from meshfl.clustering.membership import Membership
 from meshfl.consensus.acceptor import MAX_RECEIPT_COUNT, Acceptor, Ready
 from meshfl.consensus.confirmation import ReceiptRouter
 from meshfl.consensus.events import (
+    Abandoned,
     Accept,
     AcceptorState,
     Learn,
@@ -18,23 +19,28 @@ from meshfl.consensus.events import (
     Poll,
     Prepare,
     ReceiptVerified,
+    Vouched,
 )
 from meshfl.consensus.promises import merge_votes
-from meshfl.consensus.quorum import STATUS_NAMES
+from meshfl.consensus.quorum import STATUS_NAMES, VoterStatus, encode_vote
 from meshfl.protocol import history
 from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.effects import DurableState, Port
 from meshfl.protocol.records import Ballot, Bundle, Epoch, Version, open_bundle
 from meshfl.protocol.round_messages import HeadRequest, HeadTransfer, Receipt
-from meshfl.protocol.votes import Votes
+from meshfl.protocol.votes import EpochOptions, Votes
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.models import ModelCache
+
+_INITIAL_OPTIONS = EpochOptions()
 
 
 class Replica:
     __slots__ = (
         "_acceptor",
+        "_attendance",
         "_early_receipts",
+        "_has_moved",
         "_head_requests",
         "_membership",
         "_models",
@@ -48,6 +54,7 @@ class Replica:
         "head_source",
         "is_confirmed",
         "is_durable",
+        "options",
         "served_model",
         "serving",
         "version_floor",
@@ -74,6 +81,11 @@ class Replica:
         # The answer to the newest poll, prepare or accept, once it may be sent.
         self.vote: Votes | None = None
         self._vote_event: history.Vote | None = None
+        # From the newest prepare, and what they add to this device's vote.
+        self.options = _INITIAL_OPTIONS
+        self._attendance: Votes | None = None
+        # The device left its cluster with the head, as a confirmed member.
+        self._has_moved = False
         self.durable = self._submitted = (
             state._replace(cluster_id=None) if state.cluster_id else state
         )
@@ -102,7 +114,14 @@ class Replica:
         self._vote_event = None
         self.vote = self._acceptor.step(Poll(head_number)).vote
 
-    def prepare(self, head_number: int, ballot: Ballot) -> None:
+    def prepare(self, head_number: int, ballot: Ballot, options: EpochOptions) -> None:
+        if options != self.options:
+            self.options = options
+            self._port.set_write_timeout(options.write_timeout_milliseconds / 1000)
+        is_called = self.is_confirmed and options.roll_call_mask & self._membership.cluster_mask > 0
+        self._attendance = (
+            self._build_attendance(is_called) if is_called or self._has_moved else None
+        )
         ready = self._acceptor.step(Prepare(head_number, ballot))
         self.vote, self._vote_event = ready.vote, None
         if ready.state is not None:
@@ -124,6 +143,8 @@ class Replica:
     ) -> Votes | None:
         """Return the votes of one reply: the merge of `own` and of `parts`, by child."""
         needs_receipt = is_collect and not self.is_confirmed
+        if self._attendance is not None and is_collect and own is not None and own.is_granted:
+            own = merge_votes((own, self._attendance))
         if not parts and not needs_receipt:
             return own
         all_votes, sources = [] if own is None else [own], []
@@ -140,9 +161,17 @@ class Replica:
     def commit_epoch(self, epoch: Epoch) -> None:
         self._apply_ready(self._acceptor.step(Learn(epoch)))
 
-    def handle_receipt(self, receipt: Receipt, links: Collection[int]) -> None:
-        """Verify `receipt`, and pass it on over `links`."""
-        routed = self._receipts.route_receipt(receipt, links)
+    def list_epoch_hashes(self) -> list[bytes]:
+        return [epoch.hash for epoch in (self.head, self._acceptor.state.accepted) if epoch]
+
+    def inform_acceptor(self, event: Abandoned | Vouched) -> None:
+        self._apply_ready(self._acceptor.step(event))
+
+    def handle_receipt(
+        self, receipt: Receipt, links: Container[int], flood_links: Collection[int]
+    ) -> None:
+        """Verify `receipt`, and pass it on as in ReceiptRouter.route_receipt."""
+        routed = self._receipts.route_receipt(receipt, links, flood_links)
         for targets, message in routed.messages:
             self._port.multicast(targets, message)
         if routed.is_verified and not self.is_confirmed:
@@ -246,6 +275,7 @@ class Replica:
             self._models.retain_heads(epoch)
             if self._membership.apply_rule(epoch):
                 self._raise_version_floor()
+            self._has_moved = self.is_confirmed and self._membership.has_joined
             self.request_head_model()
         if ready.is_newly_confirmed:
             # From here on, the cluster changes only with the epoch.
@@ -254,6 +284,13 @@ class Replica:
             self.version_floor = self.head.number
         if ready.state is not None:
             self.persist_state()
+
+    def _build_attendance(self, is_called: bool) -> Votes:
+        membership, own = self._membership, encode_vote(self._port.index, VoterStatus.CONFIRMED)
+        return Votes(
+            members={membership.cluster_index: own} if is_called else None,
+            leavers={membership.former_cluster_index: own} if self._has_moved else None,
+        )
 
     def _raise_version_floor(self) -> None:
         self.version_floor = self.head.number

@@ -5,12 +5,17 @@ from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.status import DeviceStatus, State
 
 
-def build_status(device: Device, job_error: str | None) -> DeviceStatus:
+def build_status(device: Device, job_error: str | None, disk_problem: str | None) -> DeviceStatus:
     """`job_error` describes an exception in one of the device's own computations."""
     replica = device.replica
     cluster_id = replica.durable.cluster_id
     epoch = None if cluster_id is None else replica.durable.head.number
     state, reason = _describe_state(device)
+    if disk_problem is not None:
+        state, reason = (
+            "paused",
+            "; ".join(filter(None, (disk_problem, _describe_missing_quorum(device)))),
+        )
     serving = replica.serving
     has_own_cluster = serving is not None and serving.cluster_id == device.membership.own_cluster_id
     stale_reason = reason if state == "paused" and serving is not None else None
@@ -46,7 +51,8 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
     if entry.answered_count is not None and entry.answered_count < entry.required_count:
         return "paused", (
             f"too few members of cluster {durable.cluster_id}: "
-            f"{entry.answered_count} present, {entry.required_count} required"
+            f"{entry.answered_count} present, {entry.required_count} required; "
+            "reconnect the others, or replace or revoke them"
         )
     if stall_reason := device.stall_reasons.get(membership.cluster_index):
         return "paused", f"cluster {durable.cluster_id} gets no new version: {stall_reason}"
@@ -58,7 +64,12 @@ def _describe_missing_quorum(device: Device) -> str | None:
     if not roster_size:
         return "blank disk: waiting for 1 neighbor to send the newest epoch"
     if shortfall := device.tree.shortfall:
-        return f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
+        cause = " after unplanned restarts" if shortfall[1] > roster_size // 2 + 1 else ""
+        counts = f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
+        remedy = "start or reconnect more nodes"
+        if not device.get_head().partition:
+            return f"{counts}; {remedy}"
+        return f"{counts}{cause}; {remedy}, or if they are lost run `meshfl recover`"
     if device.tree.term == 0:
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
         return f"electing a proposer: 1 voter present, {int(share * roster_size) + 1} required"

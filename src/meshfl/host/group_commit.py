@@ -7,7 +7,9 @@ devices. Batches append to a log, which a full snapshot replaces every SNAPSHOT_
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from meshfl.consensus.seals import Seal
 from meshfl.host import archive
+from meshfl.host.disk_health import DiskHealth
 from meshfl.host.store import Store, WriteBatch
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import NO_EPOCH
@@ -33,6 +35,7 @@ class Write:
     # The keys of the blobs that are on disk, and of the log, once this write has succeeded.
     blob_keys: set[bytes]
     sequences: list[int]
+    seal: Seal | None
 
 
 class GroupCommit:
@@ -45,6 +48,9 @@ class GroupCommit:
         self._in_flight: Write | None = None
         # When to try again after a failed write; None while writes succeed.
         self.retry_time: float | None = None
+        self.health = DiskHealth()
+        self.stored_seal = archive.read_seal(store)
+        self.unwritten_seal: Seal | None = None
         heads = {state.head for state in self._durable.values()}
         self.newest_epoch = max(heads, key=lambda head: head.number, default=NO_EPOCH)
 
@@ -61,9 +67,13 @@ class GroupCommit:
             self._superseded[replaced] = None
         self._queued[index] = state
 
+    def queue_seal(self, seal: Seal) -> None:
+        """Write `seal` together with all queued states."""
+        self.unwritten_seal = seal
+
     def take_batch(self, now: float) -> WriteBatch | None:
         is_waiting = self.retry_time is not None and now < self.retry_time
-        if not self._queued or self._in_flight is not None or is_waiting:
+        if not (self._queued or self.unwritten_seal) or self._in_flight is not None or is_waiting:
             return None
         states, self._queued = self._queued, {}
         groups = group_devices(states)
@@ -80,6 +90,8 @@ class GroupCommit:
         }
         sequence = self._sequences[-1] + 1 if self._sequences else 0
         batch |= archive.encode_states(sequence, rows)
+        if seal := self.unwritten_seal:
+            batch |= archive.encode_seal(seal)
         if is_snapshot:
             unreferenced = sorted(self._blob_keys - blobs.keys())
             batch |= {key: None for key in unreferenced if key.startswith(archive.PART_PREFIX)}
@@ -87,13 +99,17 @@ class GroupCommit:
             # A write that reports failure may still have been applied.
             self._blob_keys.intersection_update(blobs)
         sequences = [sequence] if is_snapshot else [*self._sequences, sequence]
-        self._in_flight = Write(states, groups, self._blob_keys | blobs.keys(), sequences)
+        self._in_flight = Write(states, groups, self._blob_keys | blobs.keys(), sequences, seal)
+        self.health.start_write(now)
         return batch
 
     def complete_write(self, succeeded: bool, now: float) -> Write:
         write, self._in_flight = self._in_flight, None
         assert write is not None, "complete_write requires a batch in flight"
+        self.health.finish_write(succeeded, now)
         if succeeded:
+            if write.seal is not None:
+                self.unwritten_seal = None
             self.retry_time = None
             self._durable |= write.states
             self._blob_keys, self._sequences = write.blob_keys, write.sequences

@@ -21,11 +21,13 @@ from meshfl.host.jobs import Callback, JobQueue
 from meshfl.host.packet_exchange import FieldLinkOptions, LinkModel
 from meshfl.host.port import CaptureCallback, DevicePort, HostQueues
 from meshfl.host.recorder import RecordCallback, Recorder
+from meshfl.host.sealing import SealExchange
 from meshfl.host.store import Store, WriteBatch
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
 from meshfl.protocol import history
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import Epoch
+from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.protocol.status import DeviceStatus
 from meshfl.protocol.workload import Platform, Workload
@@ -60,6 +62,7 @@ class Host:
         seed: int,
         hop_seconds: float = 0.002,
         field_links: FieldLinkOptions | None = None,
+        revoked_devices: Iterable[int] = (),
         record: RecordCallback | None = None,
         capture: CaptureCallback | None = None,
     ) -> None:
@@ -88,9 +91,13 @@ class Host:
             capture,
             field_links is not None,
         )
+        self._queues.revoked_devices.update(revoked_devices)
         self._devices: dict[int, Device] = {}
         # The port of each device's newest boot, running or not.
         self._ports: dict[int, DevicePort] = {}
+        self._seals = SealExchange(
+            self._queues, self._devices, self._ports, self._draw_nonce(), hop_seconds
+        )
         self._halt_reasons: dict[int, str] = {}
         # Finished writes and computations that their devices have yet to handle.
         self._completions: deque[tuple[Device, Callback, Any]] = deque()
@@ -98,6 +105,7 @@ class Host:
         self._starting: set[int] = set()
         # Each device's sent_bytes at its last Traffic event, or when its bootstrap ended.
         self._reported_bytes: dict[int, int] = {}
+        self._is_shutting_down = False
         self._commit_count = self._failure_count = self._invalid_count = 0
 
     @property
@@ -115,6 +123,10 @@ class Host:
     @property
     def newest_epoch(self) -> Epoch:
         return self._storage.newest_epoch
+
+    @property
+    def disk_problem(self) -> str | None:
+        return self._storage.health.describe_problem(self._queues.now)
 
     @property
     def counters(self) -> HostCounters:
@@ -140,9 +152,9 @@ class Host:
     def next_deadline(self) -> float | None:
         timers = self._queues.timers
         deadline = timers[0][0] if timers else None
-        packet_time = self._packets.get_deadline()
-        if packet_time < (math.inf if deadline is None else deadline):
-            deadline = packet_time
+        timeout = min(self._packets.get_deadline(), self._storage.health.get_deadline())
+        if timeout < (math.inf if deadline is None else deadline):
+            deadline = timeout
         retry_time = self._storage.retry_time
         if retry_time is not None and retry_time > self._queues.now:
             return retry_time if deadline is None else min(deadline, retry_time)
@@ -152,7 +164,9 @@ class Host:
         if reason := self._halt_reasons.get(index):
             return DeviceStatus("paused", f"halted: {reason}", None, None, None, None)
         device = self._devices.get(index)
-        return None if device is None else build_status(device, self._jobs.get_error(index))
+        if device is None:
+            return None
+        return build_status(device, self._jobs.get_error(index), self.disk_problem)
 
     def get_proposers(self) -> list[int]:
         return [index for index, device in self._devices.items() if device.proposer is not None]
@@ -175,6 +189,22 @@ class Host:
         self._record_provision(self.specs.values())
         self._start_devices(list(self.specs))
 
+    def begin_shutdown(self, now: float) -> None:
+        """Stop all devices for good, and seal the disk so that a restart keeps their votes.
+
+        The driver goes on while `is_sealing`, for at most SEAL_TIMEOUT_SECONDS, and calls `close`.
+        """
+        self._queues.now, self._is_shutting_down = now, True
+        self._seals.seal_disk()
+        self._recorder.write_entry(list(self._devices), history.Stop())
+        for index in self._devices:
+            self._jobs.remove_device(index)
+        self._devices.clear()
+
+    @property
+    def is_sealing(self) -> bool:
+        return self._seals.is_sealing()
+
     def close(self) -> None:
         self.record_traffic()
         self._recorder.write_entry(list(self._devices), history.Stop())
@@ -195,7 +225,7 @@ class Host:
 
     def start_device(self, index: int, now: float, *, wipe: bool = False) -> None:
         self._queues.now = now
-        if index in self._devices or index not in self.specs:
+        if index in self._devices or index not in self.specs or self._is_shutting_down:
             return
         if wipe:
             self._storage.queue_state(index, DurableState())
@@ -214,6 +244,8 @@ class Host:
         self._router.add_link(local, neighbor)
 
     def remove_device(self, index: int, now: float) -> None:
+        """Apply the revocation of a device of any node."""
+        self._queues.revoked_devices.add(index)
         self.stop_device(index, now)
         self._router.remove_device(index)
         if (reported_bytes := self._reported_bytes.pop(index, None)) is not None:
@@ -245,18 +277,12 @@ class Host:
 
     def complete_write(self, succeeded: bool, now: float) -> None:
         self._queues.now = now
-        was_failing = self._storage.retry_time is not None
         write = self._storage.complete_write(succeeded, now)
         if succeeded:
             self._commit_count += 1
             self._announce_write(write)
         else:
             self._failure_count += 1
-            if not was_failing:
-                self._completions.extend(
-                    (device, Device.handle_storage_failure, device)
-                    for device in self._devices.values()
-                )
         starting, self._starting = self._starting, set()
         for index in sorted(starting):
             self.start_device(index, now)
@@ -265,6 +291,10 @@ class Host:
         """Run one slice. Messages go before timeouts, and both before computations."""
         self._queues.now = now
         self._packets.release_delayed(now)
+        if self._storage.health.check_failure(now):
+            self._completions.extend(
+                (device, Device.handle_storage_failure, device) for device in self._devices.values()
+            )
         for index in self._workload.take_changed_devices():
             if device := self._devices.get(index):
                 device.refresh_signature()
@@ -284,7 +314,9 @@ class Host:
         while inbox and budget:
             budget -= 1
             source, target, message = inbox.popleft()
-            if target in devices:
+            if type(message) is SealMessage:
+                self._seals.handle_message(source, target, message)
+            elif target in devices:
                 try:
                     devices[target].receive_message(source, message)
                 except _DEVICE_ERRORS as error:
@@ -341,6 +373,7 @@ class Host:
             self._ports[index], self._devices[index] = port, device
             self._halt_reasons.pop(index, None)
             device.start(routes)
+        self._seals.handle_start(states)
 
     def _record_durable(self, state: DurableState, indexes: list[int]) -> None:
         accepted_hash = None if state.accepted is None else state.accepted.hex_hash

@@ -4,6 +4,8 @@ import heapq
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from pyroaring import AbstractBitMap, BitMap
+
 from meshfl.host.group_commit import GroupCommit
 from meshfl.host.jobs import Callback, JobQueue
 from meshfl.host.recorder import Recorder
@@ -30,6 +32,7 @@ class HostQueues:
     now: float = 0.0
     # A heap by due time, then by order of creation.
     timers: list[tuple[float, int, "DevicePort", Callable[[], None]]] = field(default_factory=list)
+    revoked_devices: BitMap = field(default_factory=BitMap)
     timer_count: int = 0
     message_count: int = 0
     byte_count: int = 0
@@ -69,6 +72,9 @@ class DevicePort:
         queues.byte_count += byte_count
         queues.message_count += count
 
+    def has_route(self, neighbor: int) -> bool:
+        return neighbor in self._routes
+
     def watch_link(self, neighbor: int, interval_seconds: float | None) -> None:
         if self.has_field_links and neighbor in self._routes:
             links = self._queues.router.packets.change_links(self.index)
@@ -89,7 +95,13 @@ class DevicePort:
         self._queues.storage.queue_state(self.index, state)
 
     def is_storage_failing(self) -> bool:
-        return self._queues.storage.retry_time is not None
+        return self._queues.storage.health.is_failing
+
+    def set_write_timeout(self, seconds: float) -> None:
+        self._queues.storage.health.timeout_seconds = seconds
+
+    def get_revoked_devices(self) -> AbstractBitMap:
+        return self._queues.revoked_devices
 
     def compute(self, job: Job, callback: Callback, operand: bytes = b"") -> None:
         self._queues.jobs.add_job(self.index, job, callback, operand)

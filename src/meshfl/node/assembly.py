@@ -117,7 +117,7 @@ class Node:
         self.driver.schedule_slice()
 
     def disconnect_peer(self, name: str) -> None:
-        if not self.stopped.done():
+        if not self.stopped.done() or self.host.is_sealing:
             self.host.disconnect_peer(name, self.driver.get_time())
             self.driver.schedule_slice()
 
@@ -228,6 +228,7 @@ class Node:
             seed=secrets.randbits(64),
             hop_seconds=self.transport.hop_seconds,
             field_links=self.transport.field_links,
+            revoked_devices=self.changes.revoked_devices,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
         )

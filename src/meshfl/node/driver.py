@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from meshfl.host.host import SLICE_EVENT_COUNT, Host
+from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.store_writer import StoreWriter
 
@@ -16,6 +17,8 @@ LONG_SLICE_SECONDS = 0.002
 IDLE_ITERATION_COUNT = 8
 IDLE_ITERATION_SECONDS = 0.0001
 MIN_IO_BUDGET_SECONDS = 0.02
+# About the time of one fsync.
+SEAL_POLL_SECONDS = 0.005
 
 
 class DriverHooks:
@@ -82,6 +85,14 @@ class HostDriver:
 
     def _has_work(self) -> bool:
         return self.host.has_work or self._wakeup.is_set()
+
+    async def seal_host(self) -> None:
+        """Stop the devices, and wait while `run` writes and deposits their seal."""
+        self.host.begin_shutdown(self.get_time())
+        self.schedule_slice()
+        deadline = time.monotonic() + SEAL_TIMEOUT_SECONDS
+        while self.host.is_sealing and time.monotonic() < deadline:
+            await asyncio.sleep(SEAL_POLL_SECONDS)
 
     def _run_slice(self, send_frame: Callable[[str, bytes], None]) -> None:
         host, now = self.host, self.get_time()

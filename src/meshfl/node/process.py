@@ -112,19 +112,27 @@ async def _serve(
             "%s hosts %d devices; mesh on %s, API on %s",
             *(config.name, len(node.host.specs), config.mesh_listen, config.api_listen),
         )
-        tasks = [
+        mesh_tasks = [
             asyncio.create_task(node.driver.run(node.transport.send_frame)),
             asyncio.create_task(node.transport.run(mesh_socket)),
+        ]
+        tasks = [
             asyncio.create_task(serve_api(node, api_socket)),
             asyncio.create_task(node.run_maintenance()),
             asyncio.create_task(_collect_old_garbage()),
         ]
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
-        done, _ = await asyncio.wait([*tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED)
+        done, _ = await asyncio.wait(
+            [*mesh_tasks, *tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED
+        )
         for task in tasks:
             task.cancel()
-        await asyncio.wait(tasks)
+        if done == {node.stopped} and node.stopped.exception() is None:
+            await node.driver.seal_host()
+        for task in mesh_tasks:
+            task.cancel()
+        await asyncio.wait(mesh_tasks + tasks)
         await node.store_changes()
         for future in done:
             future.result()

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple, Protocol
 
 from msgspec import Struct
+from pyroaring import AbstractBitMap
 
 from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.history import Event
@@ -75,7 +76,13 @@ class Port(Protocol):
     def persist(self, state: DurableState) -> None:
         """Queue a write. A newer state replaces one that is still queued."""
 
-    def is_storage_failing(self) -> bool: ...
+    def is_storage_failing(self) -> bool:
+        """Return whether writes fail or exceed their timeout. No wave then waits for one."""
+
+    def set_write_timeout(self, seconds: float) -> None: ...
+
+    def get_revoked_devices(self) -> AbstractBitMap:
+        """Return the devices whose signed revocation this node has verified."""
 
     def compute(self, job: Job, callback: Callable[[Any], None], operand: bytes = b"") -> None:
         """Queue a computation on the device's readings, replacing its queued job of that type."""

@@ -5,7 +5,7 @@ hexadecimal. A device's events appear in the order in which they happened, and b
 or response that depends on them leaves the node. A restarted node appends to its history.
 """
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 HISTORY_FORMAT_VERSION = 1
 
@@ -47,12 +47,19 @@ class Persist(BaseEvent, frozen=True, tag="persist"):
 
 
 class Vote(BaseEvent, frozen=True, tag="vote"):
-    """The devices released an accept vote. `standing` is confirmed, unconfirmed or empty."""
+    """The devices released an accept vote, as confirmed, vouched, unconfirmed or empty."""
 
     epoch: int
     epoch_hash: str
-    standing: str
+    voter_status: str = field(name="standing")
     ballot: tuple[int, int] = (0, 0)
+
+
+class Vouch(BaseEvent, frozen=True, tag="vouch"):
+    """A peer vouched for the devices' sealed disk, for the successors of `epoch_hashes`."""
+
+    seal_nonce: int
+    epoch_hashes: tuple[str, ...]
 
 
 class HeadSummary(Struct, frozen=True):
@@ -163,6 +170,7 @@ Event = (
     | Stop
     | Persist
     | Vote
+    | Vouch
     | Propose
     | Decide
     | Commit

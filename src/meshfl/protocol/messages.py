@@ -8,6 +8,7 @@ Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages
 
 from meshfl.protocol.mesh_messages import MeshMessage
 from meshfl.protocol.round_messages import RoundMessage
+from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.wire import WireStruct
 
 
@@ -19,4 +20,4 @@ class LinkDown(WireStruct, frozen=True, tag=18):
     """Sent by hosts, not devices: the source device stopped."""
 
 
-Message = MeshMessage | RoundMessage | LinkUp | LinkDown
+Message = MeshMessage | RoundMessage | SealMessage | LinkUp | LinkDown

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 from pyroaring import BitMap, FrozenBitMap
 
 # A version is durable on this many members, and in this many failure domains, before its commit.
@@ -79,6 +79,8 @@ class EpochRecord(Struct, frozen=True, array_like=True):
     ancestor_count: int
     # The numbers of the two records around the chain's newest gap in epoch numbers.
     last_gap: tuple[int, int]
+    # Seats of revoked voters that admitted devices may take.
+    vacancy_count: int = 0
 
 
 class Bundle(Struct, frozen=True, array_like=True):
@@ -164,6 +166,7 @@ def build_epoch(
     clusters: tuple[ClusterEntry, ...] = (),
     parent: Epoch | None = None,
     nonce: int = 0,
+    vacancy_count: int = 0,
 ) -> Epoch:
     """Create an epoch. `build_epoch(0, range(device_count))` is a fleet's first."""
     bitmap = BitMap(roster)
@@ -182,8 +185,11 @@ def build_epoch(
         clusters,
         ancestor_count,
         last_gap,
+        vacancy_count,
     )
-    epoch = decode_epoch(msgpack.encode(record), encoded_roster, partition)
+    # Without a vacancy_count of 0, a fleet's first epoch has the same hash in every release.
+    fields = structs.astuple(record)[: None if vacancy_count else -1]
+    epoch = decode_epoch(msgpack.encode(fields), encoded_roster, partition)
     assert epoch is not None
     return epoch
 

@@ -5,6 +5,7 @@ from enum import IntEnum
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.records import Ballot, Bundle
+from meshfl.protocol.votes import EpochOptions
 from meshfl.protocol.wire import NO_DEVICE, ClusterIndex, ClusterMask, Count, WireStruct
 
 
@@ -32,6 +33,7 @@ class Collect(WireStruct, frozen=True, tag=5):
     # For each cluster whose head model the proposer lacks: the round and the hash of the newest
     # model that it has instead, or -1 and no hash. These clusters' sums include the base model.
     substitutes: dict[ClusterIndex, tuple[int, bytes]]
+    options: EpochOptions = EpochOptions()
 
 
 class ValidationScope(IntEnum):

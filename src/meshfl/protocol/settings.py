@@ -2,7 +2,7 @@
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 MAX_DEVICE_COUNT = 1 << 23
 
@@ -27,9 +27,8 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     gossip_steps: Annotated[int, Meta(ge=0)] = 1
     # Each cluster tries other clusters' models once in this many rounds; 0 disables the exchange.
     exchange_interval_rounds: Annotated[int, Meta(ge=0)] = 16
-    # A voter that answers no wave for this long leaves the roster. A shorter timeout tolerates
-    # faster permanent churn; a longer one changes the roster less often during cuts.
-    eviction_timeout_seconds: Annotated[float, Meta(gt=0)] = 1800.0
+    # Has no effect. Stored configurations of release 0.1 contain it.
+    eviction_timeout_seconds: float | UnsetType = UNSET
     # Relays forward each cluster's sum as soon as it is complete, instead of all sums at once.
     pipelined_waves: bool = True
 

@@ -1,7 +1,19 @@
-"""The consensus part of a reply. Only meshfl.consensus interprets it."""
+"""The consensus parts of a collect request and of a reply."""
 
 from meshfl.protocol.records import NO_BALLOT, Ballot, Bundle
-from meshfl.protocol.wire import Count, WireStruct
+from meshfl.protocol.wire import ClusterIndex, ClusterMask, Count, WireStruct
+
+# Applies until a proposer has measured its epochs. It is long enough for any working disk.
+INITIAL_WRITE_TIMEOUT_MILLISECONDS = 5000
+
+
+class EpochOptions(WireStruct, frozen=True):
+    """What a proposer asks of the devices for one epoch."""
+
+    # No wave waits for a disk whose writes take longer.
+    write_timeout_milliseconds: Count = INITIAL_WRITE_TIMEOUT_MILLISECONDS
+    # The clusters whose members add themselves to Votes.members.
+    roll_call_mask: ClusterMask = 0
 
 
 class Votes(WireStruct, frozen=True):
@@ -22,6 +34,11 @@ class Votes(WireStruct, frozen=True):
     accepted: tuple[Ballot, Bundle] | None = None
     # The newest committed epoch beyond the proposer's, and its number.
     newer: tuple[int, Bundle] | None = None
+    # In phase 1, the highest ballot whose proposer created a record and gave it up undecided.
+    abandoned: Ballot = NO_BALLOT
+    # Vote sets by cluster index: the members, in a roll call; and those that left in this epoch.
+    members: dict[ClusterIndex, bytes] | None = None
+    leavers: dict[ClusterIndex, bytes] | None = None
 
     @property
     def is_granted(self) -> bool:

@@ -11,6 +11,7 @@ from meshfl.faults.schedule import Fault, PowerLoss
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
+from meshfl.simulator.minorities import MinorityCheck
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LinkProfile
 from meshfl.simulator.simulation import Simulation
@@ -74,7 +75,6 @@ def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
         mean_degree=random.choice([4, 8, 20]),
         nodes_per_domain=random.choice([1, 1, 1, 2]),
         round_interval_seconds=round_seconds,
-        eviction_timeout_seconds=random.choice([1800.0, 1800.0, 4 * round_seconds]),
         drift_epoch=random.randint(2, FAULT_START_ROUNDS) if has_drift else None,
         has_local_steps=seed % 2 == 1,
     )
@@ -108,7 +108,7 @@ def run_case(simulation: Simulation) -> CaseResult:
     injector, round_seconds = simulation.injector, simulation.plan.settings.round_interval_seconds
     result = CaseResult(simulation.plan.options.seed, started_faults=injector.started_faults)
     durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
-    reconnection = ReconnectionCheck(simulation)
+    reconnection, minorities = ReconnectionCheck(simulation), MinorityCheck(simulation)
     try:
         with simulation:
             simulation.run_until(lambda: injector.is_finished, FAULT_PHASE_ROUNDS * round_seconds)
@@ -130,6 +130,7 @@ def run_case(simulation: Simulation) -> CaseResult:
     result.failures += [("lost_version", loss) for loss in durability.find_losses()][:1]
     if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
         result.failures.append(("device_error", "a device raised an error; see the log"))
+    result.failures += minorities.violations.items()
     if reconnection.violation:
         result.failures.append(("reconnected_lag", reconnection.violation))
     if not is_live:

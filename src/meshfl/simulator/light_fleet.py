@@ -39,7 +39,6 @@ class LightFleet:
     mean_degree: float = 20
     nodes_per_domain: int = 1
     round_interval_seconds: float = 1.0
-    eviction_timeout_seconds: float = 1800.0
     # At this epoch, a third of the devices change to a new group, which causes a repartition.
     drift_epoch: int | None = None
     # Members exchange estimates between local steps, as with the mlp model.
@@ -63,7 +62,6 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
     settings = FleetSettings(
         fleet_id="light",
         round_interval_seconds=fleet.round_interval_seconds,
-        eviction_timeout_seconds=fleet.eviction_timeout_seconds,
     )
     load_node_data = partial(LightWorkload, fleet, compute_signature_pool(), options.seed)
     return SimulationPlan(plan_placement(mesh, domains), settings, load_node_data, options)

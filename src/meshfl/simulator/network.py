@@ -51,8 +51,14 @@ class Network:
         if isinstance(action, StartNode) or (
             isinstance(action, StopNode) and action.mode != "power_loss"
         ):
+            profile, close_time = self._profile, time
+            if isinstance(action, StopNode) and action.mode == "shutdown":
+                # The node first deposits its seal, which takes one round trip.
+                close_time += 2 * (
+                    profile.hop_seconds + profile.jitter_seconds + profile.fsync_seconds
+                )
             for pair in pairs:
-                self._close_connection(pair, time, self._profile.hop_seconds)
+                self._close_connection(pair, close_time, profile.hop_seconds)
         self._schedule_transitions(pairs, time)
 
     def set_cuts(self, blocked_pairs: frozenset[tuple[int, int]], time: float) -> None:

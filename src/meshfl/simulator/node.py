@@ -20,6 +20,7 @@ from meshfl.host.archive import format_store
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import Recorder
+from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.protocol import history
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.workload import Workload
@@ -71,6 +72,8 @@ class SimulatedNode:
         self._connections = Connections(
             number, plan.placement, plan.options.profile, self._random, self._send_event
         )
+        # When a shutdown that has begun ends at the latest.
+        self._stop_time: float | None = None
         self._boot_count = self._message_count = self._device_error_count = 0
         self._handshake_count = 0
         self._longest_queue_seconds = 0.0
@@ -97,6 +100,12 @@ class SimulatedNode:
             if is_event_next:
                 _, source, _, _, event = heappop(events)
                 self._handle_event(source, event)
+            elif (
+                process
+                and self._stop_time is not None
+                and (not process.host.is_sealing or slice_time >= self._stop_time)
+            ):
+                self._stop_process("shutdown")
             elif process and (sync_time := process.run_slice(slice_time)) is not None:
                 envelope = self._build_envelope(sync_time, self.number, WriteDone(self._boot_count))
                 heappush(events, envelope)
@@ -127,7 +136,11 @@ class SimulatedNode:
                     self.process.sync_write()
                     self._queue_input(source, event)
             case StartNode():
+                self._stop_process("shutdown")
                 self._start_process(event)
+            case StopNode(mode="shutdown") if self.process and not self.process.is_paused:
+                self._stop_time = self._time + SEAL_TIMEOUT_SECONDS
+                self.process.begin_shutdown()
             case StopNode():
                 self._stop_process(event.mode)
             case SetPaused() if self.process:
@@ -178,7 +191,7 @@ class SimulatedNode:
         )
 
     def _stop_process(self, mode: StopMode) -> None:
-        process, self.process = self.process, None
+        process, self.process, self._stop_time = self.process, None, None
         if process is None:
             return
         if mode == "shutdown":

@@ -121,6 +121,10 @@ class SimulatedProcess:
         fsync_seconds = self._profile.fsync_seconds * (0.5 + self._random.random())
         return self._idle_time + fsync_seconds + self._write_delay_seconds
 
+    def begin_shutdown(self) -> None:
+        self.host.begin_shutdown(self._now)
+        self._wake_time = self._idle_time
+
     def sync_write(self) -> None:
         """Make the write in flight durable. The host learns of it from a WriteDone input."""
         batch, self._write_batch = self._write_batch, None

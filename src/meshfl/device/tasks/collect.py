@@ -92,7 +92,8 @@ class CollectTask(VotingTask[Collect]):
         return self._take_remainder(self._take_sums(MAX_CLUSTER_COUNT))
 
     def _apply_request(self) -> bool:
-        self._replica.prepare(self.request.header.head_epoch, self.request.ballot)
+        request = self.request
+        self._replica.prepare(request.header.head_epoch, request.ballot, request.options)
         return True
 
     def _advance_work(self) -> bool:

@@ -1,0 +1,405 @@
+"""Visit every state of the real acceptor and proposer within a small scope, and look for a fork.
+
+Any request may reach any voter at any time and any number of times. A proposer may end a phase with
+any subset of the votes, and start one from any decided epoch. A voter may learn any decided epoch.
+Voter 0 may restart with its current, first or any sealed disk, or an empty one; others keep theirs.
+
+python benchmarks/consensus_search.py [SCOPE...]
+"""
+
+import argparse
+import copy
+import gc
+import sys
+import time
+from collections import Counter, deque
+from functools import cache
+from itertools import product
+from typing import NamedTuple
+
+from msgspec import Struct, structs
+from pyroaring import BitMap
+
+from meshfl.consensus import events, promises
+from meshfl.consensus.acceptor import Acceptor
+from meshfl.consensus.proposer import Phase, Proposer
+from meshfl.consensus.quorum import VoterStatus, decode_vote_set
+from meshfl.consensus.seals import SealHolder
+from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Epoch, build_epoch
+
+
+class Scope(NamedTuple):
+    # The first roster, and the roster that each of the two proposers puts in its records.
+    roster: tuple = (0, 1, 2)
+    next_rosters: tuple | None = None
+    # Limits on the whole run.
+    prepare_count: int = 2
+    epoch_count: int = 1
+    restart_count: int = 0
+    # Voter 0 alone restarts, unless this is set. Then each voter may, with the same disk.
+    restarts_all: bool = False
+    # The first stop of voter 0 is a clean one, and its only old disks are the sealed ones.
+    has_seals: bool = False
+    # Until it restarts, each write of voter 0 is a step of its own, and can be lost.
+    has_delayed_writes: bool = False
+    # Unless this is set, nothing else happens between a phase's first vote and its end, a request
+    # is lost when its phase ends, and a voter learns an epoch only from a request that names it.
+    is_interleaved: bool = False
+
+
+SCOPES = {
+    "duel": Scope(prepare_count=3),
+    "lost_writes": Scope(restart_count=1, has_delayed_writes=True),
+    "old_disks": Scope(restart_count=1),
+    "blackout": Scope(restart_count=3, restarts_all=True),
+    "four_voters": Scope(roster=(0, 1, 2, 3), restart_count=2, restarts_all=True),
+    "five_voters": Scope(roster=(0, 1, 2, 3, 4), restart_count=2, restarts_all=True),
+    "seal_reuse": Scope(restart_count=2, has_seals=True),
+    "confirmation": Scope(prepare_count=3, epoch_count=2, restart_count=1),
+    "roster_change": Scope(next_rosters=((1, 2, 3), (0, 3)), prepare_count=3, epoch_count=2),
+    "seal_expiry": Scope(prepare_count=3, epoch_count=2, restart_count=2, has_seals=True),
+    "interleaved": Scope(is_interleaved=True),
+    "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
+    "interleaved_disks": Scope(restart_count=1, is_interleaved=True),
+    "interleaved_seals": Scope(restart_count=2, has_seals=True, is_interleaved=True),
+}
+
+
+class Disk(NamedTuple):
+    state: events.AcceptorState
+    # The seal's nonce and record hashes.
+    seal: tuple | None = None
+
+
+class Voter(NamedTuple):
+    """Objects appear as their index in Search.objects, so that states hash and sort quickly."""
+
+    acceptor: int
+    disk: int
+    # By proposer, the vote on its current request; 0 if there is none.
+    votes: tuple = (0, 0)
+    # By proposer, whether this boot sent that vote, and so can verify a receipt.
+    is_vote_fresh: tuple = (False, False)
+    # The request that the acceptor has yet to answer, or 0.
+    request: int = 0
+    has_write: bool = False
+    delays_writes: bool = False
+
+
+class State(NamedTuple):
+    voters: tuple
+    proposers: tuple
+    holder: int
+    decided: frozenset
+    current_requests: tuple = (0, 0)
+    requests: frozenset = frozenset()
+    proposed_hashes: frozenset = frozenset()
+    old_disks: frozenset = frozenset()
+    prepare_count: int = 0
+    restart_count: int = 0
+
+
+class ForkError(Exception):
+    pass
+
+
+def freeze_value(value):
+    if isinstance(value, Epoch):
+        return value.hash
+    if isinstance(value, Struct):
+        return type(value), *map(freeze_value, structs.astuple(value))
+    if isinstance(value, Acceptor):
+        return tuple(freeze_value(getattr(value, name)) for name in Acceptor.__slots__)
+    if isinstance(value, Proposer | SealHolder):
+        return freeze_value(vars(value))
+    if isinstance(value, dict):
+        return dict, *map(freeze_value, value.items())
+    return tuple(map(freeze_value, value)) if isinstance(value, tuple) else value
+
+
+def replace_item(items, index, item):
+    return (*items[:index], item, *items[index + 1 :])
+
+
+class Search:
+    def __init__(self, scope):
+        self.scope = scope
+        self.objects, self._object_ids = [None], {None: 0}
+        # How many distinct steps of the core had each outcome; shows that a scope is not vacuous.
+        self.outcome_counts = Counter()
+        self._next_rosters = scope.next_rosters or (scope.roster, scope.roster)
+        rosters = (scope.roster, *self._next_rosters)
+        self._voter_count = max(map(max, rosters)) + 1
+        # Voters with the same rosters and faults are interchangeable.
+        classes = {}
+        for index in range(self._voter_count):
+            key = index == 0 and scope.restart_count > 0, *(index in roster for roster in rosters)
+            classes.setdefault(key, []).append(index)
+        self._classes = [slice(indexes[0], indexes[-1] + 1) for indexes in classes.values()]
+        self._step_object = cache(self._step_object)
+        self._step_voter = cache(self._step_voter)
+        self._end_phase = cache(self._end_phase)
+
+    def find_fork(self):
+        """Return the number of states visited, and a shortest list of steps to a fork or None."""
+        initial = self._build_initial_state()
+        parents, queue = {initial: None}, deque([initial])
+        while queue:
+            state = queue.popleft()
+            try:
+                for label, successor in self._list_successors(state):
+                    voters = [v for part in self._classes for v in sorted(successor.voters[part])]
+                    successor = State(tuple(voters), *successor[1:])
+                    if successor not in parents:
+                        parents[successor] = state, label
+                        queue.append(successor)
+            except ForkError as error:
+                steps = [str(error)]
+                while parents[state]:
+                    state, label = parents[state]
+                    steps.append(label)
+                return len(parents), steps[::-1]
+        return len(parents), None
+
+    def _intern(self, value):
+        object_id = self._object_ids.setdefault(freeze_value(value), len(self.objects))
+        if object_id == len(self.objects):
+            self.objects.append(value)
+        return object_id
+
+    def _build_initial_state(self):
+        head = build_epoch(0, self.scope.roster)
+        acceptor = Acceptor(0, events.AcceptorState(head, False, NO_BALLOT, NO_BALLOT, None))
+        acceptor.step(events.Persisted(acceptor.step(events.ReceiptVerified(head.hash)).state))
+        voter = Voter(self._intern(acceptor), self._intern(Disk(acceptor.state)))
+        first = voter._replace(delays_writes=self.scope.has_delayed_writes)
+        blank = Disk(events.AcceptorState(NO_EPOCH, True, NO_BALLOT, NO_BALLOT, None))
+        return State(
+            (first, *[voter] * (self._voter_count - 1)),
+            (self._intern(Proposer()),) * 2,
+            self._intern(SealHolder()),
+            decided=frozenset({self._intern(events.Learn(head))}),
+            proposed_hashes=frozenset({head.hash}),
+            old_disks=frozenset(() if self.scope.has_seals else (voter.disk, self._intern(blank))),
+        )
+
+    def _step_object(self, object_id, event_id):
+        machine = copy.copy(self.objects[object_id])
+        ready = machine.step(self.objects[event_id])
+        return self._intern(machine), ready
+
+    def _step_voter(self, voter, event_id, current_requests):
+        """Apply an event, or with an `event_id` of 0 complete the write."""
+        if event_id:
+            acceptor_id, ready = self._step_object(voter.acceptor, event_id)
+            if isinstance(self.objects[event_id], events.Request):
+                voter = voter._replace(request=event_id)
+        else:
+            acceptor = copy.copy(self.objects[voter.acceptor])
+            ready = acceptor.step(events.Persisted(acceptor.state))
+            acceptor_id = self._intern(acceptor)
+            disk = self._intern(self.objects[voter.disk]._replace(state=acceptor.state))
+            voter = voter._replace(disk=disk, has_write=False)
+        voter = voter._replace(acceptor=acceptor_id, has_write=voter.has_write or bool(ready.state))
+        if ready.vote is not None:
+            # A refusal only raises the next ballot, which _start_prepare may do in any case.
+            if ready.vote.is_granted and voter.request in current_requests:
+                proposer = current_requests.index(voter.request)
+                is_fresh = self.objects[acceptor_id].status is not VoterStatus.CONFIRMED
+                voter = voter._replace(
+                    votes=replace_item(voter.votes, proposer, self._intern(ready.vote)),
+                    is_vote_fresh=replace_item(voter.is_vote_fresh, proposer, is_fresh),
+                )
+            voter = voter._replace(request=0)
+        if voter.has_write and not voter.delays_writes:
+            return self._step_voter(voter, 0, current_requests)
+        return voter
+
+    def _set_voter(self, state, index, voter):
+        return State(replace_item(state.voters, index, voter), *state[1:])
+
+    def _list_successors(self, state):
+        scope = self.scope
+        voting = [
+            p
+            for p in (0, 1)
+            if isinstance(self.objects[state.current_requests[p]], events.Prepare)
+            or any(voter.votes[p] for voter in state.voters)
+        ]
+        is_exclusive = bool(voting) and not scope.is_interleaved
+        requests = [state.current_requests[p] for p in voting] if is_exclusive else state.requests
+        for index, voter in enumerate(state.voters):
+            for name, stepped in self._list_voter_steps(state, voter, requests):
+                if stepped != voter:
+                    label = sys.intern(f"voter {index}: {name}")
+                    yield label, self._set_voter(state, index, stepped)
+            is_restartable = (index == 0 or scope.restarts_all) and not is_exclusive
+            if is_restartable and state.restart_count < scope.restart_count:
+                yield from self._list_restarts(state, index)
+        if scope.has_seals and not is_exclusive:
+            yield from self._list_vouchers(state)
+        for proposer in voting if is_exclusive else (0, 1):
+            if state.current_requests[proposer]:
+                for subset in product(*({0, voter.votes[proposer]} for voter in state.voters)):
+                    yield from self._list_phase_ends(state, proposer, subset)
+            elif state.prepare_count < scope.prepare_count:
+                yield from self._list_prepares(state, proposer)
+
+    def _list_voter_steps(self, state, voter, requests):
+        current = state.current_requests
+        if voter.has_write:
+            yield "Persisted", self._step_voter(voter, 0, current)
+        for event_id in state.decided:
+            informed = self._step_voter(voter, event_id, current)
+            if self.scope.is_interleaved:
+                yield "Learn", informed
+            for request in requests:
+                if self.objects[request].head_number == self.objects[event_id].epoch.number:
+                    name = type(self.objects[request]).__name__
+                    yield name, self._step_voter(informed, request, current)
+
+    def _list_restarts(self, state, index):
+        voter = state.voters[index]
+        acceptor, disk = self.objects[voter.acceptor], self.objects[voter.disk]
+        stops = [("crashes", state)] if state.restart_count or not self.scope.has_seals else []
+        if self.scope.has_seals and acceptor.status <= VoterStatus.VOUCHED:
+            is_vouched = acceptor.status is VoterStatus.VOUCHED
+            hashes = disk.seal[1] if is_vouched else tuple(sorted(state.proposed_hashes))
+            holder = copy.deepcopy(self.objects[state.holder])
+            holder.deposit_seal(state.restart_count)
+            sealed = self._intern(disk._replace(seal=(state.restart_count, hashes)))
+            stopped = self._set_voter(state, index, voter._replace(disk=sealed))
+            old_disks = state.old_disks | {sealed}
+            stops.append(
+                ("seals", stopped._replace(holder=self._intern(holder), old_disks=old_disks))
+            )
+        for verb, stopped in stops:
+            current = stopped.voters[index].disk
+            for disk_id in stopped.old_disks | {current} if index == 0 else (current,):
+                booted = self._intern(Acceptor(0, self.objects[disk_id].state))
+                restarted = stopped._replace(restart_count=state.restart_count + 1)
+                label = (
+                    f"voter {index} {verb}, boots {'its' if disk_id == current else 'an old'} disk"
+                )
+                yield label, self._set_voter(restarted, index, Voter(booted, disk_id, voter.votes))
+
+    def _list_vouchers(self, state):
+        voter = state.voters[0]
+        if (seal := self.objects[voter.disk].seal) is None:
+            return
+        holder = copy.deepcopy(self.objects[state.holder])
+        if holder.redeem_seal(seal[0], state.restart_count):
+            event_id = self._intern(events.Vouched(seal[1]))
+            voter = self._step_voter(voter, event_id, state.current_requests)
+            state = state._replace(holder=self._intern(holder))
+            yield "voter 0: Vouched", self._set_voter(state, 0, voter)
+
+    def _list_prepares(self, state, proposer):
+        highest = max(self.objects[voter.acceptor].state.promised for voter in state.voters)
+        for event_id, promised in product(state.decided, {NO_BALLOT, highest}):
+            head = self.objects[event_id].epoch
+            if head.record.ancestor_count < self.scope.epoch_count:
+                event = events.StartPrepare(head, promised, 10 * proposer + state.prepare_count + 1)
+                machine, ready = self._step_object(state.proposers[proposer], self._intern(event))
+                started = self._set_proposer(state, proposer, machine, self._intern(ready.request))
+                label = f"proposer {proposer} prepares {ready.request.ballot} after {head.number}"
+                yield label, started._replace(prepare_count=state.prepare_count + 1)
+
+    def _set_proposer(self, state, proposer, machine, request):
+        if not request and state.prepare_count == self.scope.prepare_count:
+            # This proposer takes no further step, so its state does not matter.
+            machine = 0
+        voters = tuple(
+            voter._replace(
+                votes=replace_item(voter.votes, proposer, 0),
+                is_vote_fresh=replace_item(voter.is_vote_fresh, proposer, False),
+            )
+            for voter in state.voters
+        )
+        current_requests = replace_item(state.current_requests, proposer, request)
+        old_requests = state.requests if self.scope.is_interleaved else frozenset()
+        return state._replace(
+            voters=voters,
+            proposers=replace_item(state.proposers, proposer, machine),
+            current_requests=current_requests,
+            requests=old_requests.union(filter(None, current_requests)),
+        )
+
+    def _end_phase(self, proposer, machine_id, request, subset):
+        """Return the proposer, its next request and its Ready after the votes in `subset`."""
+        # Every acceptor runs as index 0, so that equal voters are equal objects.
+        parts = [
+            structs.replace(vote, voters=decode_vote_set(vote.voters).shift(index).serialize())
+            for index, vote in enumerate(map(self.objects.__getitem__, subset))
+            if vote is not None
+        ]
+        machine, votes = copy.copy(self.objects[machine_id]), promises.merge_votes(parts)
+        ready = machine.step(events.VotesReceived(self.objects[request], votes))
+        if ready.decided:
+            is_majority = ready.tally.has_confirmed_majority()
+            is_vouched = is_majority and 2 * len(ready.tally.confirmed) <= ready.tally.roster_size
+            outcome = "vouched" if is_vouched else "majority" if is_majority else "supermajority"
+            self.outcome_counts[outcome] += 1
+        elif ready.proposed:
+            self.outcome_counts["recovery"] += 1
+        elif machine.phase is Phase.PREPARED:
+            self.outcome_counts["abandoned" if votes.accepted else "new_record"] += 1
+            proposal = machine.step(events.ProposeRecord(BitMap(self._next_rosters[proposer])))
+            ready = structs.replace(proposal, tally=ready.tally)
+        return self._intern(machine), self._intern(ready.request), ready
+
+    def _list_phase_ends(self, state, proposer, subset):
+        machine, request, ready = self._end_phase(
+            proposer, state.proposers[proposer], state.current_requests[proposer], subset
+        )
+        if any(subset) and not ready.tally.has_quorum():
+            return
+        label = f"proposer {proposer} ends its phase with {len(ready.tally.present)} votes"
+        successor = self._set_proposer(state, proposer, machine, request)
+
+        def deliver_event(source, index, event):
+            event_id = self._intern(event)
+            voter = self._step_voter(source.voters[index], event_id, source.current_requests)
+            return self._set_voter(source, index, voter)
+
+        if ready.receipt:
+            epoch_hash = ready.receipt.epoch_hash
+            successor = successor._replace(proposed_hashes=state.proposed_hashes | {epoch_hash})
+            for index, voter in enumerate(state.voters):
+                if voter.is_vote_fresh[proposer]:
+                    successor = deliver_event(successor, index, events.ReceiptVerified(epoch_hash))
+        if epoch := ready.decided:
+            for other in (self.objects[event_id].epoch for event_id in state.decided):
+                if (
+                    other.record.parent_hash == epoch.record.parent_hash
+                    and other.hash != epoch.hash
+                ):
+                    raise ForkError(f"{label}, and decides a second epoch {epoch.number}")
+            decided = state.decided | {self._intern(events.Learn(epoch))}
+            successor = successor._replace(decided=decided)
+        if ready.abandoned:
+            for index in range(len(state.voters)):
+                successor = deliver_event(successor, index, ready.abandoned)
+        yield label, successor
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scopes", nargs="*", metavar="SCOPE", help=f"any of {', '.join(SCOPES)}")
+    gc.disable()
+    has_fork = False
+    for name in parser.parse_args().scopes or SCOPES:
+        start_time, search = time.process_time(), Search(SCOPES[name])
+        state_count, steps = search.find_fork()
+        seconds = time.process_time() - start_time
+        verdict = "\n  ".join(["FORK", *steps]) if steps else "no fork"
+        outcomes = ", ".join(sorted(search.outcome_counts))
+        print(
+            f"{name}: {state_count:,} states in {seconds:.0f} s ({outcomes}): {verdict}", flush=True
+        )
+        has_fork |= bool(steps)
+    sys.exit(has_fork)
+
+
+if __name__ == "__main__":
+    main()

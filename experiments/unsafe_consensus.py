@@ -1,0 +1,57 @@
+"""Unsafe variants of the consensus core, as patches that last for a `with` block.
+
+tests/consensus/test_search.py requires a fork from each. journal/restart-rules.md lists those of
+the rejected designs for planned restarts.
+"""
+
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from meshfl.consensus import promises
+from meshfl.consensus.acceptor import Acceptor
+from meshfl.consensus.proposer import Proposer
+from meshfl.consensus.quorum import Tally, VoterStatus
+from meshfl.consensus.seals import SealHolder
+
+
+def recover_lowest_ballot():
+    merge_votes = promises.merge_votes
+
+    def merge_with_lowest_ballot(parts):
+        accepted = (part.accepted for part in parts if part.accepted)
+        lowest = min(accepted, key=lambda pair: pair[0], default=None)
+        return replace(merge_votes(parts), accepted=lowest)
+
+    return patch.object(promises, "merge_votes", merge_with_lowest_ballot)
+
+
+def reuse_ballot():
+    return patch.object(Proposer, "_is_ballot_used", lambda proposer, head: False)
+
+
+def abandon_recovered_record():
+    start_accept = Proposer._start_accept
+
+    def start_accept_as_new(proposer, *arguments):
+        ready = start_accept(proposer, *arguments)
+        proposer._is_record_new = True
+        return ready
+
+    return patch.object(Proposer, "_start_accept", start_accept_as_new)
+
+
+def count_unconfirmed_majority():
+    return patch.object(Tally, "has_quorum", lambda t: 2 * t.voter_count > t.roster_size)
+
+
+def vouch_for_every_boot():
+    """The same as a clean-shutdown flag on the disk, without a holder."""
+    return patch.object(SealHolder, "redeem_seal", lambda *_: True)
+
+
+def vouch_for_every_epoch():
+    def apply_seal_always(acceptor):
+        acceptor._set_status(VoterStatus.VOUCHED)
+
+    return patch.object(Acceptor, "_apply_seal", apply_seal_always)

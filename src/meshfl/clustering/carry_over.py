@@ -1,0 +1,89 @@
+"""Repartitions without losing the clusters and members that the survey did not hear.
+
+An absent cluster keeps its identifier, landmarks and member count, and the others are partitioned
+without it. The silent members of any other cluster are counted in the cluster that succeeds it.
+"""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+from msgspec import msgpack, structs
+
+from meshfl.clustering.coarsening import decode_summary
+from meshfl.clustering.encoding import DIMENSION, SUMMARY_HEADER, SUPERNODE
+from meshfl.clustering.partition import (
+    MAX_LANDMARK_COUNT,
+    PartitionRecord,
+    decode_partition,
+    decode_record,
+    plan_partition,
+)
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
+
+
+def plan_repartition(
+    summary: bytes, previous: bytes, silent_counts: Sequence[int], absent: Collection[int]
+) -> bytes | None:
+    """Return the partition that replaces `previous`, or None if that stays.
+
+    `silent_counts` holds, by cluster index, the members to carry over: all members of the `absent`
+    clusters, and of the others those that did not answer.
+    """
+    old = decode_record(previous)
+    present = [index for index in range(len(old.cluster_numbers)) if index not in absent]
+    if not present:
+        return None
+    planned = plan_partition(
+        _remove_members(summary, previous, absent), msgpack.encode(_select_clusters(old, present))
+    )
+    if planned is None:
+        return None
+    new = decode_record(planned)
+    member_counts = list(new.member_counts)
+    for index in present:
+        member_counts[_find_successor(old, index, planned)] += silent_counts[index]
+    kept = _select_clusters(old, sorted(absent))
+    combined = structs.replace(
+        new,
+        cluster_numbers=new.cluster_numbers + kept.cluster_numbers,
+        member_counts=(*member_counts, *(silent_counts[index] for index in sorted(absent))),
+        landmarks=new.landmarks + kept.landmarks,
+        labels=new.labels + bytes(label + len(member_counts) for label in kept.labels),
+        radii=new.radii + kept.radii,
+    )
+    is_too_large = (
+        len(combined.cluster_numbers) > MAX_CLUSTER_COUNT
+        or len(combined.labels) > MAX_LANDMARK_COUNT
+    )
+    return None if is_too_large else msgpack.encode(combined)
+
+
+def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:
+    rows = [row for row, label in enumerate(record.labels) if label in indexes]
+    return structs.replace(
+        record,
+        cluster_numbers=tuple(record.cluster_numbers[index] for index in indexes),
+        member_counts=tuple(record.member_counts[index] for index in indexes),
+        landmarks=np.frombuffer(record.landmarks, np.int8).reshape(-1, DIMENSION)[rows].tobytes(),
+        labels=bytes(indexes.index(record.labels[row]) for row in rows),
+        radii=bytes(record.radii[row] for row in rows),
+    )
+
+
+def _remove_members(summary: bytes, partition: bytes, indexes: Collection[int]) -> bytes:
+    """Drop the supernodes that fit one of the clusters `indexes`. Outliers stay."""
+    rule, centroids = decode_partition(partition), decode_summary(summary).centroids
+    scores = rule.score_landmarks(centroids)
+    nearest = scores.argmin(axis=1)
+    is_outlier = scores.min(axis=1) + np.vecdot(centroids, centroids) > rule.squared_radii[nearest]
+    is_kept = is_outlier | ~np.isin(rule.labels[nearest], list(indexes))
+    supernodes = np.frombuffer(summary, SUPERNODE, offset=len(SUMMARY_HEADER))
+    return SUMMARY_HEADER + bytes(supernodes[is_kept])
+
+
+def _find_successor(old: PartitionRecord, index: int, partition: bytes) -> int:
+    """Return the cluster of `partition` that most landmarks of cluster `index` would join."""
+    rule = decode_partition(partition)
+    landmarks = np.frombuffer(_select_clusters(old, [index]).landmarks, np.int8)
+    scores = rule.score_landmarks(landmarks.reshape(-1, DIMENSION).astype(np.float32))
+    return int(np.bincount(rule.labels[scores.argmin(axis=1)]).argmax())

@@ -1,0 +1,41 @@
+"""Decides when the proposer surveys the signatures again."""
+
+from meshfl.clustering.partition import decode_partition
+from meshfl.protocol.answers import Survey
+from meshfl.protocol.records import WITNESS_COUNT, Epoch
+
+# A survey follows once outliers grow by this share of the fleet, or the fleet by this factor.
+OUTLIER_SHARE = 0.002
+FLEET_GROWTH = 1.05
+
+
+def may_repartition(present_count: int, head: Epoch) -> bool:
+    return 4 * present_count > 3 * len(head.roster)
+
+
+class DriftMonitor:
+    def __init__(self) -> None:
+        self.is_survey_due = False
+        # The outliers that the last survey left; None until the next wave has counted them.
+        self._outlier_floor: int | None = 0
+        self._surveyed_count: int | None = None
+
+    def add_survey(self, survey: Survey, present_count: int, head: Epoch) -> None:
+        if survey.summary is not None or not head.partition:
+            self.is_survey_due, self._outlier_floor = False, None
+            self._surveyed_count = present_count
+            return
+        if self._surveyed_count is None:
+            self._surveyed_count = sum(decode_partition(head.partition).member_counts)
+        if self._outlier_floor is None or survey.outlier_count < self._outlier_floor:
+            self._outlier_floor = survey.outlier_count
+        new_outlier_count = survey.outlier_count - self._outlier_floor
+        self.is_survey_due = may_repartition(present_count, head) and (
+            new_outlier_count >= max(WITNESS_COUNT, OUTLIER_SHARE * present_count)
+            or 2 * survey.refreshed_count > present_count
+            or present_count > FLEET_GROWTH * self._surveyed_count
+            or any(
+                entry.answered_count == entry.member_count < WITNESS_COUNT
+                for entry in head.record.clusters
+            )
+        )

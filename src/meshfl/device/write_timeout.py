@@ -1,0 +1,37 @@
+"""How long a proposer's waves wait for a disk. Only speed and liveness depend on it."""
+
+from collections import deque
+
+from meshfl.protocol.records import NO_EPOCH, Epoch
+
+# An epoch waits for about 4 writes in a row. If each takes this share of the epoch, a slow disk
+# makes the epoch at most 1.5 times as long.
+EPOCH_SHARE = 1 / 12
+# Healthy disks on a busy machine take this long now and then.
+MIN_TIMEOUT_SECONDS = 0.15
+# The quorum may need the slow disks, so each failed attempt doubles the timeout, up to this value.
+# Each epoch then takes back a tenth, so that a fleet of slow disks repeats one attempt in 7 epochs.
+MAX_BACKOFF_SECONDS = 30.0
+BACKOFF_DECAY = 0.9
+# The timeout follows the longest of this many epochs, since some have no training.
+DURATION_COUNT = 3
+
+
+class WriteTimeout:
+    def __init__(self, round_interval_seconds: float, initial_seconds: float) -> None:
+        self._min_seconds = max(MIN_TIMEOUT_SECONDS, EPOCH_SHARE * round_interval_seconds)
+        self._recent_seconds = deque([initial_seconds], maxlen=DURATION_COUNT)
+        self._backoff_seconds = self._start_time = 0.0
+        self._head = NO_EPOCH
+
+    def start_attempt(self, head: Epoch, now: float) -> float:
+        """Return the timeout in seconds for an attempt at the epoch after `head`."""
+        seconds = max(self._min_seconds, self._backoff_seconds, *self._recent_seconds)
+        if head.hash == self._head.hash:
+            self._backoff_seconds = min(2 * seconds, MAX_BACKOFF_SECONDS)
+        self._head, self._start_time = head, now
+        return max(seconds, self._backoff_seconds)
+
+    def finish_epoch(self, now: float) -> None:
+        self._recent_seconds.append(EPOCH_SHARE * (now - self._start_time))
+        self._backoff_seconds *= BACKOFF_DECAY

@@ -1,0 +1,52 @@
+"""Decides from the outcome and duration of a host's writes whether waves wait for its disk."""
+
+import math
+
+from meshfl.protocol.votes import INITIAL_WRITE_TIMEOUT_MILLISECONDS
+
+# Slowness is reported in the status only after this long, so that one slow fsync raises no alert.
+REPORT_DELAY_SECONDS = 2.0
+
+
+class DiskHealth:
+    def __init__(self) -> None:
+        # Set by the proposer for each epoch.
+        self.timeout_seconds = INITIAL_WRITE_TIMEOUT_MILLISECONDS / 1000
+        # Writes fail or exceed the timeout.
+        self.is_failing = False
+        self._failing_since = 0.0
+        self._has_write_failed = False
+        # Of the write in flight.
+        self._start_time = math.inf
+        # Of the last two writes. If both were slow, no wave waits for the next one.
+        self._durations = (0.0, 0.0)
+
+    def start_write(self, now: float) -> None:
+        self._start_time = now
+
+    def finish_write(self, succeeded: bool, now: float) -> None:
+        self._durations = (self._durations[1], now - self._start_time)
+        self._has_write_failed, self._start_time = not succeeded, math.inf
+
+    def get_deadline(self) -> float:
+        """Return the time by which check_failure must be called."""
+        return math.inf if self.is_failing else self._start_time + self.timeout_seconds
+
+    def check_failure(self, now: float) -> bool:
+        """Update `is_failing`, and return whether it has just become true."""
+        was_failing = self.is_failing
+        self.is_failing = (
+            self._has_write_failed
+            or now >= self._start_time + self.timeout_seconds
+            or min(self._durations) >= self.timeout_seconds
+        )
+        if not was_failing:
+            self._failing_since = now
+        return self.is_failing and not was_failing
+
+    def describe_problem(self, now: float) -> str | None:
+        if self._has_write_failed:
+            return "the disk is full or failing: writes return an error"
+        if self.is_failing and now - self._failing_since >= REPORT_DELAY_SECONDS:
+            return "the disk is slow or frozen: writes take longer than a round waits"
+        return None

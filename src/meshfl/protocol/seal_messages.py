@@ -1,0 +1,21 @@
+"""The message that hosts exchange around a planned restart; see meshfl.consensus.seals."""
+
+from enum import IntEnum
+
+from meshfl.protocol.wire import WireStruct
+
+
+class SealStep(IntEnum):
+    # From a node that stops, and the holder's answer.
+    DEPOSIT = 0
+    DEPOSITED = 1
+    # From its next boot, and the holder's two possible answers.
+    REDEEM = 2
+    VOUCHED = 3
+    REFUSED = 4
+
+
+class SealMessage(WireStruct, frozen=True, tag=70):
+    step: SealStep
+    seal_nonce: int
+    boot_nonce: int

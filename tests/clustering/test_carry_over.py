@@ -1,0 +1,40 @@
+from collections import Counter
+
+import pytest
+
+from benchmarks.cluster_pipeline import assign_devices
+from meshfl.clustering.carry_over import plan_repartition
+from meshfl.clustering.partition import decode_partition, plan_partition
+from tests.clustering.point_clouds import draw_groups, summarize_fleet
+
+
+@pytest.fixture(scope="module")
+def previous():
+    return plan_partition(summarize_fleet(draw_groups(300, 100, 20)), None)
+
+
+def get_counts(partition):
+    decoded = decode_partition(partition)
+    return dict(zip(decoded.cluster_ids, decoded.member_counts, strict=True))
+
+
+def test_an_absent_cluster_is_no_reason_to_repartition(previous):
+    summary = summarize_fleet(draw_groups(300, 100))
+    assert plan_repartition(summary, previous, [0, 0, 20], {2}) is None
+    assert plan_repartition(summary, previous, [300, 100, 20], {0, 1, 2}) is None
+    assert plan_repartition(summary, previous, [300, 100, 0], {0, 1}) is None
+
+
+@pytest.mark.parametrize("heard_count", [0, 1, 8])
+def test_a_repartition_keeps_an_absent_cluster_and_silent_members(previous, heard_count):
+    summary = summarize_fleet(draw_groups(200, 70, heard_count, 50))
+    partition = plan_repartition(summary, previous, [0, 30, 20], {2})
+    expected = {"c1": 200, "c2": 100, "c3": 20, "c4": 50}
+    assert get_counts(partition) == expected
+    assert Counter(assign_devices(partition, draw_groups(200, 100, 20, 50))) == expected
+
+
+def test_silent_members_of_a_dissolved_cluster_are_counted_in_another(previous):
+    partition = plan_repartition(summarize_fleet(draw_groups(315, 100)), previous, [0, 0, 5], ())
+    assert get_counts(partition).keys() == {"c1", "c2"}
+    assert sum(get_counts(partition).values()) == 420

@@ -1,0 +1,196 @@
+"""Runs a script of commands on real acceptors and proposers, and describes each Ready.
+
+A script holds `> command` lines, each followed by its expected output, and `#` comments. Voters are
+named by their index, proposers by a capital letter, and records by any lower-case word.
+"""
+
+from pyroaring import BitMap
+
+from meshfl.consensus import events, promises
+from meshfl.consensus.acceptor import Acceptor, ConflictError
+from meshfl.consensus.proposer import Proposer
+from meshfl.consensus.quorum import STATUS_NAMES, decode_vote_set
+from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, build_epoch, compute_hash
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
+
+BLANK_DISK = events.AcceptorState(NO_EPOCH, True, NO_BALLOT, NO_BALLOT, None)
+
+
+class Scenario:
+    """Each public method except run_command is a command."""
+
+    def __init__(self):
+        self._output = []
+        self._records = {}
+        self._acceptors, self._disks, self._writes, self._snapshots = {}, {}, {}, {}
+        # By voter, the request that it answers next. By request, the votes that were sent.
+        self._open_requests, self._votes = {}, {}
+        self._proposers, self._requests = {}, {}
+        self._nonce = 0
+
+    def run_command(self, line):
+        name, *arguments = line.split()
+        self._output = []
+        try:
+            getattr(self, name)(*(int(word) if word.isdigit() else word for word in arguments))
+        except (ConflictError, RuntimeError) as error:
+            self._output.append(f"{type(error).__name__}: {error}")
+        return self._output
+
+    def start_fleet(self, voter_count):
+        """Start with confirmed voters whose head is the record `first`."""
+        head = self._records["first"] = build_epoch(1, range(voter_count), b"partition")
+        for index in range(voter_count):
+            self._disks[index] = events.AcceptorState(head, False, NO_BALLOT, NO_BALLOT, None)
+            self.restart_voters("same", index)
+            self.send_receipt("first", index)
+        self._output = []
+
+    def copy_disk(self, index):
+        self._snapshots[index] = self._disks[index]
+
+    def restart_voters(self, disk, *indexes):
+        for index in indexes:
+            disks = {"same": self._disks, "old": self._snapshots, "empty": {index: BLANK_DISK}}
+            self._disks[index] = disks[disk][index]
+            self._acceptors[index] = Acceptor(index, self._disks[index])
+            self._writes[index] = None
+
+    def hold_writes(self, index):
+        """Writes complete at once by default. From now on, this voter's wait for finish_write."""
+        self._writes[index] = []
+
+    def finish_write(self, index):
+        self._persist_state(index, self._writes[index].pop(0))
+
+    def send_request(self, name, *indexes):
+        """Deliver the newest request of proposer `name`; with `A-1`, the one before it."""
+        proposer, _, age = name.partition("-")
+        for index in indexes:
+            self._open_requests[index] = request = self._requests[proposer][-1 - int(age or 0)]
+            self._step_acceptor(index, request)
+
+    def send_commit(self, record, *indexes):
+        self._step_acceptors(indexes, events.Learn(self._records[record]))
+
+    def send_commit_hash(self, record, *indexes):
+        epoch = self._records[record]
+        self._step_acceptors(indexes, events.LearnHash(epoch.number, epoch.hash))
+
+    def send_receipt(self, record, *indexes):
+        self._step_acceptors(indexes, events.ReceiptVerified(self._records[record].hash))
+
+    def vouch_for(self, index, *records):
+        self._step_acceptor(index, events.Vouched(tuple(self._records[r].hash for r in records)))
+
+    def send_abandonment(self, index):
+        self._step_acceptor(index, self._abandoned)
+
+    def define_record(self, record, number, parent):
+        """Create a record without a proposer, as if other voters had decided it."""
+        self._nonce += 1
+        head = self._records[parent]
+        self._records[record] = build_epoch(
+            number, head.roster, head.partition, (), head, self._nonce
+        )
+
+    def start_poll(self, name, record):
+        self._step_proposer(name, events.StartPoll(self._records[record]))
+
+    def start_prepare(self, name, record, local_voter=None):
+        self._nonce += 1
+        promised = NO_BALLOT if local_voter is None else self._acceptors[local_voter].state.promised
+        self._step_proposer(name, events.StartPrepare(self._records[record], promised, self._nonce))
+
+    def count_votes(self, name, *indexes):
+        """End a phase with the votes that `indexes` have sent. `name` is as in send_request."""
+        proposer, _, age = name.partition("-")
+        request = self._requests[proposer][-1 - int(age or 0)]
+        self._step_proposer(proposer, events.VotesReceived(request, self._merge(request, indexes)))
+
+    def check_decided(self, name, *indexes):
+        votes = self._merge(self._requests[name][-1], indexes)
+        self._output.append(str(self._proposers[name].is_decided_by(votes)))
+
+    def run_phase(self, name, *indexes):
+        """Deliver the request and count the votes. Only the proposer's output is shown."""
+        self.send_request(name, *indexes)
+        self._output = []
+        self.count_votes(name, *indexes)
+
+    def propose_record(self, name, record, *roster):
+        first = self._records["first"]
+        event = events.ProposeRecord(BitMap(roster or first.roster), first.partition)
+        self._step_proposer(name, event, record)
+
+    def _merge(self, request, indexes):
+        sent = self._votes.get(request, {})
+        return promises.merge_votes([sent[index] for index in indexes if index in sent])
+
+    def _get_name(self, epoch_hash):
+        return next(name for name, epoch in self._records.items() if epoch.hash == epoch_hash)
+
+    def _step_acceptors(self, indexes, event):
+        for index in indexes:
+            self._step_acceptor(index, event)
+
+    def _persist_state(self, index, state):
+        self._disks[index] = state
+        self._step_acceptor(index, events.Persisted(state))
+
+    def _step_acceptor(self, index, event):
+        ready, parts = self._acceptors[index].step(event), []
+        if ready.committed:
+            parts.append(f"commits {self._get_name(ready.committed.hash)}")
+        if ready.is_newly_confirmed:
+            parts.append("is confirmed")
+        if ready.state and self._writes[index] is not None:
+            self._writes[index].append(ready.state)
+            parts.append("starts a write")
+        if ready.vote:
+            self._votes.setdefault(self._open_requests[index], {})[index] = ready.vote
+            parts += self._describe_vote(index, ready.vote)
+        if parts:
+            self._output.append(f"{index}: {', '.join(parts)}")
+        if ready.state and self._writes[index] is None:
+            self._persist_state(index, ready.state)
+
+    def _describe_vote(self, index, vote):
+        if vote.is_granted:
+            status, voter = divmod(*decode_vote_set(vote.voters), MAX_DEVICE_COUNT)
+            assert (voter, vote.count) == (index, 1)
+            yield f"votes as {STATUS_NAMES[status]}"
+        else:
+            yield "refuses"
+        if vote.refused != NO_BALLOT:
+            yield f"has promised {vote.refused}"
+        if vote.accepted:
+            ballot, bundle = vote.accepted
+            yield f"has accepted {self._get_name(compute_hash(bundle.record))} under {ballot}"
+        if vote.abandoned != NO_BALLOT:
+            yield f"knows {vote.abandoned} as abandoned"
+        if vote.newer:
+            number, bundle = vote.newer
+            yield f"has committed {self._get_name(compute_hash(bundle.record))} as epoch {number}"
+
+    def _step_proposer(self, name, event, record=None):
+        proposer = self._proposers.setdefault(name, Proposer())
+        ready, parts = proposer.step(event), []
+        if record:
+            self._records[record] = ready.proposed
+        if tally := ready.tally:
+            verdict = "a quorum" if tally.has_quorum() else "no quorum"
+            parts.append(f"{tally.voter_count} of {tally.roster_size} votes are {verdict}")
+        if ready.next_number is not None:
+            parts.append(f"may create epoch {ready.next_number}")
+        if ready.receipt:
+            parts.append(f"issues a receipt for {self._get_name(ready.receipt.epoch_hash)}")
+        if request := ready.request:
+            self._requests.setdefault(name, []).append(request)
+            parts.append(f"sends {type(request).__name__} {getattr(request, 'ballot', '')}".strip())
+        if ready.abandoned:
+            self._abandoned = ready.abandoned
+            parts.append(f"abandons {ready.abandoned.ballot}")
+        outcomes = {"proposes": ready.proposed, "decides": ready.decided, "learns": ready.learned}
+        parts += [f"{verb} {self._get_name(e.hash)}" for verb, e in outcomes.items() if e]
+        self._output.append(f"{name} {proposer.phase.name}: {', '.join(parts) or 'ignores it'}")

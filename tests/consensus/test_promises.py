@@ -1,0 +1,29 @@
+from itertools import permutations
+
+from pyroaring import BitMap
+
+from meshfl.consensus.promises import merge_votes
+from meshfl.protocol.records import Bundle
+from meshfl.protocol.votes import Votes
+
+OLD, NEW = Bundle(b"old", None, None), Bundle(b"new", None, None)
+
+
+def encode_set(*indexes):
+    return BitMap(indexes).serialize()
+
+
+def test_the_merge_does_not_depend_on_the_order():
+    first, second, both = encode_set(1), encode_set(5), encode_set(1, 5)
+    parts = [
+        Votes(first, 1, (7,), (1, 1), ((3, 1), NEW), (4, OLD), (2, 1), {0: first}, {1: first}),
+        Votes(second, 1, (8,), (2, 1), ((2, 9), OLD), (5, NEW), (1, 1), {0: second}, {2: second}),
+        Votes(),
+    ]
+    leavers = {1: first, 2: second}
+    expected = Votes(both, 2, (9,), (2, 1), ((3, 1), NEW), (5, NEW), (2, 1), {0: both}, leavers)
+    assert all(merge_votes(order, (9,)) == expected for order in permutations(parts))
+
+
+def test_refusals_merge_to_a_refusal():
+    assert not merge_votes([Votes(), Votes(refused=(1, 1))]).is_granted

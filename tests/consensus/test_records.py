@@ -1,0 +1,63 @@
+"""The contents of new records, and requests and votes whose records are invalid."""
+
+import pytest
+from pyroaring import BitMap
+
+from meshfl.consensus import events
+from meshfl.consensus.acceptor import Acceptor, ConflictError, Ready
+from meshfl.consensus.proposer import Proposer
+from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Version, build_epoch
+from meshfl.protocol.votes import Votes
+
+FIRST = build_epoch(0, range(9))
+SECOND = build_epoch(1, range(4), parent=FIRST)
+THIRD = build_epoch(2, range(4), parent=SECOND)
+
+
+@pytest.fixture
+def acceptor():
+    return Acceptor(0, events.AcceptorState(FIRST, False, NO_BALLOT, NO_BALLOT, None))
+
+
+def run_prepare(proposer, **fields):
+    request = proposer.step(events.StartPrepare(FIRST, NO_BALLOT, nonce=5)).request
+    return proposer.step(events.VotesReceived(request, Votes(FIRST.encoded_roster, **fields)))
+
+
+def test_the_first_epoch_has_its_released_hash():
+    assert FIRST.hex_hash == "ad88fc88220429546414e662c1f7ee4d52d71e113e0cbc94878bc6112496bf39"
+
+
+def test_a_new_record_has_the_given_contents_and_a_receipt_for_the_root():
+    proposer, clusters = Proposer(), (ClusterEntry(Version("c1"), 3),)
+    run_prepare(proposer, nonces=(7, 8))
+    ready = proposer.step(events.ProposeRecord(BitMap([1, 2]), b"rule", clusters, vacancy_count=1))
+    assert ready.proposed.hash == build_epoch(1, [1, 2], b"rule", clusters, FIRST, 5, 1).hash
+    assert ready.receipt.nonces == (7,)
+
+
+def test_the_next_ballot_exceeds_a_refusal():
+    proposer = Proposer()
+    run_prepare(proposer, refused=(8, 1))
+    assert proposer.step(events.StartPrepare(FIRST, NO_BALLOT, nonce=6)).request.ballot == (9, 6)
+
+
+def test_an_accepted_record_that_lacks_a_part_is_not_replaced():
+    with pytest.raises(ValueError, match="lacks a part"):
+        run_prepare(Proposer(), accepted=((1, 1), THIRD.build_successor_bundle(SECOND)))
+
+
+@pytest.mark.parametrize("bundle", [THIRD.build_bundle(), THIRD.build_successor_bundle(SECOND)])
+def test_only_a_complete_successor_of_the_head_is_accepted(acceptor, bundle):
+    assert acceptor.step(events.Accept(0, (1, 1), bundle)) == Ready(vote=Votes())
+
+
+def test_a_commit_clears_the_acceptance_and_keeps_the_promise(acceptor):
+    acceptor.step(events.Accept(0, (1, 1), SECOND.build_bundle()))
+    expected = events.AcceptorState(SECOND, False, (1, 1), NO_BALLOT, None)
+    assert acceptor.step(events.Learn(SECOND)).state == expected
+
+
+def test_the_first_epoch_of_another_fleet_conflicts(acceptor):
+    with pytest.raises(ConflictError, match="epoch 0"):
+        acceptor.step(events.Learn(build_epoch(0, range(3))))

@@ -1,0 +1,38 @@
+"""The exhaustive search finds no fork in the real core, and finds one for each seeded bug."""
+
+import pytest
+
+from benchmarks.consensus_search import SCOPES, Search
+from experiments import unsafe_consensus
+
+
+@pytest.mark.parametrize(
+    ("scope", "expected_outcomes"),
+    [
+        ("duel", {"recovery", "abandoned"}),
+        ("interleaved", {"recovery", "abandoned"}),
+        ("lost_writes", {"recovery"}),
+        ("old_disks", {"recovery"}),
+        ("four_voters", {"supermajority"}),
+        ("seal_reuse", {"vouched"}),
+    ],
+)
+def test_no_state_has_a_fork(scope, expected_outcomes):
+    search = Search(SCOPES[scope])
+    assert search.find_fork()[1] is None
+    assert expected_outcomes <= search.outcome_counts.keys()
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "scope"),
+    [
+        (unsafe_consensus.recover_lowest_ballot, "duel"),
+        (unsafe_consensus.reuse_ballot, "duel"),
+        (unsafe_consensus.abandon_recovered_record, "duel"),
+        (unsafe_consensus.count_unconfirmed_majority, "old_disks"),
+        (unsafe_consensus.vouch_for_every_boot, "seal_reuse"),
+    ],
+)
+def test_seeded_bug_gives_a_fork(seed_bug, scope):
+    with seed_bug():
+        assert "decides a second epoch" in Search(SCOPES[scope]).find_fork()[1][-1]

@@ -1,0 +1,52 @@
+"""One bad disk pauses its own devices, and no others."""
+
+from itertools import pairwise
+
+import pytest
+
+from meshfl.faults.actions import NodeConditions, SetConditions
+from meshfl.protocol.history import Save
+from meshfl.simulator.light_fleet import LightFleet
+from tests.support.simulated_fleet import check_promises, collect_entries, start_simulation
+
+FLEET = LightFleet(50, 5, 1, round_interval_seconds=1.0)
+
+
+@pytest.mark.parametrize("is_on_proposer", [False, True])
+@pytest.mark.parametrize(
+    ("conditions", "cause"),
+    [
+        (NodeConditions(is_disk_full=True), "disk is full"),
+        (NodeConditions(write_delay_seconds=0.5), "disk is slow"),
+        (NodeConditions(write_delay_seconds=16), "frozen"),
+    ],
+)
+def test_one_bad_disk_slows_no_round_by_half(conditions, cause, is_on_proposer):
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(4)
+        hosts = simulation.get_hosts()
+        node = next(n for n, host in hosts.items() if bool(host.get_proposers()) == is_on_proposer)
+        simulation.apply_action(SetConditions(node, conditions))
+        times = [4, *(entry.time for entry in collect_entries(simulation, 15, Save)), 19]
+        assert max(later - earlier for earlier, later in pairwise(times)) <= 1.5
+        assert not hosts[node].get_proposers()
+        for index, status in simulation.get_statuses().items():
+            if index in hosts[node].specs:
+                assert status.state == "paused" and cause in status.reason == status.stale_reason
+            else:
+                assert (status.state, status.stale_reason) == ("training", None)
+        simulation.apply_action(SetConditions(node, NodeConditions()))
+        simulation.run_for(4)
+        assert {status.state for status in simulation.get_statuses().values()} == {"training"}
+    check_promises(simulation)
+
+
+def test_rounds_wait_for_slow_disks_that_the_quorum_needs():
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(4)
+        for node in range(FLEET.node_count):
+            simulation.apply_action(SetConditions(node, NodeConditions(write_delay_seconds=1)))
+        simulation.run_for(20)
+        # An epoch has at most 6 writes in a row.
+        assert len(collect_entries(simulation, 120, Save)) >= 120 / 6 / 1.5
+    check_promises(simulation)

@@ -1,0 +1,87 @@
+"""The roster and the member counts fall only against evidence."""
+
+from meshfl.faults.actions import ReplaceDevice
+from meshfl.simulator.light_fleet import LightFleet
+from tests.support.simulated_fleet import (
+    check_promises,
+    collect_entries,
+    cut_off_nodes,
+    find_smallest_cluster,
+    get_cluster_entry,
+    get_newest_epoch,
+    set_running,
+    start_simulation,
+)
+
+HOUR = 3600
+
+
+def test_an_absent_cluster_survives_a_repartition():
+    with start_simulation(LightFleet(200, 4, 5, drift_epoch=12)) as simulation:
+        simulation.run_for(2.5)
+        cluster_id, members = find_smallest_cluster(simulation)
+        set_running(simulation, members, False)
+        simulation.run_for(2)
+        before = get_cluster_entry(simulation, cluster_id)
+        partition = get_newest_epoch(simulation).partition
+        simulation.run_for(12)
+        assert get_newest_epoch(simulation).partition != partition
+        after = get_cluster_entry(simulation, cluster_id)
+        assert (after.head, after.member_count) == (before.head, len(members))
+        set_running(simulation, members, True)
+        simulation.run_for(5)
+        assert get_cluster_entry(simulation, cluster_id).head.round > before.head.round
+    check_promises(simulation)
+
+
+def test_a_minority_of_a_cluster_pauses_until_the_others_are_revoked():
+    fleet = LightFleet(120, 4, 3, round_interval_seconds=HOUR)
+    with start_simulation(fleet) as simulation:
+        simulation.run_for(100)
+        cluster_id, members = find_smallest_cluster(simulation)
+        before = get_cluster_entry(simulation, cluster_id)
+        set_running(simulation, members[4:], False)
+        assert len(collect_entries(simulation, 24 * HOUR)) >= 24
+        after = get_cluster_entry(simulation, cluster_id)
+        assert (after.head, after.member_count) == (before.head, len(members))
+        assert "replace or revoke" in simulation.get_statuses()[members[0]].reason
+
+        # In each later epoch, more devices of other clusters are silent than this one has members.
+        hosts = simulation.get_hosts().values()
+        proposers = [index for host in hosts for index in host.get_proposers()]
+        others = [index for index in range(120) if index not in members + proposers]
+        for host in hosts:
+            for index in members[4:]:
+                host.remove_device(index, simulation.time)
+        for offset in range(6):
+            set_running(simulation, others[offset::12], False)
+            simulation.run_for(HOUR)
+            set_running(simulation, others[offset + 1 :: 12], False)
+            set_running(simulation, others[offset::12], True)
+        after = get_cluster_entry(simulation, cluster_id)
+        assert after.member_count == 4 and after.head.round > before.head.round
+        assert len(get_newest_epoch(simulation).roster) == 120 - len(members[4:])
+
+
+def test_no_sequence_of_cuts_lets_a_minority_of_the_fleet_train():
+    with start_simulation(LightFleet(45, 9, 1, round_interval_seconds=HOUR)) as simulation:
+        simulation.run_for(100)
+        for side_size, majority in ((6, range(6)), (4, range(4, 9)), (3, range(3, 9))):
+            cut_off_nodes(simulation, range(side_size))
+            deciders = {entry.devices[0] for entry in collect_entries(simulation, 8 * HOUR)}
+            nodes = set(simulation.plan.placement.get_nodes(list(deciders)).tolist())
+            assert nodes and nodes <= set(majority)
+        assert len(get_newest_epoch(simulation).roster) == 45
+    check_promises(simulation)
+
+
+def test_a_fleet_whose_devices_are_all_replaced_keeps_its_size_and_trains():
+    with start_simulation(LightFleet(40, 8, 1, territory="line", mean_degree=8)) as simulation:
+        simulation.run_for(3)
+        for site in range(40):
+            simulation.apply_action(ReplaceDevice(site))
+            assert collect_entries(simulation, 3)
+        epoch = get_newest_epoch(simulation)
+        assert set(epoch.roster) == set(range(40, 80))
+        assert sum(entry.member_count for entry in epoch.record.clusters) == 40
+    check_promises(simulation)

@@ -1,0 +1,77 @@
+"""With one of three nodes down, a clean restart of another keeps the quorum."""
+
+import pytest
+
+from experiments import unsafe_consensus
+from meshfl.checker.verify import verify_entries
+from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
+from meshfl.protocol.history import Save, Vouch
+from meshfl.simulator.light_fleet import LightFleet
+from tests.support.simulated_fleet import check_promises, collect_entries, start_simulation
+
+
+def start_with_one_node_down(round_interval_seconds=1.0, profile="lan", settling_seconds=6):
+    fleet = LightFleet(18, 3, 1, round_interval_seconds=round_interval_seconds)
+    simulation = start_simulation(fleet, profile)
+    simulation.run_for(settling_seconds)
+    simulation.apply_action(StopNode(2, "crash"))
+    simulation.run_for(settling_seconds)
+    return simulation
+
+
+def restart_node(simulation, node, mode="shutdown", down_seconds=1, **start_options):
+    simulation.apply_action(StopNode(node, mode))
+    simulation.run_for(down_seconds)
+    simulation.apply_action(SnapshotDisk(node, snapshot_id=mode == "crash"))
+    simulation.apply_action(StartNode(node, **start_options))
+
+
+def is_training(simulation):
+    states = [status.state for status in simulation.get_statuses().values()]
+    return states == ["training"] * 12
+
+
+def test_clean_restarts_keep_the_quorum_in_every_phase_of_a_round():
+    with start_with_one_node_down(0, settling_seconds=1) as simulation:
+        for step in range(60):
+            restart_node(simulation, step % 2)
+            assert simulation.run_until(lambda: is_training(simulation), 30), f"restart {step}"
+            simulation.run_for(0.001 * step)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_clean_restart_keeps_the_quorum_on_radio(node):
+    with start_with_one_node_down(900, "wisun-150", settling_seconds=2000) as simulation:
+        restart_node(simulation, node, down_seconds=10)
+        assert collect_entries(simulation, 2000, Save) and is_training(simulation)
+    check_promises(simulation)
+
+
+def test_after_a_crash_the_status_names_the_way_out():
+    with start_with_one_node_down() as simulation:
+        restart_node(simulation, 0, "crash")
+        assert not collect_entries(simulation, 20)
+        for status in simulation.get_statuses().values():
+            assert "unplanned restarts" in status.reason and "meshfl recover" in status.reason
+        simulation.apply_action(StartNode(2))
+        assert collect_entries(simulation, 10, Save)
+
+
+def restore_sealed_disk():
+    """Boot a sealed disk twice. Return whether an epoch follows, and the broken rules."""
+    with start_with_one_node_down() as simulation:
+        restart_node(simulation, 0)
+        assert simulation.run_until(
+            lambda: any(type(e.event) is Vouch for e in simulation.entries), 5
+        )
+        restart_node(simulation, 0, "crash", disk="old")
+        has_decided = bool(collect_entries(simulation, 10))
+    verdict = verify_entries(simulation.entries, assume_complete=True)
+    return has_decided, [violation.rule for violation in verdict.violations]
+
+
+def test_a_restored_sealed_disk_is_not_vouched_for_again():
+    assert restore_sealed_disk() == (False, [])
+    with unsafe_consensus.vouch_for_every_boot():
+        assert restore_sealed_disk() == (True, ["reused_seal"])

@@ -1,0 +1,56 @@
+"""Controls and queries for a running simulation of a light fleet."""
+
+from collections import defaultdict
+
+from meshfl.checker.verify import verify_entries
+from meshfl.faults.actions import SetCuts, SetDeviceRunning
+from meshfl.protocol.history import Decide
+from meshfl.simulator.light_fleet import plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.simulator.simulation import Simulation
+
+
+def start_simulation(fleet, profile="lan", seed=0):
+    return Simulation(plan_light_fleet(fleet, SimulationOptions(seed, LINK_PROFILES[profile])))
+
+
+def collect_entries(simulation, seconds, event_type=Decide):
+    """Run for `seconds`, and return that time's entries of `event_type`."""
+    start = len(simulation.entries)
+    simulation.run_for(seconds)
+    return [entry for entry in simulation.entries[start:] if isinstance(entry.event, event_type)]
+
+
+def get_newest_epoch(simulation):
+    epochs = (host.newest_epoch for host in simulation.get_hosts().values())
+    return max(epochs, key=lambda epoch: epoch.number)
+
+
+def get_cluster_entry(simulation, cluster_id):
+    epoch = get_newest_epoch(simulation)
+    return epoch.record.clusters[epoch.cluster_indexes[cluster_id]]
+
+
+def find_smallest_cluster(simulation):
+    """Return its identifier and its members."""
+    clusters = defaultdict(list)
+    for index, status in simulation.get_statuses().items():
+        clusters[status.cluster_id].append(index)
+    return min(clusters.items(), key=lambda item: len(item[1]))
+
+
+def set_running(simulation, indexes, is_running):
+    for index, node in zip(indexes, simulation.plan.placement.get_nodes(indexes), strict=True):
+        simulation.apply_action(SetDeviceRunning(int(node), index, is_running))
+
+
+def cut_off_nodes(simulation, side):
+    nodes = range(len(simulation.plan.placement.node_ranges))
+    pairs = ((a, b) for a in nodes for b in nodes if (a in side) != (b in side))
+    simulation.apply_action(SetCuts(frozenset(pairs)))
+
+
+def check_promises(simulation):
+    verdict = verify_entries(simulation.entries, assume_complete=True)
+    assert verdict.passed, verdict.format_text()
