@@ -41,3 +41,26 @@ start. The cost is that versions jump after every fleet-wide restart.
 
 Rejected: a clock-based jump (13-digit versions, and a stated dependence on clocks), and an offset
 between version and epoch (a version would no longer name its epoch).
+
+## Planned restarts
+
+With one of three nodes down, a clean restart of another left a connected majority with intact disks
+and no epoch in 24 simulated hours. Three designs went through `benchmarks/consensus_search.py`; the
+first two are in `experiments/unsafe_consensus.py`. Voters are A, B and C.
+
+| Design | Result |
+|---|---|
+| A clean-shutdown flag on the disk (`vouch_for_every_boot`) | Fork in 18 steps. A seals, boots, and decides x with B. Its sealed disk is restored, and it decides y with C |
+| A neighbor vouches once, for any epoch (`vouch_for_every_epoch`) | Fork in 25 steps. A seals and boots without using the voucher. Epoch 1 confirms it, and it decides epoch 2 with B. The sealed disk is restored and vouched for, and A decides another epoch 2 with C |
+| A neighbor vouches once, for the successors of records older than the seal | No fork in 12.4 million states of three scopes. Chosen |
+
+Three changes to the first idea were needed for liveness.
+
+- **One seal per node.** Most devices of a large node have no neighbor on another node.
+- **The seal lists accepted records too.** A device learns of a commit only with the next wave, so
+  "the epoch after my head" is usually decided already.
+- **Abandoned records.** If the stop falls between collect and propose, the surviving proposer creates
+  a record that the seal does not list. Recovering it would use up the voucher and confirm nobody. So
+  a proposer that fails to decide its own new record declares that ballot abandoned, and the next
+  phase 1 may replace the record. Doing the same for a recovered record gives a fork
+  (`abandon_recovered_record`).

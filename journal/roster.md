@@ -1,4 +1,6 @@
-# Evictions
+# Who leaves the roster
+
+## First design: evictions at a limited rate
 
 Permanent churn of 5% an hour adds dead voters to the roster. If they stay too long, the 60% side of a cut
 has no majority. If they leave too fast, a sequence of cuts turns a minority into one.
@@ -14,3 +16,23 @@ proposer: a change of proposer still allowed up to 19% within an hour.
 
 Timeouts are in seconds, not rounds. With rounds back to back, a limit per round would evict a cut-off 40%
 within seconds, and a second cut could then leave a third of the fleet with a quorum.
+
+## Second design: only against evidence
+
+Every rate limit was outlasted. With 4 of 55 members running, a cluster trained again within 2 hours.
+Cuts of 6/3, 4/5 and 3/6 nodes, hours apart, let a third of the fleet train. A repartition bypassed
+the limits, and deleted a cluster whose node was paused for 30 s.
+
+Now a voter leaves only by revocation, or when an admitted device takes its seat. Sequences that broke
+simpler forms of this rule (on paper, except the last):
+
+| Rule | Counterexample | Fix |
+|---|---|---|
+| Each admission evicts one absent voter | During a cut, each revocation with a replacement also evicts a live voter of the other side, until that side is gone | The record counts vacant seats |
+| Vacancies are unlimited | A fleet halved by revocations later fills up with dead voters | At most one vacancy per 8 voters |
+| Only never-admitted devices take seats | After a wrong guess, the evicted voter returns and the dead one stays for ever | Any admission takes a seat |
+| A cluster's count is at most its answers plus all silent devices | At 400,000 devices, 5,000 are always silent. A cluster of 50 with 40 revoked pauses for ever | A roll call, which excludes each device once it is heard elsewhere |
+| Silent members stay with their cluster's identifier | A larger group of outliers inherited the identifier, and 30 silent members were counted there | They follow their cluster's landmarks |
+
+Rejected: recording each device's cluster, which would make every count exact. It is 150 kB at 400,000
+devices and 8 clusters (computed), against a budget of 10 kB per device and round.

@@ -1,0 +1,51 @@
+# Testing the consensus core
+
+**Problem.** Paxos was spread over five files that held the whole device. With recovery changed to
+pick the lowest accepted ballot, or with one ballot used for two records, all 334 protocol tests
+passed, the fault campaign included. Both bugs need three phase-1 attempts on one epoch with
+particular minorities, which random faults on a tree almost never produce.
+
+## Exhaustive search
+
+`benchmarks/consensus_search.py` explores the real `Acceptor` and `Proposer` breadth first. Steps of
+the core are cached, and voters with equal roles are sorted.
+
+| Version of the search | States, `duel` | States, `old_disks` |
+|---|---|---|
+| Any request or commit at any time; every disk that a voter ever had | 170,818 | 125,462 |
+| Phases are atomic; a commit arrives with the next request; a finished proposer is forgotten | 48,392 | 29,354 |
+| Also: only the first, current, sealed and empty disks; phase 1 starts when it is sent | 27,408 | 15,578 |
+
+The first version did not finish any scope with a lost write, a seal or 5 voters. Four
+scopes keep full interleaving, for one epoch. Refusals are not delivered; a proposer may instead read
+the highest promise, which is all that a refusal tells it.
+
+| Scope | States | Scope | States |
+|---|---|---|---|
+| `duel` | 27,408 | `confirmation` | 502,866 |
+| `lost_writes` | 25,843 | `roster_change` | 697,256 |
+| `old_disks` | 15,578 | `seal_expiry` | 9,474,159 |
+| `blackout` | 283,757 | `interleaved` | 6,774 |
+| `four_voters` | 237,367 | `interleaved_duel` | 237,151 |
+| `five_voters` | 979,119 | `interleaved_disks` | 137,876 |
+| `seal_reuse` | 179,701 | `interleaved_seals` | 2,781,331 |
+
+None has a fork. Each bug in `experiments/unsafe_consensus.py` gives one, the two above in `duel`.
+The search does not cover receipt routing or the tree, and only one voter has a bad disk.
+
+## Mutation testing
+
+`python benchmarks/mutate_consensus.py` runs mutmut against the scripts and unit tests, without the
+search. Of 733 mutants, 90 survived the first run. They showed that no test outbid a refusal, merged
+a deflated vote set, checked a receipt's nonces or the exact shortfall. With those tests, 31 survive:
+
+| Count | Mutation | Why it is harmless |
+|---|---|---|
+| 9 | Initial values of the proposer's fields | Each is assigned before its first use in a valid sequence of events |
+| 5 | `>` to `>=` when merging ballots and epochs, or after a test for inequality | Equal keys have equal values |
+| 5 | zlib's level, memory level and strategy | Only size and speed change |
+| 4 | `reshape(-2)`, `sum(dtype=None)`, `difference` without an empty set | The libraries return the same result |
+| 3 | The limits on a decoded vote set are removed, raised or lowered by one | They bound memory for a malformed set from an authenticated peer, and no valid set is near them |
+| 2 | `()` or `False` to `None` | The core uses only the truth value; mypy rejects both |
+| 2 | The size thresholds for deflating and for batching move by one byte | Either choice is valid |
+| 1 | No base epoch for a newer record | Its bundle is complete |
