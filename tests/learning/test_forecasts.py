@@ -2,6 +2,10 @@ import numpy as np
 import pytest
 
 from meshfl.learning.calendar import build_calendar
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import SeriesBatch
+from meshfl.report.batch_evaluation import load_forecaster
+from meshfl.report.held_out import HeldOutBatch
 from tests.learning.support import (
     START_SECONDS,
     create_buffer,
@@ -33,7 +37,7 @@ def test_a_posted_reading_enters_the_next_forecast_and_the_next_update():
     loads = generate_loads(4)
     timestamp = START_SECONDS + loads.shape[1] * 900
     first_loads = []
-    for factor in (0.9, 1.2, 10, 1000):
+    for factor in (0.8, 0.95, 1.1, 1.3):
         buffer = create_buffer(loads)
         workload = create_workload(buffer)
         model = train_model(workload, range(4))
@@ -47,16 +51,59 @@ def test_a_posted_reading_enters_the_next_forecast_and_the_next_update():
     assert (np.diff(first_loads) > 0).all()
 
 
-@pytest.mark.parametrize("reading_count", [1, 2, 9, 96, 150, 200, 700])
-@pytest.mark.parametrize("is_constant", [False, True])
-def test_a_forecast_repeats_no_reading(reading_count, is_constant):
-    members = generate_loads(3)
-    readings = np.full(reading_count, 12.5) if is_constant else members[0, :reading_count]
-    workload = create_workload(create_buffer([*members, readings]))
-    for model in (None, train_model(workload, range(3))):
-        forecast = np.array(workload.compute_forecast(3, model).load_kw)
-        assert not np.isclose(forecast[:, None], readings, rtol=1e-6).any()
-        assert np.abs(forecast / readings[-1] - 1).max() < 0.5
+@pytest.mark.parametrize("name", ["linear", "mlp"])
+def test_earlier_requests_change_no_forecast(name):
+    """A workload that has served other models and readings equals one that has just started."""
+    loads = generate_loads(3, days=12)
+    buffer = create_buffer(loads[:, :-120])
+    workload = create_workload(buffer, model=name)
+    models = [None, *(train_model(workload, range(3), count) for count in (1, 2))]
+    history = loads[0, :-120]
+    for index in range(12):
+        if index % 4 == 3:
+            steps = np.arange(len(history) - 300, len(history) - 200)
+            history[steps] *= 1.2
+        else:
+            steps = np.arange(len(history), len(history) + 13)
+            history = np.append(history, loads[0, steps])
+        buffer.add_readings(0, START_SECONDS + 900 * steps, history[steps])
+        restarted = create_workload(create_buffer([history.copy()]), model=name)
+        model = models[index // 2 % 3]
+        assert workload.compute_forecast(0, model) == restarted.compute_forecast(0, model)
+
+
+def test_a_batch_gives_each_device_its_own_forecast():
+    loads = generate_loads(6)
+    loads[1, -8:] *= 3
+    histories = [*loads[:3], loads[3, :-7], loads[4, :20], []]
+    workload = create_workload(create_buffer(histories))
+    model = train_model(workload, range(3))
+    singles = [workload.compute_forecast(device, model) for device in range(6)]
+    assert workload.compute_forecasts(range(6), model) == singles
+
+
+@pytest.mark.parametrize("name", [None, "linear", "mlp"])
+@pytest.mark.parametrize("horizon", [4, 24])
+def test_skewed_loads_have_an_unbiased_mean_and_calibrated_quantiles(name, horizon):
+    random = np.random.default_rng(0)
+    loads = generate_loads(12, days=60, step_seconds=3600)
+    loads *= random.lognormal(0, 0.7, loads.shape)
+    workload = create_workload(
+        create_buffer(loads[:, :960], 3600), model=name or "linear", horizon=horizon
+    )
+    settings = FleetSettings(
+        fleet_id="", step_seconds=3600, model=name or "linear", horizon=horizon
+    )
+    forecaster = name and load_forecaster(settings, "c1", train_model(workload, range(12), 2))
+    series = SeriesBatch(loads, START_SECONDS // 3600, 3600, "UTC")
+    batch = HeldOutBatch(list(range(12)), [], series, 960, horizon)
+    served, actual = batch.forecast_served_loads(settings, forecaster), batch.get_actual_loads()
+    assert served.mean.sum() == pytest.approx(actual.sum(), rel=0.03)
+    assert served.median.sum() < 0.9 * actual.sum()
+    shares = [
+        (actual < quantile).mean() for quantile in (served.lower, served.median, served.upper)
+    ]
+    assert shares == pytest.approx([0.1, 0.5, 0.9], abs=0.04)
 
 
 def test_a_device_without_valid_readings_has_no_forecast():

@@ -71,7 +71,7 @@ def test_cluster_of_three_pauses_without_one_member_and_resumes(create_fleet):
     fleet.send_command(2, LosePower())
     fleet.wait_for_exit(2)
     wait_until(lambda: "2 present, 3 required" in str(client.list_devices()[0].reason))
-    assert client.get_forecast(fleet.get_device_id(0)).stale
+    assert "2 present, 3 required" in client.get_forecast(fleet.get_device_id(0)).stale_reason
     fleet.start_node(2)
     fleet.wait_for_new_version(0, 1, 2)
     fleet.check_histories()
@@ -125,7 +125,7 @@ def test_fleet_outlasts_a_pause_a_one_way_block_and_stopped_devices(create_fleet
     fleet.processes[1].stdin.close()
     fleet.send_command(0, BlockPeers(send=["node-1", "node-2"]))
     wait_until(lambda: {device.state for device in client.list_devices()} == {"paused"})
-    assert client.get_forecast(fleet.get_device_id(0)).stale
+    assert "present" in client.get_forecast(fleet.get_device_id(0)).stale_reason
     fleet.send_command(0, StopDevices([0]))
     wait_until(lambda: get_metric(client, "meshfl_devices", state="stopped") == 1)
     fleet.send_command(0, StartDevices([0], wipe=True))

@@ -30,11 +30,12 @@ def run_forecast(
     print(f"Device: {device_id}")
     print(f"Model: {model}")
     print(f"Origin: {forecast.origin.isoformat()}")
-    print(f"Stale: {'yes' if forecast.stale else 'no'}")
+    print(f"Stale: yes ({forecast.stale_reason})" if forecast.stale else "Stale: no")
+    columns = forecast.load_kw, forecast.lower_kw, forecast.median_kw, forecast.upper_kw
     options.print_table(
-        ("Timestamp", "Load (kW)"),
+        ("Timestamp", "Load (kW)", "10%", "50%", "90%"),
         [
-            (timestamp.isoformat(), f"{load_kw:.3f}")
-            for timestamp, load_kw in zip(forecast.timestamps, forecast.load_kw, strict=True)
+            (timestamp.isoformat(), *(f"{load_kw:.3f}" for load_kw in loads))
+            for timestamp, *loads in zip(forecast.timestamps, *columns, strict=True)
         ],
     )

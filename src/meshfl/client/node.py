@@ -129,6 +129,10 @@ class NodeClient:
     def get_forecast(self, device_id: str) -> Forecast:
         return self._get_json(f"{build_device_path(device_id)}/forecast", Forecast)
 
+    def list_forecasts(self) -> list[Forecast]:
+        """Return the forecast of each device of the node that has a reading, in no fixed order."""
+        return self._get_json("/v1/forecasts", list[Forecast])
+
     def post_readings(self, device_id: str, readings: Iterable[Reading]) -> ReadingReceipt:
         """Return once the readings are durable. Safe to repeat after a NodeError."""
         return self._send_readings(f"{build_device_path(device_id)}/readings", readings)

@@ -67,6 +67,12 @@ OPERATIONS = (
         UNKNOWN_DEVICE | {503: "The device has too few readings"},
     ),
     Operation(
+        "listForecasts",
+        "/v1/forecasts",
+        "The forecast of each device of the node that has a reading",
+        list[schema.Forecast],
+    ),
+    Operation(
         "postReadings",
         "/v1/devices/{id}/readings",
         "Store readings durably on their device; a repeated timestamp is a correction",

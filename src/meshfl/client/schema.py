@@ -40,7 +40,11 @@ class DeviceInfo(Struct, frozen=True):
 
 
 class Forecast(Struct, frozen=True):
-    """Load for the steps after `origin`, the timestamp of the last reading used."""
+    """Load for the steps after `origin`, the timestamp of the last reading used.
+
+    `load_kw` is the mean, so forecasts can be summed. `median_kw`, `lower_kw` and `upper_kw` are
+    the 50%, 10% and 90% quantiles. `stale_reason` is null unless `stale`.
+    """
 
     origin: Timestamp
     timestamps: list[Timestamp]
@@ -48,6 +52,11 @@ class Forecast(Struct, frozen=True):
     source: Literal["cluster", "local"]
     stale: bool
     serving: Serving | None
+    device_id: str
+    median_kw: list[float]
+    lower_kw: list[float]
+    upper_kw: list[float]
+    stale_reason: str | None
 
 
 class Reading(Struct, frozen=True, forbid_unknown_fields=True):

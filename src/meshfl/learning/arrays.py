@@ -1,11 +1,16 @@
 """Sums and shifted views of series that are indexed by [device, step]."""
 
+from collections.abc import Sequence
 from functools import lru_cache
+from typing import Any, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 Floats = NDArray[np.float32]
+# One structured element per device, from build_record.
+Records = NDArray[np.void]
+Scalar = TypeVar("Scalar", bound=np.generic)
 
 
 def sum_steps(series: Floats) -> Floats:
@@ -18,7 +23,7 @@ def _get_ones(count: int) -> Floats:
     return np.ones(count, np.float32)
 
 
-def stack_shifts(series: Floats, shift_count: int) -> Floats:
+def stack_shifts(series: NDArray[Scalar], shift_count: int) -> NDArray[Scalar]:
     """Return a view with view[..., k, t] = series[..., t + k] for k < shift_count."""
     series = np.ascontiguousarray(series)
     shape = (*series.shape[:-1], shift_count, series.shape[-1] - shift_count + 1)
@@ -43,3 +48,35 @@ def compute_moving_mean(series: Floats, step_count: int) -> Floats:
     sums[:, step_count:] = sums[:, step_count:] - sums[:, :-step_count]
     sums /= np.minimum(np.arange(1, series.shape[1] + 1, dtype=np.float32), step_count)
     return sums
+
+
+def compute_median_of_three(series: Floats) -> Floats:
+    """Return the median of each value and the two before it, which removes lone excursions."""
+    newest, middle, oldest = stack_lags(series, 3).swapaxes(0, 1)
+    return np.asarray(newest.clip(np.minimum(middle, oldest), np.maximum(middle, oldest)))
+
+
+def select_ranked(values: Floats, fraction: float) -> Floats:
+    """Return the value at `fraction` of the sorted first axis, ignoring NaN, or NaN if all are.
+
+    np.nanquantile would loop over the other axes in Python.
+    """
+    ranks = np.rint(fraction * np.maximum((values == values).sum(axis=0) - 1, 0)).astype(np.intp)
+    return np.asarray(np.take_along_axis(np.sort(values, axis=0), ranks[None], axis=0)[0])
+
+
+def build_record(**fields: ArrayLike) -> Records:
+    """Pack the arrays of one device into a single element, which is compact and fast to stack."""
+    arrays = {name: np.asarray(value) for name, value in fields.items()}
+    layout = tuple((name, array.dtype, array.shape) for name, array in arrays.items())
+    return np.array([tuple(arrays.values())], _get_record_type(layout))
+
+
+@lru_cache(maxsize=64)
+def _get_record_type(layout: tuple[Any, ...]) -> np.dtype[np.void]:
+    return np.dtype(list(layout))
+
+
+def stack_records(records: Sequence[Records]) -> Records:
+    # np.concatenate would compare the field types of every pair.
+    return np.frombuffer(b"".join([record.tobytes() for record in records]), records[0].dtype)

@@ -17,11 +17,11 @@ from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, sum_steps
 from meshfl.learning.autoregression import ORDER
+from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
 from meshfl.learning.regression import solve_nonnegative
 from meshfl.learning.segment import Layout, Segment
-from meshfl.learning.window import LoadWindow, draw_private_noise
+from meshfl.learning.window import LoadSeries, LoadWindow, draw_private_noise
 
-DAY_TYPE_COUNT = 2
 BLEND_SIZE = 5
 # The blend's terms for the same weekday, recent days and yesterday.
 SIMILAR_DAY_TERMS = slice(1, 4)
@@ -39,7 +39,6 @@ _BLEND_DAMPING = 0.003
 _MIN_DAYS_WITHOUT_NEXT = 15
 _MEMORY_DAYS = 28.0
 _RECENT_MEMORY_DAYS = 2.0
-_FIRST_WEEKEND_DAY = 5
 _WEAK_PRIOR = np.full(DAY_TYPE_COUNT, MIN_PRIOR_DAYS, np.float32)
 
 
@@ -89,6 +88,31 @@ def compute_baseline_terms(
     return BaselineTerms(terms[:, 0], terms[:, 1:])
 
 
+def compute_anomalies(series: LoadSeries, expected_loads: Floats) -> Floats:
+    """Return the load minus the baseline. A gap repeats the anomaly before it."""
+    anomalies = series.typical_loads - expected_loads[:, : -series.horizon]
+    series.fill_gaps(anomalies)
+    return anomalies
+
+
+def compute_blend_statistics(
+    series: LoadSeries, terms: BaselineTerms, secret_weights: Floats
+) -> tuple[Floats, Floats, Floats]:
+    """Return the normal equations of the blend on two-step changes, and each device's weight.
+
+    The weight turns sums of squares into the units of the mean absolute error.
+    """
+    step_count = series.loads.shape[1]
+    residuals = series.typical_loads - terms.mean[:, :step_count]
+    rows = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
+    changes = rows[:, :, 2:] - rows[:, :, :-2]
+    weights = series.observed[:, 2:] * series.observed[:, :-2] * secret_weights[:, 2:]
+    weighted_changes = changes * weights[:, None]
+    products = np.vecdot(weighted_changes[:, :, None], changes[:, None, :-1])
+    total_errors = sum_steps(np.abs(weighted_changes[:, -1:]))
+    return products[:, :-1], products[:, -1:], 1 / (total_errors + np.float32(1e-3 * step_count))
+
+
 def solve_blend(gram: Floats, products: Floats) -> Floats:
     """Return the blend [device, BLEND_SIZE] for the normal equations of each device.
 
@@ -104,33 +128,28 @@ def solve_blend(gram: Floats, products: Floats) -> Floats:
 def _build_part_kernels(layout: Layout, is_training: bool) -> tuple[NDArray[np.intp], Floats]:
     """Return the day types [part, day] and the weights [part, kernel and day, other day]."""
     calendar = layout.calendar
-    kernels = _build_day_kernels(calendar.first_weekday, calendar.day_count, is_training)
+    kernels = _build_day_kernels(calendar, is_training)
     horizon = layout.cells.shape[1] - layout.step_count
     if calendar.slot_count < ORDER + horizon and calendar.day_count > _MIN_DAYS_WITHOUT_NEXT:
         # The next day would put an origin's targets into the baseline of its oldest lags.
         kernels *= 1 - np.eye(calendar.day_count, k=1, dtype=np.float32)
     rows = kernels[:, layout.days].swapaxes(0, 1).reshape(len(layout.days), -1, calendar.day_count)
-    return _get_day_types(calendar.weekdays)[layout.days], rows
+    return calendar.day_types[layout.days], rows
 
 
-def _get_day_types(weekdays: NDArray[np.int64]) -> NDArray[np.intp]:
-    return (weekdays >= _FIRST_WEEKEND_DAY).astype(np.intp)
-
-
-def _build_day_kernels(first_weekday: int, day_count: int, is_training: bool) -> Floats:
+def _build_day_kernels(calendar: Calendar, is_training: bool) -> Floats:
     """Return weights [kernel, day, other day]: the same day type, then the blended days.
 
     In training, the following days stand in for those before the window's start. Every training
     origin then has as much history as a forecast has.
     """
-    days = np.arange(day_count)
+    days = np.arange(calendar.day_count)
     offsets = days[:, None] - days
     ages = np.where(offsets > 0, offsets, days)
     is_usable = offsets != 0 if is_training else offsets > 0
-    day_types = _get_day_types((first_weekday + days) % 7)
-    is_same_type = day_types[:, None] == day_types
+    is_same_type = calendar.day_types[:, None] == calendar.day_types
     any_day = is_usable * np.exp(-ages / _MEMORY_DAYS)
-    same_weekday = any_day * (offsets % 7 == 0)
+    same_weekday = any_day * (calendar.weekdays[:, None] == calendar.weekdays)
     recent_of_type = is_usable * is_same_type * np.exp((3 - ages) / _RECENT_MEMORY_DAYS)
     yesterday = is_usable * np.exp(3 - 1.5 * ages)
     kernels = np.array(
@@ -155,7 +174,7 @@ def compute_profile_statistics(window: LoadWindow) -> Floats:
     device_count, step_count = window.loads.shape
     slot_count = calendar.slot_count
     days = slice(-(-calendar.cells[0] // slot_count), calendar.cells[step_count] // slot_count)
-    day_types = _get_day_types(calendar.weekdays[days])
+    day_types = calendar.day_types[days]
     membership = (np.arange(DAY_TYPE_COUNT)[:, None] == day_types).astype(np.float32)
     loads, observed = (grid[:, days] for grid in window.day_grids)
 

@@ -1,7 +1,7 @@
 """Positions of forecast steps in the local day and week."""
 
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,9 +11,12 @@ from meshfl.readings.time_zones import get_offset_seconds, load_zone
 
 # Weekday of 1970-01-01, with Monday as 0.
 _EPOCH_WEEKDAY = 3
+_SATURDAY = 5
+# Working days and weekend days.
+DAY_TYPE_COUNT = 2
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, eq=False)
 class Calendar:
     """Maps consecutive steps to the cells of a [day, slot] grid in local time."""
 
@@ -33,10 +36,15 @@ class Calendar:
         """Weekday of each day of the grid, with Monday as 0."""
         return (self.first_weekday + np.arange(self.day_count)) % 7
 
-    def fold_series(self, series: NDArray[np.float32]) -> NDArray[np.float32]:
-        """Convert [device, step] to [device, day, slot]. Cells without a step are 0."""
+    @cached_property
+    def day_types(self) -> NDArray[np.intp]:
+        """0 for each working day of the grid, and 1 for each other day."""
+        return (self.weekdays >= _SATURDAY).astype(np.intp)
+
+    def fold_series(self, series: NDArray[np.float32], padding: float = 0) -> NDArray[np.float32]:
+        """Convert [device, step] to [device, day, slot]. Cells without a step are `padding`."""
         device_count, step_count = series.shape
-        grid = np.zeros((device_count, self.day_count * self.slot_count), np.float32)
+        grid = np.full((device_count, self.day_count * self.slot_count), padding, np.float32)
         if isinstance(self.cell_index, slice):
             grid[:, self.cell_index][:, :step_count] = series
         else:
@@ -46,6 +54,10 @@ class Calendar:
     def unfold_grid(self, grid: NDArray[np.float32]) -> NDArray[np.float32]:
         """Convert [..., day, slot] to [..., step]."""
         return grid.reshape(*grid.shape[:-2], -1)[..., self.cell_index]
+
+    def unfold_profiles(self, profiles: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Convert [..., day type, slot] to [..., step]."""
+        return self.unfold_grid(profiles.take(self.day_types, axis=-2))
 
 
 def count_slots(step_seconds: int) -> int:

@@ -1,113 +1,247 @@
-"""The private correction: a regression of the cluster model's errors on one device's history.
+"""The private correction: regressions of a forecast's errors on one device's history.
 
-It works with any model, never leaves the device and is no part of a version. Cross-validation
-scales it down, to zero if it does not help.
+One regression minimizes the absolute error and gives the median; cross-validation scales it down,
+to zero if it does not help. Another minimizes the squared error and gives the mean. They work
+with any model, never leave the device and are no part of a version.
 """
 
-import numpy as np
+from typing import NamedTuple
 
-from meshfl.learning import regression
-from meshfl.learning.arrays import Floats, compute_moving_mean, stack_lags, stack_shifts
-from meshfl.learning.baseline import SIMILAR_DAY_TERMS, compute_baseline_terms
-from meshfl.learning.features import group_blocks
-from meshfl.learning.segment import select_whole_window
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.learning import autoregression, baseline, intervals, regression
+from meshfl.learning.arrays import (
+    Floats,
+    Records,
+    build_record,
+    compute_moving_mean,
+    stack_lags,
+    stack_shifts,
+)
+from meshfl.learning.features import group_blocks, select_leads
+from meshfl.learning.segment import select_tail
 from meshfl.learning.window import LoadWindow
 
 NEWTON_STEP_COUNT = 2
-# The ridge penalty, as a number of origins at which the cluster model had no error.
+# The ridge penalty, as a number of origins at which the uncorrected forecast had no error.
 PRIOR_ORIGINS = 200.0
+# The mean forgets with this time constant, since its distance from the median follows the season.
+MEAN_MEMORY_STEPS = 2000
+# The mean keeps this multiple of the fitted share of the last day's anomaly, up to all of it.
+PERSISTENCE_GAIN = 3.0
+# A history counts once more against the cluster's model for each 1/150 of the error that the
+# correction removes. Such a device has habits that no shared model knows.
+GAIN_WEIGHT = 150
+_DAY_ANOMALY_FEATURE = -3
 _SHRINKAGE_FACTORS = np.linspace(0, 1, 4, dtype=np.float32)
 
 
-class _CorrectionFeatures:
-    def __init__(self, window: LoadWindow, forecasts: Floats) -> None:
-        loads = window.loads
-        step_count = loads.shape[1]
-        terms = compute_baseline_terms(select_whole_window(window))
-        deviations = terms.deviations[:, SIMILAR_DAY_TERMS]
-        self._changes = forecasts - loads[:, None]
-        seasonal_series = [terms.mean, *deviations.swapaxes(0, 1)]
-        self._seasonal = [stack_shifts(series, window.horizon + 1) for series in seasonal_series]
-        anomalies = (loads - terms.mean[:, :step_count])[:, None]
-        lags = stack_lags(loads, 9)
-        phase = window.calendar.harmonics[None, :, :step_count].repeat(len(loads), axis=0)
+class LoadDistribution(NamedTuple):
+    """Each array is [device, horizon, origin]."""
+
+    mean: Floats
+    median: Floats
+    lower: Floats
+    upper: Floats
+
+
+class CorrectionInputs:
+    """The features of the last `origin_count` origins of a window."""
+
+    def __init__(self, window: LoadWindow, origin_count: int) -> None:
+        segment = select_tail(window, origin_count)
+        self.window, self._series = window, segment.series
+        self._terms = terms = baseline.compute_baseline_terms(segment)
+        loads, slot_count = segment.series.loads, window.calendar.slot_count
+        self._origins = origins = slice(loads.shape[1] - origin_count, loads.shape[1])
+        deviations = terms.deviations[:, baseline.SIMILAR_DAY_TERMS, origins.start :]
+        seasonal = np.concatenate([terms.mean[:, None, origins.start :], deviations], axis=1)
+        self._seasonal = stack_shifts(seasonal, window.horizon + 1)
+        all_lags = stack_lags(loads, 9)
+        lags = all_lags[:, :, origins]
+        self._loads = lags[:, :1]
+        anomalies = self._loads - seasonal[:, :1, :origin_count]
+        changes = np.abs(loads - all_lags[:, 1])
+        self.volatility = compute_moving_mean(changes, slot_count)[:, None, origins]
+        day_mean = compute_moving_mean(loads, slot_count)[:, origins]
+        day_anomaly = day_mean - compute_moving_mean(terms.mean, slot_count)[:, origins]
+        stop = window.loads.shape[1]
+        phase = window.calendar.harmonics[None, :, stop - origin_count : stop]
         levels = [
             lags[:, :2].min(axis=1),
             lags[:, :4].min(axis=1),
             lags[:, :4].max(axis=1),
             lags.min(axis=1),
             lags.max(axis=1),
-            compute_moving_mean(loads, window.calendar.slot_count),
+            day_mean,
         ]
         self._state = np.concatenate(
             [
-                lags[:, 1:] - lags[:, :1],
-                np.stack(levels, axis=1) - lags[:, :1],
+                lags[:, 1:] - self._loads,
+                np.stack(levels, axis=1) - self._loads,
                 anomalies,
                 np.abs(anomalies),
                 anomalies * phase,
-                deviations[:, :, :step_count],
-                0.1 * phase,
+                deviations[:, :, :origin_count],
+                0.1 * phase.repeat(len(loads), axis=0),
+                day_anomaly[:, None],
+                self.volatility,
                 np.full_like(anomalies, 0.1),
             ],
             axis=1,
         )
 
-    def build_features(self, block: slice) -> Floats:
-        seasonal = [shifts[:, 1:][:, block] - shifts[:, :1] for shifts in self._seasonal]
-        return np.concatenate([self._changes[:, block], *seasonal, self._state], axis=1)
+    def build_features(self, forecasts: Floats, blocks: list[slice]) -> Floats:
+        seasonal = select_leads(self._seasonal[:, :, 1:], blocks) - self._seasonal[:, :, :1]
+        seasonal = seasonal.reshape(len(seasonal), -1, seasonal.shape[-1])
+        return np.concatenate(
+            [select_leads(forecasts, blocks) - self._loads, seasonal, self._state], axis=1
+        )
+
+    def get_mean_days(self, blocks: list[slice]) -> Floats:
+        """Return the mean of other days at the targets, as [device, lead, origin]."""
+        return select_leads(self._seasonal[:, 0, 1:], blocks)
+
+    def fit_autoregression(self) -> tuple[Floats, Floats]:
+        """Return each device's own blend and filters: stages 2 and 3 of the linear model."""
+        series = self._series
+        weights = np.ones_like(series.loads)
+        gram, products, _ = baseline.compute_blend_statistics(series, self._terms, weights)
+        blend = baseline.solve_blend(gram, products)
+        anomalies = baseline.compute_anomalies(series, self._terms.apply_blend(blend))
+        tapered = anomalies * series.observed * autoregression.compute_taper(weights)
+        autocovariances = autoregression.compute_autocovariances(tapered, series.horizon)
+        return blend, autoregression.solve_filters(autocovariances)
+
+    def apply_autoregression(self, blend: Floats, filters: Floats) -> Floats:
+        expected_loads = self._terms.apply_blend(blend)
+        anomalies = baseline.compute_anomalies(self._series, expected_loads)
+        lags = stack_lags(anomalies, autoregression.ORDER)[:, :, self._origins].copy()
+        leads = stack_shifts(expected_loads[:, self._origins.start + 1 :], self._series.horizon)
+        return leads + filters.astype(np.float32) @ lags
 
 
-def fit_correction(window: LoadWindow, forecasts: Floats) -> Floats:
-    """Return weights [device, group, lead, feature] from a training window and its forecasts."""
-    builder = _CorrectionFeatures(window, forecasts)
+def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
+    """Fit to a one-device training window. Without `forecasts`, correct its own autoregression."""
+    step_count = window.loads.shape[1]
+    inputs = CorrectionInputs(window, step_count)
+    own_model = {}
+    if forecasts is None:
+        blend, filters = inputs.fit_autoregression()
+        own_model = {"blend": blend[0], "filters": filters[0].astype(np.float16)}
+        forecasts = inputs.apply_autoregression(blend, filters)
     targets, is_target = window.get_targets()
-    days = window.calendar.cells[: window.loads.shape[1]] // window.calendar.slot_count
-    folds = [np.flatnonzero(days % 2 == parity) for parity in (0, 1)]
-    weights = []
+    days = window.calendar.cells[:step_count] // window.calendar.slot_count
+    folds = [np.flatnonzero((days % 2 == parity) & (window.observed[0] > 0)) for parity in (0, 1)]
+    history_days = window.reading_counts[0] / window.calendar.slot_count
+    groups = []
     for blocks in group_blocks(window.horizon):
-        block = blocks[len(blocks) // 2]
-        errors = (targets[:, block] - forecasts[:, block]) * is_target[:, block]
-        samples = builder.build_features(block), errors, is_target[:, block], window.observed
-        halves = [[array.take(fold, axis=-1) for array in samples] for fold in folds]
-        weights.append(_fit_cross_validated(*halves))
-    return np.stack(weights, axis=1)
+        features = inputs.build_features(forecasts, blocks)
+        is_scored = select_leads(is_target, blocks) * window.observed[:, None]
+        errors = (select_leads(targets, blocks) - select_leads(forecasts, blocks)) * is_scored
+        median_weights, residuals = _fit_median(features, errors, is_scored, folds)
+        mean_weights = _fit_mean(features, errors, is_scored)
+        mean_weights[:, :, _DAY_ANOMALY_FEATURE] += _compute_added_persistence(
+            select_leads(forecasts, blocks)
+            + mean_weights @ features
+            - inputs.get_mean_days(blocks),
+            features[:, _DAY_ANOMALY_FEATURE] * window.observed,
+        )
+        interval = intervals.fit_spreads(residuals, is_scored, inputs.volatility, window, blocks)
+        gain = max(1 - np.abs(residuals).sum() / (np.abs(errors).sum() + 1e-6), 0)
+        weighted_days = history_days * (1 + GAIN_WEIGHT * gain)
+        groups.append((np.concatenate([mean_weights, median_weights]), *interval, weighted_days))
+    weights, spreads, quantiles, effective_days = map(np.array, zip(*groups, strict=True))
+    return build_record(
+        **own_model,
+        history_days=effective_days.mean(dtype=np.float32),
+        # [group, mean or median, lead, feature]
+        weights=weights.astype(np.float16),
+        spreads=spreads.astype(np.float16),
+        quantiles=quantiles,
+    )
 
 
-def _fit_cross_validated(first: list[Floats], second: list[Floats]) -> Floats:
+def apply_correction(
+    corrections: Records, inputs: CorrectionInputs, forecasts: Floats | None
+) -> LoadDistribution:
+    """`forecasts` must be None if it was in fit_correction."""
+    if forecasts is None:
+        forecasts = inputs.apply_autoregression(corrections["blend"], corrections["filters"])
+    results = np.empty((len(LoadDistribution._fields), *forecasts.shape), np.float32)
+    weights = corrections["weights"].astype(np.float32)
+    for group, blocks in enumerate(group_blocks(inputs.window.horizon)):
+        spreads, quantiles = corrections["spreads"][:, group], corrections["quantiles"][:, group]
+        for block in blocks:
+            offsets = weights[:, group] @ inputs.build_features(forecasts, [block])[:, None]
+            results[:2, :, block] = forecasts[:, block] + offsets.swapaxes(0, 1)
+            results[2:, :, block] = results[1, :, block] + intervals.compute_offsets(
+                spreads, quantiles, inputs.volatility, inputs.window, [block]
+            )
+    return LoadDistribution(*results)
+
+
+def _fit_median(
+    features: Floats, errors: Floats, is_scored: Floats, folds: list[NDArray[np.intp]]
+) -> tuple[Floats, Floats]:
     """Average the fits to two folds, scaled by the factor that suits each on the other fold.
 
-    A fold holds the arguments of _fit_weights.
+    Return the weights, and the errors that each fit leaves on the other fold.
     """
-    fits = _fit_weights(*first), _fit_weights(*second)
-    losses = np.zeros((len(_SHRINKAGE_FACTORS), len(fits[0])))
-    for fit, (features, errors, is_target, origins) in zip(fits, (second, first), strict=True):
-        offsets = fit @ features * is_target * origins[:, None]
-        losses += [np.abs(errors - factor * offsets).sum((1, 2)) for factor in _SHRINKAGE_FACTORS]
-    factors = _SHRINKAGE_FACTORS[losses.argmin(axis=0)]
-    return np.asarray(np.mean(fits, axis=0) * factors[:, None, None])
+    fits, offsets = [], np.zeros_like(errors)
+    for fold, other_fold in zip(folds, reversed(folds), strict=True):
+        fits.append(_fit_fold(*(array.take(fold, 2) for array in (features, errors, is_scored))))
+        offsets[:, :, other_fold] = (fits[-1] @ features * is_scored).take(other_fold, 2)
+    losses = [np.abs(errors - factor * offsets).sum() for factor in _SHRINKAGE_FACTORS]
+    factor = _SHRINKAGE_FACTORS[np.argmin(losses)]
+    return np.mean(fits, axis=0) * factor, errors - factor * offsets
 
 
-def _fit_weights(features: Floats, errors: Floats, is_target: Floats, origins: Floats) -> Floats:
-    weights = np.zeros((len(errors), errors.shape[1], features.shape[1]), np.float32)
-    prior_share = PRIOR_ORIGINS / np.maximum(origins.sum(axis=1, keepdims=True), 1)
+def _fit_fold(features: Floats, errors: Floats, is_scored: Floats) -> Floats:
+    weights = np.zeros((1, errors.shape[1], features.shape[1]), np.float32)
+    origins = np.ones_like(errors[:, 0])
     for _ in range(NEWTON_STEP_COUNT):
-        remaining = errors - (weights @ features) * is_target
+        remaining = errors - (weights @ features) * is_scored
         curvature, descent = regression.compute_newton_statistics(features, remaining, origins)
-        diagonal = np.einsum("...ii->...i", curvature)
-        # The median term restrains features that a short history has hardly varied yet.
-        penalty = prior_share * (diagonal + np.median(diagonal, axis=1, keepdims=True)) / 2
-        diagonal += penalty
+        penalty = _add_penalty(curvature, PRIOR_ORIGINS / max(origins.size, 1))
         step = regression.solve_step(curvature, descent - weights * penalty[:, None], 1e-3)
         weights += regression.RELAXATION * step
     return weights
 
 
-def apply_correction(weights: Floats, window: LoadWindow, forecasts: Floats) -> Floats:
-    builder = _CorrectionFeatures(window, forecasts)
-    corrected = np.empty_like(forecasts)
-    for group, blocks in enumerate(group_blocks(window.horizon)):
-        for block in blocks:
-            offsets = weights[:, group] @ builder.build_features(block)
-            corrected[:, block] = forecasts[:, block] + offsets
-    return corrected
+def _fit_mean(features: Floats, errors: Floats, is_scored: Floats) -> Floats:
+    """Ridge regression with a free intercept, so that the remaining errors sum to zero."""
+    (origins,) = is_scored[0].any(axis=0).nonzero()
+    features, errors = features.take(origins, 2), errors.take(origins, 2)
+    # All leads share one Gram matrix, so each makes up for its gaps.
+    errors *= len(origins) / np.maximum(is_scored.sum(axis=2, keepdims=True), 1)
+    roots = np.exp((origins - is_scored.shape[2]) / (2 * MEAN_MEMORY_STEPS), dtype=np.float32)
+    features *= roots
+    errors *= roots
+    gram = features @ features.mT
+    _add_penalty(gram, PRIOR_ORIGINS / max(len(origins), 1))
+    return regression.solve_step(gram, errors @ features.mT, 1e-5)
+
+
+def _compute_added_persistence(forecast_anomalies: Floats, day_anomalies: Floats) -> Floats:
+    """Return the share of the last day's mean anomaly to add to each lead of the mean.
+
+    A regression on one device lets that anomaly decay, because much of it is the device's own
+    noise. In a total the noise cancels and the weather remains, so totals would lag a cold spell.
+    """
+    variance = np.vecdot(day_anomalies, day_anomalies) + np.float32(1e-6)
+    persistence = (np.vecdot(forecast_anomalies, day_anomalies) / variance).clip(0, 1)
+    return np.asarray(np.minimum(PERSISTENCE_GAIN * persistence, 1) - persistence)
+
+
+def _add_penalty(curvature: Floats, prior_share: float) -> Floats:
+    """Raise the diagonal of `curvature` in place, and return the amounts."""
+    diagonal = np.einsum("...ii->...i", curvature)
+    # The median term restrains features that a short history has hardly varied yet.
+    median = np.sort(diagonal)[:, diagonal.shape[1] // 2, None]
+    penalty: Floats = prior_share * (diagonal + median) / 2
+    # The last feature is the intercept.
+    penalty[:, -1] = 0
+    diagonal += penalty
+    return penalty

@@ -1,8 +1,9 @@
 """Inputs of the output layer. Nearly all are differences, which keeps them weakly correlated."""
 
 import numpy as np
+from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, stack_lags
+from meshfl.learning.arrays import Floats, Scalar, stack_lags, stack_shifts
 from meshfl.learning.segment import Segment
 
 # Leads are forecast in blocks of this size. The leads of a block share one feature vector.
@@ -28,6 +29,19 @@ def group_blocks(horizon: int) -> list[list[slice]]:
     return [blocks[(1 << group) >> 1 : 1 << group] for group in range(group_count)]
 
 
+def select_leads(values: NDArray[Scalar], blocks: list[slice]) -> NDArray[Scalar]:
+    """Convert [..., horizon, origin] to [..., lead, origin]. The origins take `blocks` in turn.
+
+    Weights that are fitted to the result suit all the blocks, at the cost of fitting one.
+    """
+    if len(blocks) == 1:
+        return values[..., blocks[0], :]
+    selected = np.empty(values[..., blocks[0], :].shape, values.dtype)
+    for index, block in enumerate(blocks):
+        selected[..., index :: len(blocks)] = values[..., block, index :: len(blocks)]
+    return selected
+
+
 class FeatureBuilder:
     """Combines two forecasts with the recent state of the load.
 
@@ -39,30 +53,27 @@ class FeatureBuilder:
         self, segment: Segment, baseline: Floats, anomalies: Floats, anomaly_forecasts: Floats
     ) -> None:
         device_count, step_count = segment.series.loads.shape
-        self._baseline = baseline
-        self._anomalies = anomalies
-        self._anomaly_forecasts = anomaly_forecasts
+        self._forecasts = [
+            (baseline[:, :step_count], stack_shifts(baseline, segment.series.horizon + 1)[:, 1:]),
+            (anomalies, anomaly_forecasts),
+        ]
         shape = (device_count, count_features(segment.series.horizon), step_count)
         self._features = np.empty(shape, np.float32)
         state = self._features[:, -STATE_FEATURE_COUNT:]
         _write_state_features(state, segment, baseline[:, :step_count], anomalies)
 
-    def build_features(self, block: slice) -> Floats:
-        """Return [device, feature, origin] for the leads in `block`, valid until the next call.
+    def build_features(self, blocks: list[slice]) -> Floats:
+        """Return [device, feature, origin] for select_leads(blocks), valid until the next call.
 
         The first features are the increments from lead to lead, of the baseline and then of the
         anomaly forecast.
         """
         features = self._features
-        step_count = features.shape[2]
-        size = block.stop - block.start
-        previous_baseline, previous_anomaly = self._baseline[:, :step_count], self._anomalies
-        for position, lead in enumerate(range(block.start, block.stop)):
-            baseline = self._baseline[:, lead + 1 : lead + 1 + step_count]
-            anomaly = self._anomaly_forecasts[:, lead]
-            np.subtract(baseline, previous_baseline, out=features[:, position])
-            np.subtract(anomaly, previous_anomaly, out=features[:, size + position])
-            previous_baseline, previous_anomaly = baseline, anomaly
+        size = blocks[0].stop - blocks[0].start
+        for start, (origins, all_leads) in zip((0, size), self._forecasts, strict=True):
+            leads = select_leads(all_leads, blocks)
+            np.subtract(leads[:, 0], origins, out=features[:, start])
+            np.subtract(leads[:, 1:], leads[:, :-1], out=features[:, start + 1 : start + size])
         return features
 
 

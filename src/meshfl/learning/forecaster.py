@@ -1,30 +1,37 @@
-"""Turns a model's output into forecasts in kW. Nodes and offline evaluation share this path."""
+"""Turns a model's output into forecasts in kW. Nodes and offline evaluation share this path.
 
-from dataclasses import dataclass
+    readings -> rounding -> anomalies.py -> model and correction.py -> shifts.py -> bounds
+
+The band and the correction are fitted to older readings, and can be kept for many forecasts.
+"""
+
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from meshfl.learning import correction
-from meshfl.learning.arrays import Floats, stack_lags
+from meshfl.learning import anomalies, correction
+from meshfl.learning.arrays import Floats, Records, stack_lags
+from meshfl.learning.calendar import count_slots
 from meshfl.learning.codec import Parameters
-from meshfl.learning.linear import LinearModel
+from meshfl.learning.correction import CorrectionInputs, LoadDistribution
 from meshfl.learning.model import ForecastModel
-from meshfl.learning.training import has_enough_history
 from meshfl.learning.window import (
     MAX_SCALED_LOAD,
-    WINDOW_STEPS,
     LoadWindow,
+    build_batch_calendar,
     build_window,
+    find_readings,
     slice_batch,
 )
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import SeriesBatch
 
-# The correction learns from this many of the newest steps.
-CORRECTION_WINDOW_STEPS = 2 * WINDOW_STEPS
-# Fallback forecasts are rounded to a geometric grid with this ratio between neighboring values.
-FALLBACK_GRID_RATIO = 1.02
-_LEVEL_STEP_COUNT = 8
+# The cost of a baseline grows with the square of the days. This bound matters for steps over 1 h.
+MAX_WINDOW_DAYS = 224
+# Forecasts see the sign, the exponent and 7 fraction bits of a reading: an interval of 0.4% to
+# 0.8%. The other bits are set to a pattern near the middle, which no round number has.
+_KEPT_BITS = np.uint32(0xFFFF0000)
+_FILL_BITS = np.uint32(0x00007A5B)
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,27 +39,102 @@ class Forecaster:
     model: ForecastModel
     parameters: Parameters
 
-    def predict_scaled_loads(self, window: LoadWindow) -> Floats:
-        """Return the model's forecasts, made finite and bounded."""
-        forecasts = np.asarray(self.model.predict_loads(self.parameters, window), np.float32)
+    def predict_scaled_loads(self, window: LoadWindow, origin_count: int | None = None) -> Floats:
+        """Return the model's forecasts from the last `origin_count` steps, finite and bounded."""
+        origin_count = origin_count or window.loads.shape[1]
+        forecasts = self.model.predict_newest_loads(self.parameters, window, origin_count)
         limit = np.float32(2 * MAX_SCALED_LOAD)
-        return np.fmax(np.fmin(forecasts, limit), -limit)
+        return np.fmax(np.fmin(np.asarray(forecasts, np.float32), limit), -limit)
 
-    def fit_correction(self, batch: SeriesBatch) -> Floats:
-        """Return each device's correction weights, which are 0 if its history is too short."""
-        stop = batch.values.shape[1]
-        recent = slice_batch(batch, slice(None), stop - CORRECTION_WINDOW_STEPS, stop)
-        window = build_window(recent, self.model.settings.horizon, is_training=True)
-        weights = correction.fit_correction(window, self.predict_scaled_loads(window))
-        weights[~has_enough_history(window)] = 0
-        return weights
 
-    def forecast_next_loads(self, batch: SeriesBatch, correction_weights: Floats) -> Floats:
-        """Return the corrected forecast in kW from the last step of `batch`, [device, horizon]."""
-        window = build_window(batch, self.model.settings.horizon, is_training=False)
-        forecasts = self.predict_scaled_loads(window)
-        corrected = correction.apply_correction(correction_weights, window, forecasts)
-        return convert_to_kilowatts(corrected, window, batch)[:, :, -1]
+def round_readings(values: Floats) -> Floats:
+    """Drop the low bits of each reading, so that no forecast can reveal them. Faults become NaN."""
+    bits = np.where(find_readings(values), values, np.float32(np.nan)).view(np.uint32)
+    bits &= _KEPT_BITS
+    bits |= _FILL_BITS
+    rounded = bits.view(np.float32)
+    rounded[np.abs(values) < 1e-30] = 0
+    return rounded
+
+
+def limit_step_count(step_count: int, settings: FleetSettings) -> int:
+    """Shorten a window of `step_count` steps to MAX_WINDOW_DAYS."""
+    return min(step_count, MAX_WINDOW_DAYS * count_slots(settings.step_seconds))
+
+
+def trim_history(history: SeriesBatch) -> SeriesBatch:
+    """Drop the gap before the first rounded reading of a one-device `history`."""
+    first_column = int(np.isfinite(history.values[0]).argmax())
+    return slice_batch(history, slice(1), first_column, history.values.shape[1])
+
+
+def fit_band(settings: FleetSettings, history: SeriesBatch) -> Records:
+    """`history` holds the rounded readings of one device, and at least one."""
+    return anomalies.fit_band(history.values[0], build_batch_calendar(history, settings.horizon))
+
+
+def fit_correction(
+    settings: FleetSettings, history: SeriesBatch, band: Records, forecaster: Forecaster | None
+) -> Records:
+    """The result depends on `forecaster` only if is_corrected_directly(forecaster)."""
+    calendar = build_batch_calendar(history, settings.horizon)
+    loads = anomalies.remove_anomalies(band, history.values, calendar)
+    window = build_window(replace(history, values=loads), settings.horizon, is_training=True)
+    if forecaster and is_corrected_directly(forecaster):
+        return correction.fit_correction(window, forecaster.predict_scaled_loads(window))
+    return correction.fit_correction(window, None)
+
+
+def is_corrected_directly(forecaster: Forecaster | None) -> bool:
+    return forecaster is not None and forecaster.model.equivalent_history_days is None
+
+
+def forecast_loads(
+    settings: FleetSettings,
+    batch: SeriesBatch,
+    bands: Records,
+    corrections: Records,
+    forecaster: Forecaster | None,
+    origin_count: int = 1,
+) -> LoadDistribution:
+    """Forecast in kW from the last `origin_count` steps of `batch`, which holds rounded readings.
+
+    Without `forecaster`, this is the local fallback.
+    """
+    calendar = build_batch_calendar(batch, settings.horizon)
+    screened = anomalies.screen_readings(bands, batch.values, calendar, origin_count)
+    window = build_window(
+        replace(batch, values=screened.loads),
+        settings.horizon,
+        is_training=False,
+        scale_step_count=batch.values.shape[1] - origin_count + 1,
+    )
+    scaled = _predict_distribution(window, corrections, forecaster, origin_count)
+    loads = np.array(scaled) * window.scales[:, None, None]
+    if shift := screened.shift:
+        shifted = shift.forecasts + shift.ratios * (loads - loads[1])
+        # A few shifts last very long, which keeps the mean up longer than the quantiles.
+        loads[0] += shift.weights**0.25 * (shifted[1] - loads[0])
+        loads[1:] += shift.weights * (shifted[1:] - loads[1:])
+    mean, median, lower, upper = np.fmax(np.fmin(loads, screened.max_loads), screened.min_loads)
+    return LoadDistribution(mean, median, np.minimum(lower, median), np.maximum(upper, median))
+
+
+def _predict_distribution(
+    window: LoadWindow, corrections: Records, forecaster: Forecaster | None, origin_count: int
+) -> LoadDistribution:
+    inputs = CorrectionInputs(window, origin_count)
+    if forecaster is None:
+        return correction.apply_correction(corrections, inputs, None)
+    forecasts = forecaster.predict_scaled_loads(window, origin_count)
+    model_days = forecaster.model.equivalent_history_days
+    if model_days is None:
+        return correction.apply_correction(corrections, inputs, forecasts)
+    own = correction.apply_correction(corrections, inputs, None)
+    model_shares = model_days / (model_days + corrections["history_days"][:, None, None])
+    offsets = model_shares * (forecasts - own.median)
+    # The model forecasts a median, so it counts less toward the mean.
+    return LoadDistribution(own.mean + model_shares * offsets, *(q + offsets for q in own[1:]))
 
 
 def convert_to_kilowatts(forecasts: Floats, window: LoadWindow, batch: SeriesBatch) -> Floats:
@@ -62,22 +144,3 @@ def convert_to_kilowatts(forecasts: Floats, window: LoadWindow, batch: SeriesBat
     excess = readings - readings.clip(-limits, limits)
     persistent_excess = np.float32(0.9) * stack_lags(excess, 2).mean(axis=1, keepdims=True)
     return np.asarray(forecasts * window.scales[:, None, None] + persistent_excess)
-
-
-def forecast_fallback_loads(settings: FleetSettings, batch: SeriesBatch) -> Floats:
-    """Forecast in kW from the last step of a one-device `batch`, without a cluster model.
-
-    The initial linear model fits itself to the device. With too short a history the forecast is
-    the recent mean. Rounding keeps even a constant load or a single reading from being repeated.
-    """
-    window = build_window(batch, settings.horizon, is_training=False)
-    if has_enough_history(window)[0]:
-        model = LinearModel(settings)
-        forecasts = Forecaster(model, model.create_parameters()).predict_scaled_loads(window)
-        loads = convert_to_kilowatts(forecasts, window, batch)[0, :, -1]
-    else:
-        readings = batch.values[0, window.observed[0] > 0]
-        loads = np.full(settings.horizon, readings[-_LEVEL_STEP_COUNT:].mean(), np.float32)
-    exponents = np.log(np.maximum(np.abs(loads), 1e-30)) / np.log(FALLBACK_GRID_RATIO)
-    rounded = np.sign(loads) * FALLBACK_GRID_RATIO ** (np.floor(exponents) + 0.5)
-    return np.asarray(rounded, np.float32)

@@ -14,15 +14,20 @@ from dataclasses import dataclass
 import numpy as np
 
 from meshfl.learning import autoregression, baseline, regression
-from meshfl.learning.arrays import Floats, sum_steps
-from meshfl.learning.baseline import BLEND_SIZE, DAY_TYPE_COUNT, BaselineTerms
-from meshfl.learning.calendar import count_slots
+from meshfl.learning.arrays import Floats
+from meshfl.learning.baseline import BLEND_SIZE
+from meshfl.learning.calendar import DAY_TYPE_COUNT, count_slots
 from meshfl.learning.codec import Parameters
-from meshfl.learning.features import FeatureBuilder, create_default_weights, group_blocks
+from meshfl.learning.features import (
+    FeatureBuilder,
+    create_default_weights,
+    group_blocks,
+    select_leads,
+)
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.regression import clip_rows, pack_statistics, solve_step, unpack_statistics
-from meshfl.learning.segment import Segment, draw_segment, select_whole_window
-from meshfl.learning.window import LoadSeries, LoadWindow
+from meshfl.learning.segment import Segment, draw_segment, select_tail
+from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 
 # Profile statistics change once a day, so only rounds 1, 17, 33 and so on carry them.
@@ -53,6 +58,7 @@ class LinearModel(ForecastModel):
     # Each stage is clipped by itself, so this bound is never reached.
     max_update_norm = 1e5
     quantize_updates = False
+    equivalent_history_days = 120.0
 
     def __init__(self, settings: FleetSettings) -> None:
         super().__init__(settings)
@@ -69,13 +75,18 @@ class LinearModel(ForecastModel):
         }
 
     def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
-        builder = _run_stages(parameters, select_whole_window(window)).builder
-        device_count, step_count = window.loads.shape
-        changes = np.empty((device_count, window.horizon, step_count), np.float32)
+        return self.predict_newest_loads(parameters, window, window.loads.shape[1])
+
+    def predict_newest_loads(
+        self, parameters: Parameters, window: LoadWindow, origin_count: int
+    ) -> Floats:
+        builder = _run_stages(parameters, select_tail(window, origin_count)).builder
+        changes = np.empty((len(window.loads), window.horizon, origin_count), np.float32)
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
             for block in blocks:
-                changes[:, block] = weights.astype(np.float32) @ builder.build_features(block)
-        changes += window.loads[:, None]
+                features = builder.build_features([block])[:, :, -origin_count:]
+                changes[:, block] = weights.astype(np.float32) @ features
+        changes += window.loads[:, None, -origin_count:]
         return changes
 
     def compute_updates(
@@ -96,11 +107,10 @@ class LinearModel(ForecastModel):
         # The statistics of a part vary more than those of a whole window.
         max_norm = MAX_OUTPUT_NORM * len(segment.layout.starts) ** 0.5
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
-            block = blocks[len(blocks) // 2]
-            features = stages.builder.build_features(block)
-            errors = targets[:, block] - series.loads[:, None]
+            features = stages.builder.build_features(blocks)
+            errors = select_leads(targets, blocks) - series.loads[:, None]
             errors -= weights.astype(np.float32) @ features
-            errors *= is_target[:, block]
+            errors *= select_leads(is_target, blocks)
             layer = regression.compute_newton_statistics(features, errors, origin_weights)
             statistics.append(clip_rows(pack_statistics(*layer), max_norm))
         if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
@@ -178,15 +188,16 @@ def _run_stages(
     if secret_weights is None and is_initial:
         secret_weights = np.ones_like(series.loads)
     if secret_weights is not None:
-        gram, products, device_weights = _compute_blend_statistics(series, terms, secret_weights)
+        gram, products, device_weights = baseline.compute_blend_statistics(
+            series, terms, secret_weights
+        )
         statistics.append(
             clip_rows(pack_statistics(gram, products) * device_weights, MAX_BLEND_NORM)
         )
         if is_initial:
             blend = baseline.solve_blend(gram, products)
     expected_loads = terms.apply_blend(blend)
-    anomalies = series.typical_loads - expected_loads[:, : -series.horizon]
-    series.fill_gaps(anomalies)
+    anomalies = baseline.compute_anomalies(series, expected_loads)
     if secret_weights is not None:
         tapered = anomalies * series.observed * autoregression.compute_taper(secret_weights)
         own = autoregression.compute_autocovariances(tapered, series.horizon)
@@ -197,21 +208,3 @@ def _run_stages(
     return _Stages(
         FeatureBuilder(segment, expected_loads, anomalies, anomaly_forecasts), statistics
     )
-
-
-def _compute_blend_statistics(
-    series: LoadSeries, terms: BaselineTerms, secret_weights: Floats
-) -> tuple[Floats, Floats, Floats]:
-    """Return the normal equations of the blend on two-step changes, and each device's weight.
-
-    The weight turns sums of squares into the units of the mean absolute error.
-    """
-    step_count = series.loads.shape[1]
-    residuals = series.typical_loads - terms.mean[:, :step_count]
-    rows = np.concatenate([terms.deviations[:, :, :step_count], residuals[:, None]], axis=1)
-    changes = rows[:, :, 2:] - rows[:, :, :-2]
-    weights = series.observed[:, 2:] * series.observed[:, :-2] * secret_weights[:, 2:]
-    weighted_changes = changes * weights[:, None]
-    products = np.vecdot(weighted_changes[:, :, None], changes[:, None, :-1])
-    total_errors = sum_steps(np.abs(weighted_changes[:, -1:]))
-    return products[:, :-1], products[:, -1:], 1 / (total_errors + np.float32(1e-3 * step_count))

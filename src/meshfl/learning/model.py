@@ -46,10 +46,20 @@ class ForecastModel(FederatedModel):
 
     # Number of devices for which compute_updates takes about 15 ms.
     batch_size = 16
+    # With None, a device corrects the model's own errors, and so fits again for each version.
+    # Otherwise it corrects an autoregression of its own, which outlasts the versions, and the
+    # model counts as this many days of the device's history in the mean of both forecasts.
+    equivalent_history_days: float | None = None
 
     @abstractmethod
     def predict_loads(self, parameters: Parameters, window: LoadWindow) -> Floats:
         """Return [device, horizon, origin]: the scaled loads after each step of `window`."""
+
+    def predict_newest_loads(
+        self, parameters: Parameters, window: LoadWindow, origin_count: int
+    ) -> Floats:
+        """Return the last `origin_count` origins of predict_loads. Override this to save time."""
+        return self.predict_loads(parameters, window)[:, :, -origin_count:]
 
     @abstractmethod
     def compute_updates(

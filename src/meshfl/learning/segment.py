@@ -60,15 +60,24 @@ class Segment:
     def unfold_grid(self, grid: Floats) -> Floats:
         """Convert [device, term, cell of the part] to [device, term, step]."""
         cell_index, cells = self.layout.calendar.cell_index, self.layout.cells
+        if not isinstance(cell_index, slice):
+            return np.take_along_axis(grid, cells[self.parts, None], axis=2)
         if isinstance(self.parts, slice):
-            return grid[:, :, cell_index]
-        if isinstance(cell_index, slice):
-            return _copy_ranges(grid, cells[self.parts, 0], cells.shape[1])
-        return np.take_along_axis(grid, cells[self.parts, None], axis=2)
+            return grid[:, :, cells[0, 0] : cells[0, -1] + 1]
+        return _copy_ranges(grid, cells[self.parts, 0], cells.shape[1])
 
 
 def select_whole_window(window: LoadWindow) -> Segment:
     return Segment(window, _build_layout(window.calendar, window.horizon, 1), slice(1), window)
+
+
+def select_tail(window: LoadWindow, origin_count: int) -> Segment:
+    """Return the last `origin_count` steps of `window`, preceded by a day and the lags."""
+    step_count = origin_count + max(window.calendar.slot_count, ORDER)
+    if step_count >= window.loads.shape[1]:
+        return select_whole_window(window)
+    layout = _build_tail_layout(window.calendar, window.horizon, step_count)
+    return Segment(window, layout, slice(1), _copy_series(window, layout, slice(1)))
 
 
 def draw_segment(
@@ -86,12 +95,16 @@ def draw_segment(
     ranks = (2 * reading_counts >= reading_counts.max(axis=1, keepdims=True)).cumsum(axis=1)
     offsets = np.rint((noise[:, :1] + 1) * 127.5).astype(np.intp)
     parts = (ranks > (offsets + round_number) % ranks[:, -1:]).argmax(axis=1)
+    series = _copy_series(window, layout, parts)
+    return Segment(window, layout, parts, series), 1 + SECRET_WEIGHT_RANGE * noise[:, 1:]
+
+
+def _copy_series(window: LoadWindow, layout: Layout, parts: Indexes | slice) -> LoadSeries:
     loads, typical_loads, observed = (
         _copy_ranges(series, layout.starts[parts], layout.step_count)
         for series in (window.loads, window.typical_loads, window.observed)
     )
-    series = LoadSeries(loads, typical_loads, observed, window.horizon, *find_gaps(observed == 0))
-    return Segment(window, layout, parts, series), 1 + SECRET_WEIGHT_RANGE * noise[:, 1:]
+    return LoadSeries(loads, typical_loads, observed, window.horizon, *find_gaps(observed == 0))
 
 
 def _copy_ranges(series: Floats, starts: Indexes, length: int) -> Floats:
@@ -106,6 +119,19 @@ def _build_layout(calendar: Calendar, horizon: int, part_count: int) -> Layout:
     bounds = np.arange(part_count + 1) * window_steps // part_count
     step_count = min(-(-window_steps // part_count) + ORDER + horizon, window_steps)
     starts = (bounds[:-1] - ORDER).clip(0, window_steps - step_count)
+    return _locate_parts(calendar, horizon, starts, step_count, bounds)
+
+
+@lru_cache(maxsize=32)
+def _build_tail_layout(calendar: Calendar, horizon: int, step_count: int) -> Layout:
+    bounds = len(calendar.cells) - horizon - np.array([step_count, 0])
+    return _locate_parts(calendar, horizon, bounds[:1], step_count, bounds)
+
+
+def _locate_parts(
+    calendar: Calendar, horizon: int, starts: Indexes, step_count: int, bounds: Indexes
+) -> Layout:
+    """Part i has `step_count` steps from starts[i], and the origins in bounds[i : i + 2]."""
     steps = starts[:, None] + np.arange(step_count + horizon)
     days = calendar.cells[steps] // calendar.slot_count
     day_count = np.ptp(days, axis=1).max() + 1

@@ -17,6 +17,10 @@ from meshfl.readings.series import SeriesBatch
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688
+# A device fits its band and its correction again after this many steps.
+FIT_LIFETIME_STEPS = 96
+# They learn from this many steps, which the reading buffer holds throughout their lifetime.
+HISTORY_STEPS = 2 * WINDOW_STEPS - FIT_LIFETIME_STEPS
 # A reading of a larger magnitude is a sensor fault, and counts as a gap.
 MAX_PLAUSIBLE_LOAD_KW = 1e8
 # Loads are clipped to this multiple of the device's scale.
@@ -141,11 +145,14 @@ def build_window(
         gap_sources=gap_sources,
         scales=scales,
         reading_counts=reading_counts,
-        calendar=build_calendar(
-            batch.first_step, loads.shape[1] + horizon, batch.step_seconds, batch.time_zone
-        ),
+        calendar=build_batch_calendar(batch, horizon),
         is_training=is_training,
     )
+
+
+def build_batch_calendar(batch: SeriesBatch, horizon: int) -> Calendar:
+    step_count = batch.values.shape[1] + horizon
+    return build_calendar(batch.first_step, step_count, batch.step_seconds, batch.time_zone)
 
 
 def _remove_spikes(loads: Floats, step_count: int | None, reading_counts: Floats) -> Floats:

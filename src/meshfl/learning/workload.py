@@ -1,18 +1,16 @@
 """Runs a model on the readings of one node: updates, validation scores and forecasts."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
 from itertools import compress
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import numpy as np
 
 from meshfl.learning.aggregation import ModelAggregation
-from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import decode_update
-from meshfl.learning.forecaster import Forecaster, forecast_fallback_loads
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.registry import load_model
+from meshfl.learning.serving import Forecast, ForecastService, SensorStatus
 from meshfl.learning.signature import compute_signatures
 from meshfl.learning.training import (
     has_enough_history,
@@ -20,25 +18,11 @@ from meshfl.learning.training import (
     retain_heap,
     split_training_windows,
 )
-from meshfl.learning.window import WINDOW_STEPS, LoadWindow, find_readings, slice_batch
+from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
-from meshfl.readings.series import SeriesBatch
-
-# A correction is fitted at the first forecast with a model, and again after this many steps.
-CORRECTION_LIFETIME_STEPS = 24
-MAX_CACHED_CORRECTIONS = 1024
 
 _Result = TypeVar("_Result")
-
-
-@dataclass(frozen=True, slots=True)
-class Forecast:
-    # Unix time of the last reading used, and of the start of each forecast interval.
-    origin: int
-    timestamps: list[int]
-    load_kw: list[float]
-    source: Literal["cluster", "local"]
 
 
 class ForecastWorkload:
@@ -50,7 +34,7 @@ class ForecastWorkload:
         self._model = load_model(settings)
         self.aggregation = ModelAggregation(self._model)
         self.batch_size = self._model.batch_size
-        self._corrections: dict[tuple[int, bytes, int], Floats] = {}
+        self._service = ForecastService(self._model, self.aggregation, buffer)
 
     def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
         retain_heap(len(devices))
@@ -113,36 +97,15 @@ class ForecastWorkload:
         return self._buffer.take_changed_devices()
 
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
-        """Forecast from the device's newest reading; without `model`, from its readings alone.
+        return self.compute_forecasts([device], model)[0]
 
-        Return None if the device has no readings.
-        """
-        history = self._read_history(device)
-        if history is None:
-            return None
-        step_count = history.values.shape[1]
-        recent = slice_batch(history, slice(1), step_count - WINDOW_STEPS, step_count)
-        if model is None:
-            loads = forecast_fallback_loads(self._settings, recent)
-        else:
-            forecaster = Forecaster(self._model, self.aggregation.decode_model(model))
-            key = device, model, (history.first_step + step_count) // CORRECTION_LIFETIME_STEPS
-            if key not in self._corrections:
-                if len(self._corrections) >= MAX_CACHED_CORRECTIONS:
-                    del self._corrections[next(iter(self._corrections))]
-                self._corrections[key] = forecaster.fit_correction(history)
-            loads = forecaster.forecast_next_loads(recent, self._corrections[key])[0]
-        origin = (history.first_step + step_count - 1) * history.step_seconds
-        timestamps = [origin + (lead + 1) * history.step_seconds for lead in range(len(loads))]
-        return Forecast(origin, timestamps, loads.tolist(), "local" if model is None else "cluster")
+    def compute_forecasts(
+        self, devices: Sequence[int], model: bytes | None
+    ) -> list[Forecast | None]:
+        return self._service.compute_forecasts(devices, model)
 
-    def _read_history(self, device: int) -> SeriesBatch | None:
-        """Return the device's series up to its newest valid reading."""
-        for _, batch in self._buffer.get_batches([device]):
-            columns = np.flatnonzero(find_readings(batch.values[0]))
-            if len(columns):
-                return slice_batch(batch, slice(1), 0, int(columns[-1]) + 1)
-        return None
+    def get_sensor_status(self, device: int) -> SensorStatus | None:
+        return self._service.get_sensor_status(device)
 
     def _map_windows(
         self,

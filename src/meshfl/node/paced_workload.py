@@ -3,7 +3,8 @@
 import time
 from collections.abc import Sequence
 
-from meshfl.learning.workload import Forecast, ForecastWorkload
+from meshfl.learning.serving import Forecast
+from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
 
@@ -24,9 +25,11 @@ class PacedWorkload(ForecastWorkload):
     def is_pacing(self) -> bool:
         return time.monotonic() < self._pacing_end_time
 
-    def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
+    def compute_forecasts(
+        self, devices: Sequence[int], model: bytes | None
+    ) -> list[Forecast | None]:
         self._pacing_end_time = time.monotonic() + PACING_SECONDS
-        return super().compute_forecast(device, model)
+        return super().compute_forecasts(devices, model)
 
     def compute_updates(
         self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1

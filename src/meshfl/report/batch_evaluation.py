@@ -6,8 +6,6 @@ import pyarrow as pa
 
 from meshfl.errors import InputError
 from meshfl.learning.aggregation import ModelAggregation
-from meshfl.learning.arrays import Floats
-from meshfl.learning.correction import apply_correction
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.registry import load_model
 from meshfl.learning.training import retain_heap
@@ -37,7 +35,8 @@ class BatchEvaluator:
         forecaster = load_forecaster(self.settings, cluster_id, model)
         forecasts = {}
         if self.with_correction or self.with_predictions:
-            forecasts["served"] = _forecast_served_loads(batch, forecaster)
+            served = batch.forecast_served_loads(self.settings, forecaster)
+            forecasts["served"] = served.median
         predictors: dict[str, Forecaster | Ridge] = {"cluster": forecaster}
         if self.global_models:
             predictors["local"] = fit_local_ridge(batch.build_training_window())
@@ -49,7 +48,7 @@ class BatchEvaluator:
         errors = {method: batch.measure_errors(loads) for method, loads in forecasts.items()}
         if not self.with_predictions:
             return BatchResult(errors, None)
-        rows = build_prediction_rows(batch, cluster_id, forecasts["cluster"], forecasts["served"])
+        rows = build_prediction_rows(batch, cluster_id, forecasts["cluster"], served)
         return BatchResult(errors, rows)
 
 
@@ -62,11 +61,3 @@ def load_forecaster(settings: FleetSettings, cluster_id: str, encoded_model: byt
             f"cluster {cluster_id} was trained with other settings or another release ({error}): "
             "evaluate it with those, or train again in a new state directory"
         ) from error
-
-
-def _forecast_served_loads(batch: HeldOutBatch, forecaster: Forecaster) -> Floats:
-    """Return held-out forecasts with a correction that has seen the training range only."""
-    weights = forecaster.fit_correction(batch.training)
-    return batch.forecast_loads(
-        lambda window: apply_correction(weights, window, forecaster.predict_scaled_loads(window))
-    )

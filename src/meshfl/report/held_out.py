@@ -9,7 +9,8 @@ import numpy as np
 
 from meshfl.errors import InputError
 from meshfl.learning.arrays import Floats, stack_shifts
-from meshfl.learning.forecaster import convert_to_kilowatts
+from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.forecaster import Forecaster, convert_to_kilowatts
 from meshfl.learning.window import (
     WINDOW_STEPS,
     LoadWindow,
@@ -20,6 +21,7 @@ from meshfl.learning.window import (
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.series import SeriesBatch
+from meshfl.report.served_replay import replay_served_loads
 
 # A live device recomputes its scale at every forecast; the replay does so after this many steps.
 _SEGMENT_STEPS = 1024
@@ -80,6 +82,17 @@ class HeldOutBatch:
             for series, window, first_origin in self._segments
         ]
         return np.concatenate(parts, axis=2)
+
+    def forecast_served_loads(
+        self, settings: FleetSettings, forecaster: Forecaster | None
+    ) -> LoadDistribution:
+        """Return what the devices would serve. Without `forecaster`, that is the local fallback."""
+        return replay_served_loads(settings, self._series, self._origins, forecaster)
+
+    def get_actual_loads(self) -> Floats:
+        """Return the readings after each origin, as [device, horizon, origin]; NaN is a gap."""
+        targets = self._readings[:, 1:]
+        return np.where(find_readings(targets), targets, np.float32(np.nan))
 
     def forecast_persistence(self) -> Floats:
         return self._readings[:, :1]

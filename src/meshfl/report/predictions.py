@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from meshfl.learning.arrays import Floats
+from meshfl.learning.correction import LoadDistribution
 from meshfl.report.held_out import HeldOutBatch
 
 _ROW_GROUP_SIZE = 500_000
@@ -17,6 +18,10 @@ _SCHEMA = pa.schema(
         "origin": pa.timestamp("us", "UTC"),
         "cluster_kw": pa.list_(pa.float32()),
         "served_kw": pa.list_(pa.float32()),
+        "median_kw": pa.list_(pa.float32()),
+        "lower_kw": pa.list_(pa.float32()),
+        "upper_kw": pa.list_(pa.float32()),
+        "actual_kw": pa.list_(pa.float32()),
     }
 )
 
@@ -41,16 +46,17 @@ class PredictionWriter:
 
 
 def build_prediction_rows(
-    batch: HeldOutBatch, cluster_id: str, cluster_kw: Floats, served_kw: Floats
+    batch: HeldOutBatch, cluster_id: str, cluster_kw: Floats, served: LoadDistribution
 ) -> pa.RecordBatch:
-    """Return one row per device and origin that has a reading."""
+    """Return one row per device and origin that has a reading. A gap in `actual_kw` is null."""
     devices, origins = np.nonzero(batch.has_reading)
     offsets = np.arange(len(devices) + 1, dtype=np.int32) * cluster_kw.shape[1]
     columns = [
         pa.array(batch.device_ids, pa.string()).take(devices),
         pa.repeat(cluster_id, len(devices)),
         pa.array(batch.origin_timestamps[origins] * 1_000_000, _SCHEMA.field("origin").type),
-        pa.ListArray.from_arrays(offsets, cluster_kw[devices, :, origins].ravel()),
-        pa.ListArray.from_arrays(offsets, served_kw[devices, :, origins].ravel()),
     ]
+    for loads in (cluster_kw, *served, batch.get_actual_loads()):
+        values = loads[devices, :, origins].ravel()
+        columns.append(pa.ListArray.from_arrays(offsets, pa.array(values, mask=np.isnan(values))))
     return pa.record_batch(columns, schema=_SCHEMA)

@@ -1,7 +1,9 @@
-"""Prometheus metrics of a node. None is labeled by device or derived from a reading's value."""
+"""Prometheus metrics of a node. None is labeled by device or holds a reading's value."""
 
+import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -9,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from meshfl.client.schema import NodeSummary
 from meshfl.node.assembly import Node
+from meshfl.node.http.staleness import StaleCause, find_stale_causes
 
 
 class NodeCollector(Collector):
@@ -19,6 +22,7 @@ class NodeCollector(Collector):
         yield from self._collect_counters()
         yield from self._collect_gauges()
         yield from self._collect_labeled_gauges()
+        yield from self._collect_staleness()
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters
@@ -67,6 +71,23 @@ class NodeCollector(Collector):
         ):
             samples = dict(zip(cluster_ids, values, strict=True))
             yield _build_gauge(name, description, "cluster_id", samples)
+
+    def _collect_staleness(self) -> Iterator[Metric]:
+        node, now = self._node, time.time()
+        if node.forecasting is None:
+            return
+        cause_counts, oldest_timestamp = Counter(dict.fromkeys(get_args(StaleCause), 0)), now
+        for spec in node.host.specs.values():
+            sensor = node.forecasting.workload.get_sensor_status(spec.index)
+            for cause in find_stale_causes(
+                node.get_status(spec), sensor, node.config.settings, now
+            ):
+                cause_counts[cause] += 1
+            if sensor:
+                oldest_timestamp = min(oldest_timestamp, sensor.newest_timestamp)
+        yield _build_gauge("stale_devices", "Devices with a stale forecast.", "cause", cause_counts)
+        description = "Age of a device's newest reading; the maximum over the node's devices."
+        yield GaugeMetricFamily("meshfl_reading_age_seconds", description, now - oldest_timestamp)
 
 
 def encode_metrics(node: Node, summary: NodeSummary) -> bytes:

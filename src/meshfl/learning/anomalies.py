@@ -1,0 +1,198 @@
+"""Keeps readings that a device's history cannot explain away from every model.
+
+A device knows its median day and a band around it, wide enough for what it does at least once in
+about ten days. In place of a reading far outside the band, models see the expected load. A lone
+spike or placeholder zero therefore has no effect, and neither has an outage that has ended.
+shifts.py forecasts a load that stays outside the band.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.learning.arrays import (
+    Floats,
+    Records,
+    build_record,
+    compute_median_of_three,
+    select_ranked,
+    stack_shifts,
+)
+from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
+from meshfl.learning.levels import compute_day_factors
+from meshfl.learning.shifts import Shift, forecast_shifts
+from meshfl.learning.window import HISTORY_STEPS, MIN_SCALE_KW
+
+# The median day and the band come from this many of the newest days with readings.
+PROFILE_DAYS = 28
+# The band ignores the newest days, in which levels.py cannot have confirmed a step yet.
+UNCONFIRMED_DAYS = 3
+# What happens on under 8% of the days does not widen the band. A weekly event happens on 14%.
+USUAL_DAY_FRACTION = 0.92
+# The band reaches this multiple of the usual extreme, in logarithmic units.
+BAND_MARGIN = 1.3
+# The band's least width: in units of the usual deviation at that time of day, and as a ratio.
+MIN_BAND_MULTIPLE = 1.5
+MIN_BAND_RATIO = 1.4
+# The band ends at this multiple of the usual daily peak.
+MAX_BAND_PEAKS = 3.0
+# A reading of this multiple of the highest lasting load is a fault, however often it recurs.
+FAULT_PEAKS = 20.0
+# In a shorter history every day counts as usual, so MAX_BAND_PEAKS applies instead.
+_MIN_RANKED_DAYS = 10
+# Forecasts stay within this multiple of the past peak and trough.
+MAX_FORECAST_PEAKS = 1.8
+# Deviations are ratios for loads above this fraction of the mean, and differences below it.
+_LINEAR_RANGE = np.float32(0.05)
+# Models see readings up to this multiple of the distance from the expected load to the band's edge.
+MAX_VISIBLE_WIDTHS = 2.0
+# A regular load deviates from its median day by under this fraction of its mean. Feeders and
+# buildings do; single households deviate by about 0.6.
+MAX_REGULAR_DEVIATION = 0.35
+
+
+class ScreenedReadings(NamedTuple):
+    # [device, step] in kW: the input of the models.
+    loads: Floats
+    # [device, 1, origin]: the bounds of any forecast.
+    min_loads: Floats
+    max_loads: Floats
+    # None if no load has shifted at any origin.
+    shift: Shift | None
+
+
+def fit_band(values: Floats, calendar: Calendar) -> Records:
+    """Describe the usual range of one device's `values`, [step] in kW with NaN for a gap."""
+    slot_count = calendar.slot_count
+    days = np.full((-(-HISTORY_STEPS // slot_count), slot_count), np.nan, np.float32)
+    days.flat[-len(values) :] = values
+    day_factors = compute_day_factors(days)
+    loads = (days * day_factors[:, None]).ravel()[-len(values) :]
+    is_long = np.count_nonzero(loads == loads) >= _MIN_RANKED_DAYS * slot_count
+    loads = _remove_faults(loads, FAULT_PEAKS if is_long else MAX_BAND_PEAKS)
+    grid = calendar.fold_series(loads[None], np.nan)[0]
+    rows = np.flatnonzero((grid == grid).any(axis=1))[-PROFILE_DAYS:]
+    grid, day_types = grid[rows], calendar.day_types[rows]
+    readings = np.sort(grid[grid == grid])
+    any_day = np.nan_to_num(select_ranked(grid, 0.5), nan=readings[len(readings) // 2])
+    profile = np.tile(any_day, (DAY_TYPE_COUNT, 1))
+    for day_type in np.flatnonzero(np.bincount(day_types) > 1):
+        medians = select_ranked(grid[day_types == day_type], 0.5)
+        np.copyto(profile[day_type], medians, where=medians == medians)
+    unit = np.float32(max(np.abs(readings).mean(), MIN_SCALE_KW))
+    confirmed = slice(len(rows) - min(UNCONFIRMED_DAYS, len(rows) // 5))
+    limits = _compute_limits(grid[confirmed] / unit, day_types[confirmed], profile / unit)
+    mean_deviation = np.nanmean(np.abs(grid - profile[day_types])[confirmed])
+    has_zero = (grid[confirmed] == 0).any(axis=1).astype(np.float32)
+    # The second most extreme readings, since the most extreme may be a small spike.
+    extremes = readings.take([1, len(readings) - 2], mode="clip")
+    return build_record(
+        end_step=calendar.first_step + len(values),
+        day_factors=day_factors,
+        unit=unit,
+        # [expected or lowest or highest load, day type, slot], in multiples of `unit`.
+        profiles=np.array([profile / unit, *limits], np.float16),
+        is_zero_usual=select_ranked(has_zero, USUAL_DAY_FRACTION) > 0,
+        is_regular=mean_deviation < MAX_REGULAR_DEVIATION * unit,
+        trough=np.minimum(extremes[0], 0),
+        peak=np.maximum(extremes[1], 0),
+    )
+
+
+def _remove_faults(loads: Floats, max_peaks: float) -> Floats:
+    """Replace lone zeros and extreme spikes with NaN, unless that leaves no reading."""
+    magnitudes = np.abs(loads)
+    peak = compute_median_of_three(np.fmax(magnitudes, 0)[None]).max()
+    is_zero = np.concatenate([[False], loads == 0, [False]])
+    is_fault = is_zero[1:-1] & ~is_zero[:-2] & ~is_zero[2:]
+    is_fault |= magnitudes > max_peaks * (peak or np.inf)
+    return loads if (is_fault | np.isnan(loads)).all() else np.where(is_fault, np.nan, loads)
+
+
+def _compute_limits(grid: Floats, day_types: NDArray[np.intp], profile: Floats) -> Floats:
+    """Return the lowest and the highest usual load, [2, day type, slot], in the unit of `grid`."""
+    signs = np.array([-1, 1], np.float32)[:, None]
+    centers = np.arcsinh(profile / _LINEAR_RANGE)
+    # [day, side, slot]
+    deviations = np.fmax(
+        (np.arcsinh(grid / _LINEAR_RANGE) - centers[day_types])[:, None] * signs, 0
+    )
+    # An event may come an hour earlier or later on another day.
+    radius = max(grid.shape[1] // 24, 1)
+    padded = deviations.take(range(-radius, grid.shape[1] + radius), axis=2, mode="wrap")
+    spreads = select_ranked(stack_shifts(padded, 2 * radius + 1).max(axis=2), USUAL_DAY_FRACTION)
+    # The median of few days lies closer to those days than to the next one.
+    spreads = np.maximum(spreads * (1 + 2 / len(grid)), np.log(MIN_BAND_RATIO) / MIN_BAND_MULTIPLE)
+    multiples = BAND_MARGIN * select_ranked((deviations / spreads).max(axis=2), USUAL_DAY_FRACTION)
+    widths = signs * spreads * np.maximum(multiples, MIN_BAND_MULTIPLE)[:, None]
+    peak = select_ranked(np.fmax.reduce(np.abs(grid), axis=1), USUAL_DAY_FRACTION)
+    bound = np.arcsinh(MAX_BAND_PEAKS * np.maximum(peak, 1) / _LINEAR_RANGE)
+    return np.asarray(_LINEAR_RANGE * np.sinh((centers + widths[:, None]).clip(-bound, bound)))
+
+
+def remove_anomalies(bands: Records, values: Floats, calendar: Calendar) -> Floats:
+    """Return `values` at today's level, with NaN for all that a model should not learn from."""
+    loads, _, is_anomalous = _compare_with_band(bands, values, calendar)
+    return np.where(is_anomalous, np.nan, loads)
+
+
+def screen_readings(
+    bands: Records, values: Floats, calendar: Calendar, origin_count: int
+) -> ScreenedReadings:
+    """Prepare forecasts from the last `origin_count` steps of `values`, [device, step]."""
+    loads, limits, is_hidden = _compare_with_band(bands, values, calendar)
+    expected, step_count = limits[:, 0], values.shape[1]
+    recent = slice(max(step_count - origin_count - calendar.slot_count - 2, 0), step_count)
+    stretched = expected[:, recent] + MAX_VISIBLE_WIDTHS * (loads[:, recent] - expected[:, recent])
+    is_outside = (stretched < limits[:, 1, recent]) | (stretched > limits[:, 2, recent])
+    units = bands["unit"][:, None]
+    shift = forecast_shifts(
+        loads[:, recent] / units,
+        expected[:, recent.start :] / units,
+        is_outside | is_hidden[:, recent],
+        bands["is_regular"],
+        calendar.slot_count,
+        origin_count,
+    )
+    if shift:
+        shift = shift._replace(forecasts=shift.forecasts * units[:, None])
+    newest = np.nan_to_num(loads[:, -origin_count - 2 :])
+    lasting_loads = compute_median_of_three(newest)[:, None, -origin_count:]
+    growth = np.maximum(shift.ratios, 1) if shift else 1
+    troughs, peaks = (bands[name][:, None, None] * growth for name in ("trough", "peak"))
+    return ScreenedReadings(
+        loads=_replace_anomalies(loads, expected, is_hidden),
+        min_loads=MAX_FORECAST_PEAKS * np.minimum(troughs, lasting_loads),
+        max_loads=MAX_FORECAST_PEAKS * np.maximum(peaks, lasting_loads),
+        shift=shift,
+    )
+
+
+def _compare_with_band(
+    bands: Records, values: Floats, calendar: Calendar
+) -> tuple[Floats, Floats, NDArray[np.bool_]]:
+    """Return a copy of `values` at today's level, their limits, and the steps beyond the limits.
+
+    The limits are [device, expected or lowest or highest visible load, step of `calendar`].
+    """
+    loads, step_count = values.copy(), values.shape[1]
+    for row in np.flatnonzero((bands["day_factors"] != 1).any(axis=1)):
+        stop = bands["end_step"][row] - calendar.first_step
+        loads[row, :stop] *= bands["day_factors"][row].repeat(calendar.slot_count)[-stop:]
+    profiles = bands["profiles"] * bands["unit"][:, None, None, None]
+    profiles[:, 1:] += (MAX_VISIBLE_WIDTHS - 1) * (profiles[:, 1:] - profiles[:, :1])
+    limits = calendar.unfold_profiles(profiles)
+    is_hidden = (loads < limits[:, 1, :step_count]) | (loads > limits[:, 2, :step_count])
+    is_hidden |= (loads == 0) > bands["is_zero_usual"][:, None]
+    return loads, limits, is_hidden
+
+
+def _replace_anomalies(loads: Floats, expected: Floats, is_anomalous: NDArray[np.bool_]) -> Floats:
+    """Overwrite anomalies with the expected load. The first of a run keeps the last deviation."""
+    rows, steps = np.divmod(np.flatnonzero(is_anomalous), loads.shape[1])
+    previous = rows, np.maximum(steps - 1, 0)
+    deviations = loads[previous] - expected[previous]
+    deviations[is_anomalous[previous] | np.isnan(deviations)] = 0
+    loads[rows, steps] = expected[rows, steps] + deviations
+    return loads

@@ -1,0 +1,190 @@
+"""Serves the forecasts of one node's devices, in batches.
+
+A forecast is a function of the device's index, its readings and the model. The band and the
+correction are fitted to the readings before a step that follows from those, and cached until that
+step or those readings change. The cache therefore changes no forecast, and neither does a restart.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import numpy as np
+
+from meshfl.learning import forecaster as pipeline
+from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.arrays import Floats, Records, stack_records
+from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.forecaster import Forecaster, round_readings
+from meshfl.learning.model import ForecastModel
+from meshfl.learning.short_history import count_required_readings, forecast_recent_level
+from meshfl.learning.training import retain_heap
+from meshfl.learning.window import (
+    FIT_LIFETIME_STEPS,
+    HISTORY_STEPS,
+    MAX_PLAUSIBLE_LOAD_KW,
+    WINDOW_STEPS,
+    find_readings,
+)
+from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.series import DAY_SECONDS, Series, SeriesBatch
+
+# Under this many readings, a lifetime would add over 10% to them, so a fit expires 8 times sooner.
+_LONG_HISTORY_READINGS = 10 * FIT_LIFETIME_STEPS
+_SHORT_LIFETIME_STEPS = FIT_LIFETIME_STEPS // 8
+# A sensor is stuck if a day of readings, and at least this many, round to one value.
+_MIN_STUCK_READINGS = 8
+
+
+@dataclass(frozen=True, slots=True)
+class Forecast:
+    # Unix time of the last reading used, and of the start of each forecast interval.
+    origin: int
+    timestamps: list[int]
+    # The mean, and the 50%, 10% and 90% quantiles.
+    load_kw: list[float]
+    median_kw: list[float]
+    lower_kw: list[float]
+    upper_kw: list[float]
+    source: Literal["cluster", "local"]
+
+
+class SensorStatus(NamedTuple):
+    # Unix time of the start of the newest step with a reading.
+    newest_timestamp: int
+    is_stuck: bool
+
+
+class _Fit(NamedTuple):
+    # The end step of the readings, their revision, and the model if the correction depends on it.
+    key: tuple[int, int, bytes | None]
+    band: Records
+    correction: Records
+
+
+class ForecastService:
+    def __init__(
+        self, model: ForecastModel, aggregation: ModelAggregation, buffer: ReadingBuffer
+    ) -> None:
+        self._settings = model.settings
+        self._model = model
+        self._aggregation = aggregation
+        self._buffer = buffer
+        self._fits: dict[int, _Fit] = {}
+
+    def compute_forecasts(
+        self, devices: Sequence[int], model: bytes | None
+    ) -> list[Forecast | None]:
+        """Forecast from each device's newest reading, or return None for it if it has none.
+
+        Without `model`, or with too short a history for it, a device uses its readings alone.
+        """
+        retain_heap(len(devices))
+        self._buffer.load_histories(devices)
+        groups: defaultdict[int, dict[int, Series]] = defaultdict(dict)
+        for device in devices:
+            if (history := self._read_history(device)) is not None:
+                groups[history.end_step][device] = history
+        forecasts: dict[int, Forecast] = {}
+        for end_step, histories in groups.items():
+            forecasts |= self._forecast_group(histories, end_step, model)
+        return [forecasts.get(device) for device in devices]
+
+    def get_sensor_status(self, device: int) -> SensorStatus | None:
+        """Return None if the device has no readings."""
+        if (history := self._read_history(device)) is None:
+            return None
+        values, step_seconds = history.values, self._settings.step_seconds
+        is_stuck = False
+        # Most sensors differ from their reading of 2 hours ago by more than rounding hides.
+        newest, older = values.item(-1), values.item(max(len(values) - _MIN_STUCK_READINGS, 0))
+        if not abs(newest - older) > 0.01 * abs(newest):
+            count = max(DAY_SECONDS // step_seconds, _MIN_STUCK_READINGS)
+            readings = round_readings(values[find_readings(values)][-count:])
+            is_stuck = np.count_nonzero(readings == readings[-1]) == count
+        return SensorStatus((history.end_step - 1) * step_seconds, bool(is_stuck))
+
+    def _read_history(self, device: int) -> Series | None:
+        """Return the device's series up to its newest valid reading."""
+        series = self._buffer.get_window(device)
+        if len(series.values) and abs(series.values.item(-1)) <= MAX_PLAUSIBLE_LOAD_KW:
+            return series
+        (steps,) = find_readings(series.values).nonzero()
+        return Series(series.first_step, series.values[: steps[-1] + 1]) if len(steps) else None
+
+    def _forecast_group(
+        self, histories: dict[int, Series], end_step: int, model: bytes | None
+    ) -> dict[int, Forecast]:
+        """Forecast for the devices whose `histories` all end at `end_step`."""
+        settings = self._settings
+        forecaster = (
+            Forecaster(self._model, self._aggregation.decode_model(model)) if model else None
+        )
+        step_count = pipeline.limit_step_count(WINDOW_STEPS, settings)
+        values = np.full((len(histories), step_count), np.nan, np.float32)
+        for row, history in enumerate(histories.values()):
+            values[row, -len(history.values) :] = history.values[-step_count:]
+        values = round_readings(values)
+        counts = [np.count_nonzero(is_reading) for is_reading in values == values]
+        required_count = count_required_readings(settings)
+        forecasts: dict[int, Forecast] = {}
+        rows, fits = [], {}
+        for row, (device, history) in enumerate(histories.items()):
+            if counts[row] < required_count:
+                loads = forecast_recent_level(settings, values[row])
+                (forecasts[device],) = self._list_forecasts(loads, end_step, "local")
+                continue
+            key = (
+                _find_fit_end(device, end_step, int(counts[row])),
+                self._buffer.get_revision(device),
+                model if pipeline.is_corrected_directly(forecaster) else None,
+            )
+            if device not in self._fits or self._fits[device].key != key:
+                self._fits[device] = _Fit(key, *self._fit_history(history, key[0], forecaster))
+            rows.append(row)
+            fits[device] = self._fits[device]
+        if rows:
+            loads = pipeline.forecast_loads(
+                settings,
+                self._build_batch(values[rows], end_step - step_count),
+                stack_records([fit.band for fit in fits.values()]),
+                stack_records([fit.correction for fit in fits.values()]),
+                forecaster,
+            )
+            listed = self._list_forecasts(loads, end_step, "cluster" if model else "local")
+            forecasts.update(zip(fits, listed, strict=True))
+        return forecasts
+
+    def _fit_history(
+        self, series: Series, end_step: int, forecaster: Forecaster | None
+    ) -> tuple[Records, Records]:
+        step_count = pipeline.limit_step_count(HISTORY_STEPS, self._settings)
+        first_step, values = series.copy_range(end_step - step_count, end_step)
+        history = pipeline.trim_history(self._build_batch(round_readings(values)[None], first_step))
+        band = pipeline.fit_band(self._settings, history)
+        return band, pipeline.fit_correction(self._settings, history, band, forecaster)
+
+    def _build_batch(self, values: Floats, first_step: int) -> SeriesBatch:
+        return SeriesBatch(values, first_step, self._buffer.step_seconds, self._buffer.time_zone)
+
+    def _list_forecasts(
+        self, loads: LoadDistribution, end_step: int, source: Literal["cluster", "local"]
+    ) -> list[Forecast]:
+        step_seconds = self._settings.step_seconds
+        origin = (end_step - 1) * step_seconds
+        timestamps = [(end_step + lead) * step_seconds for lead in range(self._settings.horizon)]
+        return [
+            Forecast(origin, timestamps, mean, median, lower, upper, source)
+            for mean, median, lower, upper in np.stack(loads, axis=1)[..., 0].tolist()
+        ]
+
+
+def _find_fit_end(device: int, end_step: int, reading_count: int) -> int:
+    """Return the end of the readings to fit to. It excludes the newest step, which may change.
+
+    The offset by device index spreads a node's fits evenly over the steps.
+    """
+    is_long = reading_count >= _LONG_HISTORY_READINGS
+    lifetime = FIT_LIFETIME_STEPS if is_long else _SHORT_LIFETIME_STEPS
+    return end_step - 1 - (end_step + device) % lifetime

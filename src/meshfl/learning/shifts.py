@@ -1,0 +1,99 @@
+"""Forecasts a load that has left its band, without any model.
+
+While half of the last two hours lies outside the band, the forecast is the device's median day,
+fitted to those readings. A large, unbroken shift of a regular load is a step, and holds for the
+whole horizon. Any other gives way to the model, the sooner the shorter it has lasted.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.learning.arrays import (
+    Floats,
+    compute_median_of_three,
+    select_ranked,
+    stack_lags,
+    stack_shifts,
+)
+
+# A step changes the load by more than this factor. Models follow smaller shifts by themselves.
+MIN_STEP_RATIO = 1.8
+# Under this fraction of its mean, a load is idle, and a rise says nothing about its other hours.
+MIN_SCALABLE_LOAD = 0.15
+# The shares of the last two hours outside the band that make a shift, and a step.
+_MIN_SHIFT_SHARE = 0.5
+_MIN_STEP_SHARE = 0.65
+# A shift that is no step is expected to last this many times as long again.
+_REMAINING_DURATION = 2
+# The slope is drawn toward 1 as by readings of this fraction of the mean load.
+_SLOPE_PRIOR_LOAD = 0.025
+_SHIFT_HOURS = 2
+
+
+class Shift(NamedTuple):
+    # [device, horizon, origin]: the fitted median day, and its weight against the model.
+    forecasts: Floats
+    weights: Floats
+    # [device, 1, origin]: the size of the load, relative to the usual one.
+    ratios: Floats
+
+
+def count_shift_steps(slot_count: int) -> int:
+    """Return the number of steps that decide on a shift. It takes three to outvote a spike."""
+    return max(slot_count * _SHIFT_HOURS // 24, 3)
+
+
+def forecast_shifts(
+    loads: Floats,
+    expected_loads: Floats,
+    is_outside: NDArray[np.bool_],
+    is_regular: NDArray[np.bool_],
+    slot_count: int,
+    origin_count: int,
+) -> Shift | None:
+    """Return None if no load has shifted at any of the last `origin_count` steps.
+
+    `loads` is [device, step] in units of the device's mean, with NaN for a gap, and starts a day
+    before the origins. `expected_loads` also covers the horizon.
+    """
+    step_count = count_shift_steps(slot_count)
+    origins = slice(None), None, slice(-origin_count, None)
+    lags = stack_lags(is_outside.astype(np.float32), max(slot_count, step_count))
+    lags = lags[:, :, -origin_count:]
+    shares = lags[:, :1] * lags[:, :step_count].mean(axis=1, keepdims=True)
+    is_shifted = shares >= _MIN_SHIFT_SHARE
+    if not is_shifted.any():
+        return None
+    slopes, offsets = _fit_lines(loads, expected_loads[:, : loads.shape[1]], is_regular, step_count)
+    slopes = np.where(is_shifted, slopes[origins], np.float32(1))
+    is_step = (slopes > MIN_STEP_RATIO) | (slopes < 1 / MIN_STEP_RATIO)
+    is_step &= is_regular[:, None, None] & (shares > _MIN_STEP_SHARE)
+    outside_counts = np.maximum(lags.sum(axis=1, keepdims=True), 1)
+    decay_rates = ~is_step / (_REMAINING_DURATION * outside_counts)
+    usual = stack_shifts(expected_loads[:, loads.shape[1] - origin_count + 1 :], origin_count).mT
+    leads = np.arange(usual.shape[1], dtype=np.float32)[:, None]
+    weights = is_shifted * np.exp(-leads * decay_rates)
+    return Shift(usual * slopes + offsets[origins], weights, np.abs(slopes))
+
+
+def _fit_lines(
+    loads: Floats, expected_loads: Floats, is_regular: NDArray[np.bool_], step_count: int
+) -> tuple[Floats, Floats]:
+    """Return the slope and offset that map `expected_loads` to the last `step_count` of `loads`.
+
+    The slope explains what it can, and the offset the rest.
+    """
+    is_reading = loads == loads
+    actual, usual = np.where(is_reading, [loads, expected_loads], np.float32(0))
+    squares = usual * usual + np.float32(_SLOPE_PRIOR_LOAD**2)
+    ratios = compute_median_of_three(1 + (actual - usual) * usual / squares)
+    weights = stack_lags(squares, step_count - 2)
+    slopes = (weights * stack_lags(ratios, step_count - 2)).sum(axis=1) / weights.sum(axis=1)
+    # An irregular or idle load that rises has switched something on, rather than grown as a whole.
+    is_scalable = is_regular[:, None] & (weights.mean(axis=1) > MIN_SCALABLE_LOAD**2)
+    slopes = np.where(is_scalable, slopes, slopes.clip(0, 1))
+    count = (step_count - 1) | 1
+    residuals = stack_lags(loads, count) - slopes[:, None] * stack_lags(expected_loads, count)
+    return slopes, np.nan_to_num(select_ranked(residuals.swapaxes(0, 1), 0.5))

@@ -1,0 +1,36 @@
+"""Decides whether a device's forecast is stale, for the forecast itself and for the metrics."""
+
+from typing import Literal
+
+from meshfl.learning.serving import SensorStatus
+from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.status import DeviceStatus
+
+StaleCause = Literal["model", "old_readings", "stuck_sensor"]
+
+# A reading is complete one step after its timestamp, so this tolerates two that are missing.
+MAX_READING_AGE_STEPS = 4
+# In the other states a device may have missed versions.
+CURRENT_STATES = ("training", "insufficient_history")
+
+
+def find_stale_causes(
+    status: DeviceStatus, sensor: SensorStatus | None, settings: FleetSettings, now: float
+) -> dict[StaleCause, str]:
+    """Return a description of each cause. `now` is the node's Unix time."""
+    causes: dict[StaleCause, str] = {}
+    if status.stale_reason:
+        causes["model"] = status.stale_reason
+    elif status.state not in CURRENT_STATES:
+        causes["model"] = f"{status.state}: {status.reason}"
+    if sensor is None:
+        causes["old_readings"] = "the device has no readings"
+        return causes
+    age_seconds = now - sensor.newest_timestamp
+    if age_seconds > MAX_READING_AGE_STEPS * settings.step_seconds:
+        causes["old_readings"] = f"the newest reading is {age_seconds / 3600:.1f} hours old"
+    if sensor.is_stuck:
+        causes["stuck_sensor"] = (
+            "the readings have been constant for a day; the sensor may be stuck"
+        )
+    return causes

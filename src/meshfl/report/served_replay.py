@@ -1,0 +1,57 @@
+"""Replays the serving path over many origins at once, with no reading after each origin."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from meshfl.learning import forecaster as pipeline
+from meshfl.learning.arrays import Records, stack_records
+from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.short_history import count_required_readings, forecast_recent_level
+from meshfl.learning.window import FIT_LIFETIME_STEPS, HISTORY_STEPS, WINDOW_STEPS, slice_batch
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import SeriesBatch
+
+# A device fits its correction as often as its band. To save time, the replay does so only after
+# this many steps, or once the readings have doubled.
+_CORRECTION_LIFETIME_STEPS = 10 * FIT_LIFETIME_STEPS
+
+
+def replay_served_loads(
+    settings: FleetSettings, series: SeriesBatch, origins: range, forecaster: Forecaster | None
+) -> LoadDistribution:
+    """Return the forecasts in kW from the columns `origins` of `series`."""
+    series = replace(series, values=pipeline.round_readings(series.values))
+    shape = len(LoadDistribution._fields), len(series.values), settings.horizon, len(origins)
+    loads = np.empty(shape, np.float32)
+    window_steps = pipeline.limit_step_count(WINDOW_STEPS, settings)
+    history_steps = pipeline.limit_step_count(HISTORY_STEPS, settings)
+    corrections: dict[int, Records] = {}
+    expiry_steps = [0] * len(series.values)
+    for start in origins[::FIT_LIFETIME_STEPS]:
+        results = loads[..., start - origins.start :][..., :FIT_LIFETIME_STEPS]
+        origin_count = results.shape[-1]
+        batch = slice_batch(series, slice(None), start + 1 - window_steps, start + origin_count)
+        bands = {}
+        for row, values in enumerate(batch.values):
+            reading_count = int(np.isfinite(values[:-origin_count]).sum())
+            if reading_count < count_required_readings(settings):
+                results[:, row, None] = forecast_recent_level(settings, values, origin_count)
+                continue
+            past = slice_batch(series, slice(row, row + 1), start - history_steps, start)
+            history = pipeline.trim_history(past)
+            bands[row] = band = pipeline.fit_band(settings, history)
+            if start >= expiry_steps[row]:
+                corrections[row] = pipeline.fit_correction(settings, history, band, forecaster)
+                expiry_steps[row] = start + min(reading_count, _CORRECTION_LIFETIME_STEPS)
+        if rows := list(bands):
+            results[:, rows] = pipeline.forecast_loads(
+                settings,
+                replace(batch, values=batch.values[rows]),
+                stack_records(list(bands.values())),
+                stack_records([corrections[row] for row in rows]),
+                forecaster,
+                origin_count,
+            )
+    return LoadDistribution(*loads)

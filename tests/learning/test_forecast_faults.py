@@ -1,0 +1,118 @@
+"""Spikes, placeholder zeros and steps in the load, for every source of a forecast."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+SOURCES = ["local", "linear", "mlp", "examples.custom_model:TrendModel"]
+CASES = [*((source, 900, 4) for source in SOURCES), ("linear", 900, 96), ("mlp", 3600, 4)]
+
+
+@cache
+def train_source(source, step_seconds, horizon):
+    if source == "local":
+        return "linear", None
+    buffer = create_buffer(generate_loads(6, step_seconds=step_seconds), step_seconds)
+    return source, train_model(create_workload(buffer, model=source, horizon=horizon), range(6), 2)
+
+
+def forecast_histories(histories, source, step_seconds=900, horizon=4):
+    """Return [device, mean or median or lower or upper, lead]."""
+    name, model = train_source(source, step_seconds, horizon)
+    workload = create_workload(create_buffer(histories, step_seconds), model=name, horizon=horizon)
+    forecasts = workload.compute_forecasts(range(len(histories)), model)
+    return np.array([[f.load_kw, f.median_kw, f.lower_kw, f.upper_kw] for f in forecasts])
+
+
+def generate_series(days, step_seconds=900):
+    """Return series that end at four times of day."""
+    loads = generate_loads(4, days=days + 1, step_seconds=step_seconds, seed=7)
+    return [
+        row[: -hours * 3600 // step_seconds]
+        for row, hours in zip(loads, (1, 6, 11, 20), strict=True)
+    ]
+
+
+@pytest.mark.parametrize(("source", "step_seconds", "horizon"), CASES)
+@pytest.mark.parametrize("days", [1, 3, 20])
+def test_a_lone_faulty_reading_hardly_changes_the_forecast(source, step_seconds, horizon, days):
+    clean = generate_series(days, step_seconds)[:2]
+    expected = forecast_histories(clean, source, step_seconds, horizon)
+    faults = [(65535, 1), (0, 1), (-9999, 1), (400, 1), (65535, 2), (0, 2)]
+    yesterday = 86_400 // step_seconds - 2
+    for value, age in faults + [(65535, yesterday), (0, yesterday)] * (days > 1):
+        faulty = [series.copy() for series in clean]
+        for series in faulty:
+            series[-age] = value
+        actual = forecast_histories(faulty, source, step_seconds, horizon)
+        # With under 1.5 days, the forecast is a level of 3 to 7 readings.
+        np.testing.assert_allclose(actual[:, :2], expected[:, :2], rtol=0.7 if days == 1 else 0.15)
+        for loads, series in zip(actual, clean, strict=True):
+            assert 0 <= loads.min() <= loads.max() <= 2 * series.max()
+
+
+@pytest.mark.parametrize(("source", "step_seconds", "horizon"), CASES)
+@pytest.mark.parametrize("factor", [3, 0.3, 10, 0])
+def test_a_step_is_followed_from_two_hours_on(source, step_seconds, horizon, factor):
+    truths = generate_series(24, step_seconds)
+    for hours in (2, 30, 100):
+        histories = [series[:-horizon].copy() for series in truths]
+        for history in histories:
+            history[-hours * 3600 // step_seconds :] *= factor
+        usual = np.array([series[-horizon:] for series in truths])[:, None]
+        actual = forecast_histories(histories, source, step_seconds, horizon)[:, :2]
+        errors = np.abs(actual - factor * usual) / ((factor or 1) * usual)
+        assert errors.mean(axis=2).max() < 0.2, hours
+
+
+@pytest.mark.parametrize(("source", "step_seconds", "horizon"), CASES)
+@pytest.mark.parametrize(("factor", "hours"), [(0, 3), (0, 30), (0, 150), (10, 6)])
+def test_the_end_of_an_episode_is_followed_after_two_hours(
+    source, step_seconds, horizon, factor, hours
+):
+    truths, hour_steps = generate_series(24, step_seconds), 3600 // step_seconds
+    histories = [series[:-horizon].copy() for series in truths]
+    for history in histories:
+        history[-(hours + 2) * hour_steps : -2 * hour_steps] *= factor
+    expected = np.array([series[-horizon:] for series in truths])[:, None]
+    actual = forecast_histories(histories, source, step_seconds, horizon)[:, :2]
+    assert np.abs(actual / expected - 1).mean(axis=2).max() < 0.2
+
+
+@pytest.mark.parametrize("source", SOURCES)
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_forecast_has_no_sign_that_the_device_never_showed(source, sign):
+    random = np.random.default_rng(0)
+    bursts = (random.random((12, 240)) < 0.2).repeat(4, axis=1) * random.exponential(5, (12, 960))
+    histories = [sign * row[: 80 * (device + 1)] for device, row in enumerate(bursts)]
+    loads = forecast_histories(histories, source)
+    assert (sign * loads >= 0).all()
+    assert (sign * loads[2:, 0].sum(axis=1) > 0).all()
+    assert (loads[:, 2] <= loads[:, 1]).all() and (loads[:, 1] <= loads[:, 3]).all()
+
+
+@pytest.mark.parametrize("source", ["local", "linear"])
+@pytest.mark.parametrize("step_seconds", [900, 3600, 21_600, 86_400])
+def test_any_history_gives_a_finite_and_ordered_forecast(source, step_seconds):
+    random = np.random.default_rng(step_seconds)
+    histories = []
+    for _ in range(60):
+        levels = random.choice([np.nan, np.nan, 0, 0, 1e-20, 1, 1, -1, 9e7, np.inf], 8)
+        lengths = (10 ** random.uniform(0, 3.2, 8)).astype(int)
+        noise = random.choice([0, 0.1, 3], 8).repeat(lengths) * random.normal(size=lengths.sum())
+        histories.append(np.append(levels.repeat(lengths) * (1 + noise), 1))
+    loads = forecast_histories(histories, source, step_seconds, 1)
+    assert np.isfinite(loads).all()
+    assert (loads[:, 2] <= loads[:, 1]).all() and (loads[:, 1] <= loads[:, 3]).all()
+
+
+@pytest.mark.parametrize("reading_count", [1, 9, 200, 1000])
+def test_a_constant_load_is_forecast_within_its_rounding(reading_count):
+    constants = np.array([12.5, 0, 257, 0.001, -30])[:, None]
+    loads = forecast_histories(constants.repeat(reading_count, axis=1), "local")
+    np.testing.assert_allclose(loads[:, 0], constants.repeat(4, axis=1), rtol=0.02)

@@ -1,0 +1,72 @@
+"""No field of a forecast reveals a reading beyond its first 8 significant bits.
+
+A comparison of forecasts with readings cannot show this: it fails by chance among many readings,
+and passes a forecast that is a reading times a public gain. These tests instead replace the low
+bits of every reading, and require identical forecasts. That covers every function of a forecast.
+"""
+
+import numpy as np
+import pytest
+
+from meshfl.learning import serving
+from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
+
+MODELS = ["linear", "mlp", "examples.custom_model:TrendModel"]
+
+
+def build_histories(seed):
+    """Return histories that reach each way in which a reading can enter a forecast."""
+    (usual,) = generate_loads(1, days=12, seed=seed)
+    histories = []
+    for reading_count in (1, 2, 9, 96, 150, 200, 700, len(usual)):
+        histories += [usual[:reading_count], np.full(reading_count, 12.5)]
+    for factor, step_count in [(3, 8), (0.3, 8), (10, 500), (1000, 1), (-1, 8)]:
+        histories.append(np.concatenate([usual[:-step_count], factor * usual[-step_count:]]))
+    return histories
+
+
+def replace_low_bits(readings, random):
+    """Move each reading within the interval of its 8 significant bits, without using the source."""
+    fractions, exponents = np.frexp(np.float64(np.float32(np.abs(readings))))
+    moved = (np.floor(256 * fractions) + random.uniform(0.01, 0.99, len(readings))) / 256
+    return np.sign(readings) * np.ldexp(moved, exponents)
+
+
+def compute_forecast_pairs(name, seed):
+    members = create_workload(create_buffer(generate_loads(3, seed=seed)), model=name)
+    models = [None, train_model(members, range(3))]
+    random, histories = np.random.default_rng(seed), build_histories(seed)
+    results = []
+    for readings in (histories, [replace_low_bits(history, random) for history in histories]):
+        workload, devices = (
+            create_workload(create_buffer(readings), model=name),
+            range(len(readings)),
+        )
+        results.append([f for model in models for f in workload.compute_forecasts(devices, model)])
+    return list(zip(*results, strict=True))
+
+
+@pytest.mark.parametrize("name", MODELS)
+@pytest.mark.parametrize("seed", range(3))
+def test_a_forecast_is_independent_of_the_low_bits_of_every_reading(name, seed):
+    for original, altered in compute_forecast_pairs(name, seed):
+        assert original == altered
+
+
+def test_the_comparison_detects_every_forecast_from_unrounded_readings(monkeypatch):
+    monkeypatch.setattr(serving, "round_readings", np.copy)
+    for original, altered in compute_forecast_pairs("linear", 0):
+        assert original != altered
+
+
+def test_a_bound_at_the_past_peak_reveals_no_low_bits(monkeypatch):
+    monkeypatch.setattr("meshfl.learning.anomalies.MAX_FORECAST_PEAKS", 0.25)
+    pairs = compute_forecast_pairs("linear", 0)
+    assert any(original.lower_kw == original.upper_kw for original, _ in pairs)
+    assert all(original == altered for original, altered in pairs)
+
+
+def test_the_stuck_flag_is_no_oracle_for_a_guessed_reading():
+    histories = [np.append(guess, np.full(95, 12.5)) for guess in (12.5, 12.51, 13)]
+    workload = create_workload(create_buffer(histories))
+    assert [workload.get_sensor_status(d).is_stuck for d in range(3)] == [True, True, False]
