@@ -16,7 +16,7 @@ from meshfl.device.device import Device
 from meshfl.device.replica import Replica
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.round_messages import Propose
-from meshfl.rounds import candidates, validation
+from meshfl.rounds import candidates, witnesses
 
 
 def vote_before_fsync():
@@ -39,7 +39,7 @@ def shorten_quorum():
 
 
 def require_two_witnesses():
-    return patch.object(validation, "WITNESS_COUNT", 2)
+    return patch.object(witnesses, "WITNESS_COUNT", 2)
 
 
 def remove_boot_nonce():

@@ -1,9 +1,9 @@
 import pytest
 
-from meshfl.protocol.answers import ValidationResult, Witness
-from meshfl.protocol.records import Version
-from meshfl.rounds.candidates import CandidateSet
-from meshfl.rounds.validation import has_enough_witnesses, select_witnesses
+from meshfl.protocol.answers import ClusterSum, Comparison, ValidationResult, Witness
+from meshfl.protocol.records import ClusterEntry, Version
+from meshfl.rounds.selection import CandidateSet
+from meshfl.rounds.witnesses import has_enough_witnesses, select_witnesses
 
 
 def test_non_members_add_failure_domains_but_do_not_replace_members():
@@ -22,15 +22,21 @@ def test_members_in_distinct_domains_are_preferred():
 
 
 @pytest.mark.parametrize(
-    ("losses", "expected"),
+    ("losses", "best_loss", "expected"),
     [
-        ((1.0, 0.9, 0.95), (b"candidate", 0.9)),
-        ((1.0, 0.9, 0.899), (b"candidate", 0.9)),
-        ((1.0, 0.9, 0.8), (b"blend", 0.8)),
-        ((1.0, 1.02, 1.5), (b"candidate", 1.02)),
-        ((1.0, 1.3, 1.2), None),
+        ((1.0, 0.9, 0.95), 1.0, (b"candidate", 0.9, b"head hash")),
+        ((1.0, 0.9, 0.899), 1.0, (b"candidate", 0.9, b"head hash")),
+        ((1.0, 0.9, 0.8), 1.0, (b"blend", 0.8, b"head hash")),
+        ((1.0, 1.02, 1.5), 1.0, (b"candidate", 1.02, b"head hash")),
+        ((1.0, 1.3, 1.2), 2.0, None),
+        ((1.0, 1.02, 1.5), 0.95, (b"candidate", 1.02, b"best hash")),
+        ((1.0, 1.06, 1.5), 0.95, None),
     ],
 )
-def test_validation_picks_the_model_to_commit(losses, expected):
-    candidate_set = CandidateSet(0, Version("c1", 2, 1), b"head", [b"candidate", b"blend"])
-    assert candidate_set.select_model(ValidationResult(0, (), 1, losses)) == expected
+def test_validation_picks_the_model_to_commit(losses, best_loss, expected):
+    entry = ClusterEntry(Version("c1", 2, 1, b"head hash"), 3, best_hash=b"best hash")
+    total = ClusterSum(0, 3, comparison=Comparison(1.0, best_loss, None))
+    candidate_set = CandidateSet(entry, total, b"head", [b"candidate", b"blend"])
+    witnesses = tuple(Witness(f"m{i}", i, True) for i in range(3))
+    candidate_set.add_result(ValidationResult(0, witnesses, 1, losses), 3)
+    assert candidate_set.selection == expected

@@ -18,13 +18,21 @@ RECOVERY_TIMEOUT_SECONDS = 30
 
 
 class ProcessFleet:
-    def __init__(self, directory, device_count, node_count, scenario="uniform", transport="stream"):
+    def __init__(
+        self,
+        directory,
+        device_count,
+        node_count,
+        scenario="uniform",
+        transport="stream",
+        init_options=(),
+    ):
         """The default scenario has one cluster, which keeps 3 members while a node is down."""
         self.directory, self.state = directory, directory / "state"
         self.processes = {}
         generate_fleet(directory / "fleet", device_count, days=7, scenario=scenario)
         arguments = ["--state", self.state, "--nodes", node_count, "--round-interval", 0.5]
-        arguments += ["--transport", transport]
+        arguments += ["--transport", transport, *init_options]
         assert run_command("init", directory / "fleet", *arguments).exit_code == 0
 
     def get_entry(self, node):

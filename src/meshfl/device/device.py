@@ -10,6 +10,7 @@ from meshfl.consensus.confirmation import ReceiptRouter
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import WaveTask
+from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.validation import ValidationTask
 from meshfl.device.tasks.voting import CensusTask, ProposeTask
@@ -19,25 +20,39 @@ from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol import mesh_messages, round_messages
 from meshfl.protocol.answers import CollectAnswer
+from meshfl.protocol.archive_messages import RestoreReply, RestoreRequest
 from meshfl.protocol.effects import DurableState, Port, SignatureJob
 from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.records import Epoch
-from meshfl.protocol.round_messages import Census, Collect, Propose, Request, Validation
+from meshfl.protocol.round_messages import (
+    Census,
+    Certification,
+    Collect,
+    Propose,
+    Request,
+    Validation,
+)
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.witness_filter import may_contain
 from meshfl.protocol.workload import JobError, Platform
 from meshfl.rounds.models import ModelCache
+from meshfl.rounds.restoration import ArchiveSearch, Restorer
 from meshfl.rounds.trainer import Trainer
 from meshfl.rounds.validation import route_validation
+from meshfl.rounds.witnesses import route_certification
 
 
 class Device:
     __slots__ = (
         "_device_id",
         "_edges",
+        "_holder_children",
         "_member_counts",
         "_platform",
+        "_restorer",
+        "_search",
         "_surveyor",
         "_task",
         "membership",
@@ -68,11 +83,15 @@ class Device:
         self.models = models = ModelCache(port, waves, state.models, state.witnessed_hashes)
         self.replica = Replica(port, state, membership, models, self.receipts)
         self.trainer = Trainer(port, waves, models, platform, edges.list_peers, self._resume_task)
+        self._search = ArchiveSearch(port, waves, platform.archive, spec.device_id)
+        self._restorer: Restorer | None = None
         self.proposer: EpochDriver | None = None
         # The device's part in the newest wave.
         self._task: WaveTask[Any] | None = None
-        # From the newest collect wave and the newest propose wave.
+        # Where the newest collect wave found members, and the validations since then holders.
         self._member_counts: dict[tuple[int, int], int] = {}
+        self._holder_children: dict[str, int] = {}
+        # From the newest propose wave.
         self.stall_reasons: dict[int, str] = {}
 
     def start(self, neighbors: Iterable[int]) -> None:
@@ -88,6 +107,8 @@ class Device:
 
     def handle_durable(self, state: DurableState) -> None:
         self.replica.handle_durable(state)
+        if self.replica.first_unrestored_version is not None or self._restorer is not None:
+            self._continue_restoration()
         self.waves.own_cluster_mask = self.membership.cluster_mask
         if not self.waves.own_domains and not self.port.is_storage_failing():
             self.waves.own_domains = (self._platform.failure_domain,)
@@ -119,7 +140,7 @@ class Device:
 
     def _build_proposer(self) -> EpochDriver:
         port, waves = self.port, self.waves
-        settings, aggregation, _, hop_seconds = self._platform
+        settings, aggregation, _, hop_seconds, _ = self._platform
         runner = WaveRunner(port, self.tree, waves, self.get_head, self._start_wave, hop_seconds)
         validation = ValidationDriver(
             port,
@@ -170,9 +191,10 @@ class Device:
             self.replica,
             self.trainer,
             self._surveyor,
+            self._search,
             self._platform,
         )
-        self._member_counts = task.member_counts
+        self._member_counts, self._holder_children = task.member_counts, {}
         self._start_task(source, task)
 
     def _handle_validation(self, source: int, request: Validation) -> None:
@@ -192,13 +214,31 @@ class Device:
             self.models,
             self._device_id,
             self._platform.failure_domain,
+            self._holder_children,
         )
         self._start_task(source, task, reversed(list(routes)))
 
     def _handle_propose(self, source: int, request: Propose) -> None:
         if self.tree.admit_wave(source, request.header):
             self.stall_reasons = request.stall_reasons
+            if request.witness_filter is not None and not self.replica.is_confirmed:
+                self._apply_witness_filter(int.from_bytes(request.witness_filter))
             self._start_task(source, ProposeTask(request, self.port, self.waves, self.replica))
+
+    def _handle_certification(self, source: int, request: Certification) -> None:
+        if not self.tree.admit_wave(source, request.header):
+            return
+        task = CertificationTask(
+            request,
+            self.port,
+            self.waves,
+            self.replica,
+            self.models,
+            self._device_id,
+            self._platform.failure_domain,
+        )
+        routes = route_certification(request, self.waves.children, self._holder_children)
+        self._start_task(source, task, routes)
 
     def _start_task(
         self, source: int, task: WaveTask[Any], routes: Iterable[tuple[int, Request]] | None = None
@@ -223,6 +263,27 @@ class Device:
     def _continue_catch_up(self) -> None:
         if self._task and self.replica.head.number < self._task.request.header.head_epoch:
             self.replica.request_head(self.waves.parent)
+
+    def _apply_witness_filter(self, witness_filter: int) -> None:
+        if not may_contain(witness_filter, self._device_id):
+            self.replica.first_unrestored_version = None
+
+    def _continue_restoration(self) -> None:
+        replica = self.replica
+        if not (replica.is_confirmed and replica.is_durable):
+            return
+        if self._restorer is None:
+            self._restorer = Restorer(
+                self.port,
+                self._platform,
+                self._search,
+                replica.first_unrestored_version or 0,
+                replica.head.number,
+                self.receipts.draw_nonce,
+                replica.set_unrestored_version,
+            )
+        elif self._restorer.handle_durable():
+            self._restorer = None
 
     def _handle_own_signature(self, result: bytes | JobError | None) -> None:
         membership = self.membership
@@ -288,10 +349,13 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     mesh_messages.Probe: lambda device, *args: device.tree.handle_probe(*args),
     mesh_messages.LinkStall: lambda device, *args: device.tree.handle_link_stall(*args),
     round_messages.Signature: lambda device, *args: device._edges.handle_signature(*args),
+    RestoreRequest: lambda device, *args: device._search.handle_request(*args),
+    RestoreReply: lambda device, *args: device._search.handle_reply(*args),
     Census: Device._handle_census,
     Collect: Device._handle_collect,
     Validation: Device._handle_validation,
     Propose: Device._handle_propose,
+    Certification: Device._handle_certification,
     mesh_messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
     mesh_messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
     round_messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(

@@ -21,9 +21,7 @@ from meshfl.protocol.records import (
     compute_hash,
 )
 from meshfl.protocol.votes import Votes
-
-# By cluster index, the model to commit and its validation loss.
-Selections = Mapping[int, tuple[bytes, float | None]]
+from meshfl.rounds.selection import Selections
 
 
 class EpochBuilder:
@@ -108,17 +106,26 @@ def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry
     entries = []
     for cluster_id, member_count in zip(decoded.cluster_ids, decoded.member_counts, strict=True):
         entry = former.get(cluster_id, ClusterEntry(Version(cluster_id), 0))
-        entries.append(ClusterEntry(entry.head, int(member_count), None, entry.validation_loss))
+        entries.append(
+            replace(
+                entry,
+                member_count=int(member_count),
+                conductance_permille=None,
+                answered_count=None,
+            )
+        )
     return tuple(entries)
 
 
 def add_versions(record: ProposeRecord, number: int, selections: Selections) -> ProposeRecord:
     """Make `selections` the heads of their clusters, as version `number`."""
     entries = list(record.clusters)
-    for index, (model, validation_loss) in selections.items():
+    for index, (model, validation_loss, best_hash) in selections.items():
         parent = entries[index].head
         version = Version(
             parent.cluster_id, number, parent.round + 1, compute_hash(model), parent.record_hash
         )
-        entries[index] = replace(entries[index], head=version, validation_loss=validation_loss)
+        entries[index] = replace(
+            entries[index], head=version, validation_loss=validation_loss, best_hash=best_hash
+        )
     return replace(record, clusters=tuple(entries))

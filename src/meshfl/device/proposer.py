@@ -20,7 +20,7 @@ from meshfl.consensus.events import (
 )
 from meshfl.consensus.proposer import Proposer, Ready
 from meshfl.consensus.quorum import Tally
-from meshfl.device.epoch_builder import EpochBuilder, Selections, add_versions
+from meshfl.device.epoch_builder import EpochBuilder, add_versions
 from meshfl.device.epoch_history import describe_decision, describe_proposal
 from meshfl.device.replica import Replica
 from meshfl.device.validation import ValidationDriver
@@ -35,6 +35,7 @@ from meshfl.protocol.mesh_messages import CensusPlan, WaveHeader
 from meshfl.protocol.round_messages import Census, Collect, Propose, Request
 from meshfl.protocol.votes import EpochOptions, Votes
 from meshfl.protocol.workload import Platform
+from meshfl.rounds.selection import Selections
 
 # A root whose disk is slow or failing at the end of this many epochs in a row hands its role to
 # another machine. After one, a single slow fsync would cost a new tree.
@@ -77,6 +78,7 @@ class EpochDriver:
         self._draw_nonce = draw_nonce
         self._get_votes = get_votes
         self._proposer = Proposer()
+        self._witness_filter: bytes | None = None
         self._builder = EpochBuilder()
         inherited_seconds = replica.options.write_timeout_milliseconds / 1000
         self._write_timeout = WriteTimeout(round_interval_seconds, inherited_seconds)
@@ -135,11 +137,13 @@ class EpochDriver:
     def _handle_collect(self, ready: Ready, tally: Tally, answer: Answer) -> None:
         if not self._pacer.add_tally(tally):
             return
+        assert isinstance(answer, CollectAnswer)
+        has_unconfirmed = answer.votes is not None and answer.votes.nonces
+        self._witness_filter = (answer.witness_filter or b"") if has_unconfirmed else None
         head, number = self._replica.head, ready.next_number
         if number is None:
             self._start_propose(ready, None)
             return
-        assert isinstance(answer, CollectAnswer)
         record = self._builder.build_record(head, tally, answer, self._port.get_revoked_devices())
 
         def propose_round(selections: Selections) -> None:
@@ -164,9 +168,8 @@ class EpochDriver:
             self._replica.handle_receipt(ready.receipt, tree.links, tree.list_session_links())
         self._port.record(describe_proposal(ready.proposed, self._replica.head))
         header = self._build_header(WaveKind.PROPOSE)
-        request = Propose(
-            header, accept.ballot, accept.bundle, self._validation.take_stall_reasons()
-        )
+        stall_reasons = self._validation.take_stall_reasons()
+        request = Propose(header, accept.ballot, accept.bundle, stall_reasons, self._witness_filter)
         self._run_wave(ready, request, partial(self._handle_propose, accept, selections))
 
     def _handle_propose(

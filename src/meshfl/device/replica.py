@@ -50,6 +50,7 @@ class Replica:
         "_submitted",
         "_vote_event",
         "durable",
+        "first_unrestored_version",
         "head",
         "head_source",
         "is_confirmed",
@@ -92,6 +93,10 @@ class Replica:
         # No write is outstanding.
         self.is_durable = True
         self._saved: SavedHeads | None = None
+        # Even without a restoration to continue, the disk may be an old one.
+        self.first_unrestored_version = state.first_unrestored_version
+        if self.first_unrestored_version is None:
+            self.first_unrestored_version = max(state.head.number, 0)
         self.serving: Version | None = None
         self.served_model: bytes | None = None
         # The epoch of the last move or confirmation. Before it, the device may have served any
@@ -189,10 +194,18 @@ class Replica:
         self._saved = saved
         self.persist_state()
 
+    def set_unrestored_version(self, version_number: int | None) -> None:
+        self.first_unrestored_version = version_number
+        self.persist_state()
+
     def persist_state(self) -> None:
-        """Write the acceptor's state, the cluster, its head model and the pinned models."""
+        """Write the acceptor's state, the cluster, its two models and the pinned models."""
         state, models, membership = self._acceptor.state, self._models, self._membership
-        head_model = models.models.get(self._get_head_model_hash())
+        stored = models.pinned
+        if membership.cluster_mask:
+            entry = self.head.record.clusters[membership.cluster_index]
+            own_models = map(models.models.get, (entry.head.model_hash, entry.best_hash))
+            stored = stored.union(filter(None, own_models))
         self._submitted = DurableState(
             state.head,
             state.is_empty,
@@ -200,9 +213,10 @@ class Replica:
             state.accepted_ballot,
             state.accepted,
             membership.cluster_id if self.is_confirmed else None,
-            models.pinned if head_model is None else models.pinned | {head_model},
+            stored,
             self._saved,
             models.witnessed_hashes,
+            self.first_unrestored_version,
         )
         self.is_durable = False
         self._port.persist(self._submitted)

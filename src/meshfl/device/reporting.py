@@ -55,7 +55,7 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
             "reconnect the others, or replace or revoke them"
         )
     if stall_reason := device.stall_reasons.get(membership.cluster_index):
-        return "paused", f"cluster {durable.cluster_id} gets no new version: {stall_reason}"
+        return "paused", f"cluster {durable.cluster_id} gets no new model: {stall_reason}"
     return "training", None
 
 

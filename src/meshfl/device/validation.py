@@ -1,35 +1,30 @@
-"""The root's waves that validate candidates and find the witnesses of versions.
+"""The root's part of a training round: from a collect wave's sums to saved versions.
 
-Validation stores and scores the candidates before a record is proposed. Certification stores the
-commit, after which the new heads are saved; if it is interrupted, the next validation does so.
+A validation wave stores and scores the candidates before a record is proposed. After the commit,
+the devices that stored them become witnesses. A head whose certification was interrupted is
+certified after the next validation, before its successor is proposed.
 """
 
 from collections.abc import Callable
 from functools import partial
 
-from meshfl.device.epoch_builder import Selections
+from meshfl.device.certification import Certifier
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.answers import (
-    Answer,
-    ClusterSum,
-    CollectAnswer,
-    SavedHeads,
-    ValidationAnswer,
-    ValidationResult,
-)
+from meshfl.protocol.answers import Answer, CollectAnswer, ValidationAnswer
 from meshfl.protocol.effects import Port
-from meshfl.protocol.history import Candidate, Save
-from meshfl.protocol.records import Epoch, Version, compute_hash
+from meshfl.protocol.records import Epoch, compute_hash
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.workload import Aggregation
-from meshfl.rounds.candidates import CandidateSet, build_candidate_sets
+from meshfl.rounds.candidates import build_candidate_sets
 from meshfl.rounds.models import ModelCache
-from meshfl.rounds.sums import count_eligible_members
-from meshfl.rounds.validation import choose_domains, has_enough_witnesses
+from meshfl.rounds.selection import CandidateSet, Selections
+from meshfl.rounds.validation import choose_domains
 
 # A sample mostly fails because a relay died during the wave, so the first retry is another sample.
 _SCOPES = (ValidationScope.SAMPLE, *ValidationScope)
+
+_Step = Callable[[], None]
 
 
 class ValidationDriver:
@@ -50,15 +45,14 @@ class ValidationDriver:
         self._aggregation = aggregation
         self._exchange_interval_rounds = exchange_interval_rounds
         self._get_head = get_head
-        # The sums and failure domains of this epoch's collect wave, and the models chosen so far.
-        self._sums: dict[int, ClusterSum] = {}
+        self._certifier = Certifier(port, runner, get_head)
+        self.take_saved_heads = self._certifier.take_saved_heads
+        # The failure domains and the clusters that answered this epoch's collect wave.
         self._domain_count = 0
-        self._selections: dict[int, tuple[bytes, float | None]] = {}
         self._candidate_sets: list[CandidateSet] = []
+        self._stall_reasons: dict[int, str] = {}
         # By cluster, the round and the newest model that members had instead of a lost head's.
         self._substitutes: dict[str, tuple[int, bytes]] = {}
-        self._certified: dict[str, Version] = {}
-        self._unannounced: dict[Version, tuple[str, ...]] = {}
 
     def prepare_substitutes(self) -> dict[int, tuple[int, bytes]]:
         """Return Collect.substitutes, and make those models available to the members."""
@@ -72,138 +66,122 @@ class ValidationDriver:
         return substitutes
 
     def take_stall_reasons(self) -> dict[int, str]:
-        candidate_sets, self._candidate_sets = self._candidate_sets, []
-        return {c.cluster_index: c.stall_reason for c in candidate_sets if c.stall_reason}
-
-    def take_saved_heads(self) -> SavedHeads | None:
-        """Return the witnesses that no wave has announced yet."""
-        if not self._unannounced:
-            return None
-        heads = enumerate(entry.head for entry in self._get_head().record.clusters)
-        witnesses, self._unannounced = self._unannounced, {}
-        return SavedHeads(tuple((i, witnesses[head]) for i, head in heads if head in witnesses))
+        stall_reasons, self._stall_reasons = self._stall_reasons, {}
+        return stall_reasons
 
     def validate_candidates(
         self,
         collected: CollectAnswer,
         on_finished: Callable[[Selections], None],
-        on_new_head: Callable[[], None],
+        on_new_head: _Step,
     ) -> None:
         """Build and validate the candidates. Call `on_new_head` if the head changes meanwhile."""
-        self._sums = sums = {total.cluster_index: total for total in collected.sums}
-        self._domain_count, self._selections = len(collected.domains), {}
-        entries = self._get_head().record.clusters
-        self._substitutes = {
-            entry.head.cluster_id: (total.base_round, total.base_model)
-            for cluster_index, entry in enumerate(entries)
-            if (total := sums.get(cluster_index)) and total.base_model is not None
+        head = self._get_head()
+        rejection_counts = {
+            c.entry.head.cluster_id: c.rejection_count + 1
+            for c in self._candidate_sets
+            if c.is_rejected
         }
+        self._domain_count = len(collected.domains)
         self._candidate_sets = candidate_sets = build_candidate_sets(
-            self._get_head(),
-            sums,
+            head,
+            {total.cluster_index: total for total in collected.sums},
             self._models,
             self._aggregation,
             self._exchange_interval_rounds,
+            rejection_counts,
         )
-        finish = partial(on_finished, self._selections)
-        self._start_validation(candidate_sets, _SCOPES, finish, on_new_head)
+        self._substitutes = {
+            c.entry.head.cluster_id: (c.total.base_round, c.total.base_model)
+            for c in candidate_sets
+            if c.total.base_model is not None
+        }
 
-    def certify_heads(self, selections: Selections, on_finished: Callable[[], None]) -> None:
-        """Find witnesses for the `selections` that the head has just committed."""
-        entries = self._get_head().record.clusters
-        candidate_sets = [
-            CandidateSet(cluster_index, entries[cluster_index].head, model, [])
-            for cluster_index, (model, _) in selections.items()
-        ]
-        self._start_validation(candidate_sets, _SCOPES, on_finished, on_finished)
-
-    def _needs_certificate(self, candidate_set: CandidateSet) -> bool:
-        head = candidate_set.head
-        is_certified = head.round == 0 or self._certified.get(head.cluster_id) == head
-        return candidate_set.head_model is not None and not is_certified
-
-    def _start_validation(
-        self,
-        candidate_sets: list[CandidateSet],
-        scopes: tuple[ValidationScope, ...],
-        on_finished: Callable[[], None],
-        on_new_head: Callable[[], None],
-    ) -> None:
-        """Find witnesses for `candidate_sets`, widening the scope for those that get too few."""
-        candidate_sets = [c for c in candidate_sets if c.candidates or self._needs_certificate(c)]
-        if not candidate_sets or not scopes:
-            on_finished()
-            return
-        scope, head, runner = scopes[0], self._get_head(), self._runner
-
-        def retry_validation(
-            unwitnessed: list[CandidateSet], retry_scopes: tuple[ValidationScope, ...]
-        ) -> None:
+        def finish_validation() -> None:
             if self._get_head() is head:
-                self._start_validation(unwitnessed, retry_scopes, on_finished, on_new_head)
+                on_finished(self._take_selections())
             else:
                 on_new_head()
 
-        def handle_validation(answer: Answer) -> None:
-            if self._get_head() is not head:
-                on_new_head()
-                return
-            assert isinstance(answer, ValidationAnswer)
-            results = {result.cluster_index: result for result in answer.results}
-            unwitnessed = [
-                candidate_set
-                for candidate_set in candidate_sets
-                if not self._evaluate_validation(
-                    candidate_set, results.get(candidate_set.cluster_index)
-                )
-            ]
-            runner.schedule_step(
-                self._waves.get_repair_seconds() if unwitnessed else 0,
-                partial(retry_validation, unwitnessed, scopes[1:]),
-            )
+        self._store_and_certify(candidate_sets, _SCOPES, finish_validation)
 
-        for candidate_set in candidate_sets:
+    def certify_heads(self, selections: Selections, on_finished: _Step) -> None:
+        """Find witnesses for the `selections` that the head has just committed."""
+        head = self._get_head()
+        selected = [c for c in self._candidate_sets if c.cluster_index in selections]
+
+        def find_other_witnesses() -> None:
+            candidate_sets = [
+                CandidateSet(
+                    head.record.clusters[c.cluster_index],
+                    c.total,
+                    selections[c.cluster_index].model,
+                )
+                for c in selected
+                if self._get_head() is head
+            ]
+            self._store_and_certify(candidate_sets, _SCOPES, on_finished)
+
+        holders = {c.cluster_index: c.holders for c in selected}
+        self._certifier.certify_heads(holders, self._domain_count, find_other_witnesses)
+
+    def _take_selections(self) -> Selections:
+        selections = {}
+        for candidate_set in self._candidate_sets:
+            if candidate_set.stall_reason:
+                self._stall_reasons[candidate_set.cluster_index] = candidate_set.stall_reason
+            if candidate_set.selection and not self._needs_certificate(candidate_set):
+                selections[candidate_set.cluster_index] = candidate_set.selection
+                self._port.record(candidate_set.describe_selection())
+        return selections
+
+    def _needs_certificate(self, candidate_set: CandidateSet) -> bool:
+        is_certified = self._certifier.is_certified(candidate_set.entry.head)
+        return candidate_set.head_model is not None and not is_certified
+
+    def _store_and_certify(
+        self,
+        candidate_sets: list[CandidateSet],
+        scopes: tuple[ValidationScope, ...],
+        on_finished: _Step,
+    ) -> None:
+        """Validate in ever wider `scopes` until each set has holders, then certify the heads."""
+        head, runner = self._get_head(), self._runner
+        open_sets = [
+            c for c in candidate_sets if c.is_open and (c.candidates or self._needs_certificate(c))
+        ]
+        if not open_sets or not scopes:
+            holders = {c.cluster_index: c.holders for c in candidate_sets if c.head_model}
+            self._certifier.certify_heads(holders, self._domain_count, on_finished)
+            return
+
+        def continue_validation() -> None:
+            if self._get_head() is head:
+                self._store_and_certify(candidate_sets, scopes[1:], on_finished)
+            else:
+                on_finished()
+
+        for candidate_set in open_sets:
             for candidate in candidate_set.candidates:
                 self._models.add_model(candidate)
-        groups = tuple(
-            c.build_group(scope, self._sums[c.cluster_index].member_count) for c in candidate_sets
+        is_sample = scopes[0] == ValidationScope.SAMPLE
+        request = Validation(
+            runner.build_header(WaveKind.VALIDATION if is_sample else WaveKind.WIDE_VALIDATION),
+            scopes[0],
+            tuple(candidate_set.build_group(scopes[0]) for candidate_set in open_sets),
+            choose_domains(self._waves.own_domains, self._waves.children.values()),
         )
-        own_domains = self._waves.own_domains
-        domains = choose_domains(own_domains, self._waves.children.values())
-        kind = WaveKind.VALIDATION if any(c.candidates for c in candidate_sets) else WaveKind.SAVE
-        header = runner.build_header(
-            kind if scope == ValidationScope.SAMPLE else WaveKind.WIDE_VALIDATION
-        )
-        runner.run_wave(Validation(header, scope, groups, domains), handle_validation)
+        runner.run_wave(request, partial(self._handle_answer, open_sets, continue_validation))
 
-    def _evaluate_validation(
-        self, candidate_set: CandidateSet, result: ValidationResult | None
-    ) -> bool:
-        if result is None or not has_enough_witnesses(result.witnesses, self._domain_count):
-            return False
-        if self._needs_certificate(candidate_set):
-            head = self._certified[candidate_set.head.cluster_id] = candidate_set.head
-            witnesses = self._unannounced[head] = tuple(w.device_id for w in result.witnesses)
-            self._port.record(
-                Save(head.cluster_id, head.version, head.round, head.model_hash.hex(), witnesses)
-            )
-        if selection := candidate_set.select_model(result):
-            self._selections[candidate_set.cluster_index] = selection
-            self._record_candidate(candidate_set.cluster_index, selection[0])
-        elif result.failed_count > result.scored_count:
-            candidate_set.stall_reason = (
-                f"validation raised an exception on {result.failed_count} members, "
-                "whose status names it"
-            )
-        return selection is not None or result.scored_count + result.failed_count > 0
-
-    def _record_candidate(self, cluster_index: int, model: bytes) -> None:
-        entry, total = self._get_head().record.clusters[cluster_index], self._sums[cluster_index]
-        event = Candidate(
-            entry.head.cluster_id,
-            entry.head.round + 1,
-            compute_hash(model).hex(),
-            total.update_count,
-            count_eligible_members(entry, total),
+    def _handle_answer(
+        self, open_sets: list[CandidateSet], next_step: _Step, answer: Answer
+    ) -> None:
+        assert isinstance(answer, ValidationAnswer)
+        results = {result.cluster_index: result for result in answer.results}
+        for candidate_set in open_sets:
+            if result := results.get(candidate_set.cluster_index):
+                candidate_set.add_result(result, self._domain_count)
+        needs_retry = any(candidate_set.is_open for candidate_set in open_sets)
+        self._runner.schedule_step(
+            self._waves.get_repair_seconds() if needs_retry else 0, next_step
         )
-        self._port.record(event)

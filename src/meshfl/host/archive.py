@@ -21,6 +21,7 @@ from pyroaring import BitMap
 from meshfl.consensus.seals import Seal
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import Store
+from meshfl.protocol.archive_messages import ArchivedVersion
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import (
     NO_EPOCH,
@@ -43,10 +44,10 @@ _SEAL_KEY = b"host/seal"
 _MODEL_PREFIX = b"host/model/"
 _DISPOSABLE_MODEL_PREFIX = PART_PREFIX + b"model/"
 _VERSION_PREFIX = b"host/version/"
-_SAVED_PREFIX = b"host/saved/"
+SAVED_PREFIX = b"host/saved/"
 _LOSS_PREFIX = b"host/loss/"
 # Keys that stay valid without the device states, for example in a replacement store.
-ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, _SAVED_PREFIX, _LOSS_PREFIX)
+ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, SAVED_PREFIX, _LOSS_PREFIX)
 
 
 class StoredVersion(Struct, frozen=True):
@@ -65,6 +66,7 @@ class _StateRow(Struct, frozen=True, array_like=True):
     accepted_hash: bytes | None
     cluster_id: str | None
     model_hashes: list[bytes]
+    first_unrestored_version: int | None = None
 
 
 def format_store(
@@ -78,8 +80,8 @@ def format_store(
 def list_versions(store: Store) -> list[StoredVersion]:
     """Return the versions whose model is in `store`, oldest first."""
     witnesses = {
-        key.removeprefix(_SAVED_PREFIX): msgpack.decode(value, type=tuple[str, ...])
-        for key, value in store.scan_prefix(_SAVED_PREFIX)
+        key.removeprefix(SAVED_PREFIX): decode_witnesses(value)
+        for key, value in store.scan_prefix(SAVED_PREFIX)
     }
     losses = {
         key.removeprefix(_LOSS_PREFIX): msgpack.decode(value, type=float)
@@ -132,6 +134,7 @@ def encode_states(sequence: int, groups: Mapping[DurableState, list[int]]) -> di
             None if state.accepted is None else state.accepted.hash,
             state.cluster_id,
             sorted(model.hash for model in state.models),
+            state.first_unrestored_version,
         )
         for state, devices in groups.items()
     ]
@@ -159,13 +162,45 @@ def list_blobs(state: DurableState, *, archives_all_heads: bool = True) -> dict[
     for cluster_index, entry in enumerate(state.head.record.clusters):
         head = entry.head
         if head.round and _MODEL_PREFIX + head.model_hash in blobs:
-            name = head.version.to_bytes(8) + head.cluster_id.encode()
-            blobs[_VERSION_PREFIX + name] = msgpack.encode(head)
-            if entry.validation_loss is not None:
-                blobs[_LOSS_PREFIX + name] = msgpack.encode(entry.validation_loss)
-            if cluster_index in witnesses:
-                blobs[_SAVED_PREFIX + name] = msgpack.encode(witnesses[cluster_index])
+            head_witnesses = witnesses.get(cluster_index, ())
+            data = blobs[_MODEL_PREFIX + head.model_hash]
+            blobs |= encode_version(
+                ArchivedVersion(head, head_witnesses, entry.validation_loss, data)
+            )
     return blobs
+
+
+def build_version_name(number: int, cluster_id: str) -> bytes:
+    """Return the end of a version's keys. Names sort as (number, cluster_id) does."""
+    return number.to_bytes(8) + cluster_id.encode()
+
+
+def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:
+    name = build_version_name(*archived.key)
+    rows = {
+        _MODEL_PREFIX + archived.version.model_hash: archived.model,
+        _VERSION_PREFIX + name: msgpack.encode(archived.version),
+    }
+    if archived.validation_loss is not None:
+        rows[_LOSS_PREFIX + name] = msgpack.encode(archived.validation_loss)
+    if archived.witnesses:
+        rows[SAVED_PREFIX + name] = msgpack.encode(archived.witnesses)
+    return rows
+
+
+def read_saved_version(store: Store, name: bytes) -> ArchivedVersion:
+    version = msgpack.decode(_read_blob(store, _VERSION_PREFIX + name), type=Version)
+    loss = store.read_value(_LOSS_PREFIX + name)
+    return ArchivedVersion(
+        version,
+        decode_witnesses(_read_blob(store, SAVED_PREFIX + name)),
+        None if loss is None else msgpack.decode(loss, type=float),
+        _read_blob(store, _MODEL_PREFIX + version.model_hash),
+    )
+
+
+def decode_witnesses(value: bytes) -> tuple[str, ...]:
+    return msgpack.decode(value, type=tuple[str, ...])
 
 
 def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
@@ -176,18 +211,14 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
             f"disk format {stored_format!r} is not supported; expected {DISK_FORMAT_VERSION}"
         )
 
-    def read_blob(key: bytes) -> bytes:
-        value = store.read_value(key)
-        if value is None:
-            raise CorruptStoreError(f"the store is corrupt: key {key!r} is missing")
-        return value
-
     @cache
     def load_epoch(epoch_hash: bytes) -> Epoch:
-        encoded = read_blob(PART_PREFIX + epoch_hash)
+        encoded = _read_blob(store, PART_PREFIX + epoch_hash)
         record = msgpack.decode(encoded, type=EpochRecord)
-        roster = read_blob(PART_PREFIX + record.roster_hash)
-        epoch = decode_epoch(encoded, roster, read_blob(PART_PREFIX + record.partition_hash))
+        roster = _read_blob(store, PART_PREFIX + record.roster_hash)
+        epoch = decode_epoch(
+            encoded, roster, _read_blob(store, PART_PREFIX + record.partition_hash)
+        )
         if epoch is None or epoch.hash != epoch_hash:
             raise CorruptStoreError(
                 f"the store is corrupt: epoch {epoch_hash.hex()} has another hash"
@@ -201,7 +232,7 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
     @cache
     def load_model(model_hash: bytes) -> Model:
         prefix = _MODEL_PREFIX if is_archived(model_hash) else _DISPOSABLE_MODEL_PREFIX
-        return open_model(read_blob(prefix + model_hash))
+        return open_model(_read_blob(store, prefix + model_hash))
 
     states: dict[int, DurableState] = {}
     sequences = []
@@ -218,8 +249,16 @@ def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
                     row.cluster_id,
                     frozenset(map(load_model, row.model_hashes)),
                     witnessed_hashes=frozenset(filter(is_archived, row.model_hashes)),
+                    first_unrestored_version=row.first_unrestored_version,
                 )
                 states.update(dict.fromkeys(BitMap.deserialize(row.devices), state))
     except (msgspec.DecodeError, ValueError) as error:
         raise CorruptStoreError(f"the store is corrupt: {error}") from error
     return states, sequences
+
+
+def _read_blob(store: Store, key: bytes) -> bytes:
+    value = store.read_value(key)
+    if value is None:
+        raise CorruptStoreError(f"the store is corrupt: key {key!r} is missing")
+    return value

@@ -11,6 +11,7 @@ from meshfl.consensus.seals import Seal
 from meshfl.host import archive
 from meshfl.host.disk_health import DiskHealth
 from meshfl.host.store import Store, WriteBatch
+from meshfl.host.witness_archive import WitnessArchive
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import NO_EPOCH
 
@@ -42,6 +43,7 @@ class GroupCommit:
     def __init__(self, store: Store) -> None:
         self._durable, self._sequences = archive.read_states(store)
         self._blob_keys = {key for key, _ in store.scan_prefix(archive.PART_PREFIX)}
+        self.archive = WitnessArchive(store)
         self._queued: dict[int, DurableState] = {}
         # Replaced before they were written; their versions are archived all the same.
         self._superseded: dict[DurableState, None] = {}
@@ -101,6 +103,7 @@ class GroupCommit:
         sequences = [sequence] if is_snapshot else [*self._sequences, sequence]
         self._in_flight = Write(states, groups, self._blob_keys | blobs.keys(), sequences, seal)
         self.health.start_write(now)
+        self.archive.extend_batch(batch)
         return batch
 
     def complete_write(self, succeeded: bool, now: float) -> Write:
@@ -112,6 +115,7 @@ class GroupCommit:
                 self.unwritten_seal = None
             self.retry_time = None
             self._durable |= write.states
+            self.archive.complete_batch()
             self._blob_keys, self._sequences = write.blob_keys, write.sequences
             heads = [self.newest_epoch, *(state.head for state in write.groups)]
             self.newest_epoch = max(heads, key=lambda head: head.number)

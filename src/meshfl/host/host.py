@@ -72,7 +72,6 @@ class Host:
         `hop_seconds` is a low estimate of one hop's latency. `capture` receives the source, target
         and encoding of every message. With `field_links`, frames are datagrams that may be lost.
         """
-        self._platform = Platform(settings, workload.aggregation, failure_domain, hop_seconds)
         self._workload = workload
         self._draw_nonce = partial(random.Random(seed).getrandbits, _BOOT_NONCE_BITS)
         router_type = FieldRouter if field_links else StreamRouter
@@ -81,6 +80,9 @@ class Host:
         )
         self._packets = self._router.packets
         self._storage = GroupCommit(store)
+        self._platform = Platform(
+            settings, workload.aggregation, failure_domain, hop_seconds, self._storage.archive
+        )
         self._jobs = JobQueue(workload)
         self._recorder = Recorder(record)
         self._queues = HostQueues(
@@ -168,6 +170,12 @@ class Host:
             return None
         return build_status(device, self._jobs.get_error(index), self.disk_problem)
 
+    def count_restoring_devices(self) -> int:
+        """Count the devices that may yet have to fetch versions which they witnessed."""
+        return sum(
+            device.replica.first_unrestored_version is not None for device in self._devices.values()
+        )
+
     def get_proposers(self) -> list[int]:
         return [index for index, device in self._devices.items() if device.proposer is not None]
 
@@ -183,7 +191,7 @@ class Host:
 
     def start(self, now: float) -> None:
         self._queues.now = now
-        settings, _, failure_domain, _ = self._platform
+        settings, _, failure_domain, *_ = self._platform
         boot = history.Boot(history.HISTORY_FORMAT_VERSION, settings.fleet_id, failure_domain)
         self._recorder.write_entry([], boot)
         self._record_provision(self.specs.values())

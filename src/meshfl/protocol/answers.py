@@ -10,6 +10,15 @@ class SavedHeads(WireStruct, frozen=True, cache_hash=True):
     witnesses: tuple[tuple[ClusterIndex, tuple[str, ...]], ...]
 
 
+class Comparison(WireStruct, frozen=True):
+    """The validation losses of a cluster's head and of its best earlier version."""
+
+    head_loss_sum: float
+    best_loss_sum: float
+    # Included by a member on which the head is clearly worse.
+    best_model: bytes | None
+
+
 class ClusterSum(WireStruct, frozen=True):
     cluster_index: ClusterIndex
     # Members that answered, and those of them that have too little history to train.
@@ -21,6 +30,7 @@ class ClusterSum(WireStruct, frozen=True):
     base_round: int = -1
     update: bytes | None = None
     base_model: bytes | None = None
+    comparison: Comparison | None = None
 
 
 class Survey(WireStruct, frozen=True):
@@ -60,6 +70,8 @@ class CollectAnswer(WireStruct, frozen=True, tag=2):
     # The first few failure domains among the voters.
     domains: tuple[int, ...] = ()
     survey: Survey | None = None
+    # The witnesses of the versions that these devices witness; see protocol.witness_filter.
+    witness_filter: bytes | None = None
 
 
 class ValidationAnswer(WireStruct, frozen=True, tag=3):
@@ -70,5 +82,9 @@ class ProposeAnswer(WireStruct, frozen=True, tag=4):
     votes: Votes | None = None
 
 
+class CertificationAnswer(WireStruct, frozen=True, tag=5):
+    witnesses: tuple[tuple[ClusterIndex, Witness], ...] = ()
+
+
 VoteAnswer = CensusAnswer | CollectAnswer | ProposeAnswer
-Answer = VoteAnswer | ValidationAnswer
+Answer = VoteAnswer | ValidationAnswer | CertificationAnswer

@@ -27,6 +27,8 @@ class DurableState(NamedTuple):
     # Those of `models` for which the device may be named a witness; None stands for all. They stay
     # on disk for good. The others may be deleted once no device's state holds them.
     witnessed_hashes: frozenset[bytes] | None = None
+    # From this version number on, the disk may lack versions that the device witnessed.
+    first_unrestored_version: int | None = None
 
 
 class SignatureJob(Struct, frozen=True):

@@ -6,6 +6,7 @@ their validation losses, and models. Messages are immutable, so devices of one p
 Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages, 60 and up here.
 """
 
+from meshfl.protocol.archive_messages import ArchiveMessage
 from meshfl.protocol.mesh_messages import MeshMessage
 from meshfl.protocol.round_messages import RoundMessage
 from meshfl.protocol.seal_messages import SealMessage
@@ -20,4 +21,4 @@ class LinkDown(WireStruct, frozen=True, tag=18):
     """Sent by hosts, not devices: the source device stopped."""
 
 
-Message = MeshMessage | RoundMessage | SealMessage | LinkUp | LinkDown
+Message = MeshMessage | RoundMessage | ArchiveMessage | SealMessage | LinkUp | LinkDown

@@ -56,10 +56,12 @@ class ClusterEntry(Struct, frozen=True, array_like=True):
     member_count: int
     # Cut weight over volume on the device-level similarity graph, once measured.
     conductance_permille: int | None = None
-    # Mean validation loss of the head among the members that took part in its trial.
+    # Mean validation loss of the head among the members that took part in its validation.
     validation_loss: float | None = None
     # Members that answered the collect wave of this epoch; None in the epoch of a partition.
     answered_count: int | None = None
+    # The model of the version before the head that has validated best.
+    best_hash: bytes = b""
 
     @property
     def required_count(self) -> int:
@@ -108,6 +110,8 @@ class Epoch:
     cluster_indexes: dict[str, int]
     # Cluster mask of the heads that name each model hash.
     model_masks: dict[bytes, int]
+    # The models of the heads and of the best earlier versions.
+    model_hashes: frozenset[bytes]
 
     def get_head(self, cluster_id: str) -> Version:
         return self.record.clusters[self.cluster_indexes[cluster_id]].head
@@ -147,6 +151,7 @@ def decode_epoch(encoded_record: bytes, encoded_roster: bytes, partition: bytes)
         roster=FrozenBitMap.deserialize(encoded_roster),
         cluster_indexes={entry.head.cluster_id: i for i, entry in enumerate(record.clusters)},
         model_masks=model_masks,
+        model_hashes=frozenset((*model_masks, *(entry.best_hash for entry in record.clusters))),
     )
 
 

@@ -67,8 +67,18 @@ class Propose(WireStruct, frozen=True, tag=7):
     header: WaveHeader
     ballot: Ballot
     bundle: Bundle
-    # Why a cluster gets no version in this epoch, although enough of its members answered.
+    # Why a cluster gets no new model in this epoch, although enough of its members answered.
     stall_reasons: dict[ClusterIndex, str]
+    # The witnesses of all saved versions, if unconfirmed devices voted in the collect wave.
+    witness_filter: bytes | None
+
+
+class Certification(WireStruct, frozen=True, tag=41):
+    """The named devices durably store the commit, and keep their cluster's head for good."""
+
+    header: WaveHeader
+    # Cluster indexes, each with the identifier of a device in the receiver's subtree.
+    witnesses: tuple[tuple[ClusterIndex, str], ...]
 
 
 class Receipt(WireStruct, frozen=True, tag=10):
@@ -125,7 +135,7 @@ class HandOver(WireStruct, frozen=True, tag=40):
     cluster_sum: ClusterSum
 
 
-Request = Census | Collect | Validation | Propose
+Request = Census | Collect | Validation | Propose | Certification
 RoundMessage = (
     Request
     | Signature

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
+from meshfl.protocol.archive_messages import Archive
 from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
@@ -106,3 +107,4 @@ class Platform(NamedTuple):
     aggregation: Aggregation
     failure_domain: int
     hop_seconds: float
+    archive: Archive

@@ -1,6 +1,6 @@
 """The models that a device holds, and their transfer along the tree."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch, Model, open_model
@@ -37,7 +37,7 @@ class ModelCache:
         self.models = {model.hash: model for model in sorted(models, key=lambda m: m.hash)}
         # The models that this device stores. Others that it only relays stay in memory.
         self.pinned = models
-        # Those that it pinned as committed heads, and so must keep for good.
+        # Those for which it was named a witness, and so must keep for good.
         hashes = frozenset(self.models) if witnessed_hashes is None else witnessed_hashes
         self.witnessed_hashes = hashes or _NO_HASHES
         # For each hash requested from the parent, the neighbors that wait for it.
@@ -62,11 +62,12 @@ class ModelCache:
             self._send_model(model, requesters)
 
     def retain_heads(self, epoch: Epoch) -> None:
-        heads = epoch.model_masks
-        self.models = {key: model for key, model in self.models.items() if key in heads}
+        """Keep only the models of the heads and of the best earlier versions."""
+        for model_hash in self.models.keys() - epoch.model_hashes:
+            del self.models[model_hash]
         if self.pinned:
             self.pinned = self.pinned.intersection(self.models.values())
-            self.witnessed_hashes = self.witnessed_hashes.intersection(heads)
+            self.witnessed_hashes = self.witnessed_hashes.intersection(epoch.model_masks)
         self._recipients.clear()
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
@@ -76,11 +77,13 @@ class ModelCache:
                 if model_hash in self.models and model_hash not in head.model_masks:
                     self.handle_transfer(ModelTransfer(self.models[model_hash].data, cluster_mask))
 
-    def pin_models(self, model_hashes: Iterable[bytes], head: Epoch) -> None:
-        new_keys = self.models.keys() & model_hashes
-        keys = {*new_keys, *(model.hash for model in self.pinned)}
+    def pin_models(self, model_hashes: Iterable[bytes]) -> None:
+        keys = {*model_hashes, *(model.hash for model in self.pinned)}
         self.pinned = frozenset(self.models[key] for key in keys & self.models.keys())
-        self.witnessed_hashes |= new_keys & head.model_masks.keys()
+
+    def witness_models(self, model_hashes: Collection[bytes]) -> None:
+        self.pin_models(model_hashes)
+        self.witnessed_hashes |= self.models.keys() & model_hashes
 
     def handle_transfer(self, transfer: ModelTransfer) -> None:
         self.add_model(transfer.model)

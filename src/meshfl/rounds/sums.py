@@ -5,16 +5,19 @@ from collections.abc import Sequence
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.workload import Aggregation
+from meshfl.rounds.comparison import add_comparisons
 
 
 def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterSum:
     """Add the sums of one cluster. Only updates from the newest base model are kept."""
     member_count = ineligible_count = update_count = 0
-    newest = sums[0]
+    newest, comparison = sums[0], None
     updates: list[bytes] = []
     for part in sums:
         member_count += part.member_count
         ineligible_count += part.ineligible_count
+        if part.comparison is not None:
+            comparison = add_comparisons(comparison, part.comparison)
         if part.update is None:
             continue
         if not updates or part.base_round > newest.base_round:
@@ -30,6 +33,7 @@ def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterS
         newest.base_round,
         aggregation.merge_updates(updates) if len(updates) > 1 else newest.update,
         newest.base_model,
+        comparison,
     )
 
 

@@ -5,12 +5,13 @@ from functools import partial
 from typing import Protocol
 
 from meshfl.protocol.answers import ClusterSum
-from meshfl.protocol.effects import Port, UpdateJob
+from meshfl.protocol.effects import Port, ScoreJob, UpdateJob
 from meshfl.protocol.history import Train
 from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.round_messages import Collect, Gossip, HandOver
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.workload import Platform
+from meshfl.rounds.comparison import COMPARISON_SAMPLE_SIZE, is_sampled
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.training import GossipSteps, RoundKey, TrainingRound, decline_offer
 
@@ -89,7 +90,16 @@ class Trainer:
             return ClusterSum(cluster_index, 1, int(not training.is_eligible))
         is_missing = cluster_index in request.substitutes
         base_model = training.base_model if is_missing else None
-        return ClusterSum(cluster_index, 1, 0, 1, training.base_round, training.update, base_model)
+        return ClusterSum(
+            cluster_index,
+            1,
+            0,
+            1,
+            training.base_round,
+            training.update,
+            base_model,
+            training.comparison,
+        )
 
     def hand_over_sum(self, request: Collect, epoch: Epoch, cluster_index: int) -> bool:
         """Push the whole update and its weight to the parent, if that saves sending them later."""
@@ -122,6 +132,16 @@ class Trainer:
         self._round = training = TrainingRound(
             epoch.number, base_round, base_model, self._on_finished
         )
+        best = self._models.models.get(entry.best_hash)
+        if (
+            best is not None
+            and base_model is not None
+            and base_round == entry.head.round
+            and is_sampled(port.index, epoch.number, entry.member_count // COMPARISON_SAMPLE_SIZE)
+        ):
+            # Hosts score before they train, so the answer need not wait for this job.
+            score_job = ScoreJob((base_model, best.data))
+            port.compute(score_job, partial(training.handle_losses, best.data))
         rounded_count = 1 << entry.member_count.bit_length() >> 1
         job = UpdateJob(base_model, entry.head.round + 1, 0, rounded_count)
         aggregation, step_count = self._platform.aggregation, self._platform.settings.gossip_steps

@@ -9,10 +9,12 @@ happens to an exchange, no member's work enters another's update.
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from meshfl.protocol.answers import Comparison
 from meshfl.protocol.effects import Port, UpdateJob
 from meshfl.protocol.round_messages import Gossip
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Aggregation, JobError
+from meshfl.rounds.comparison import build_comparison
 
 
 class RoundKey(NamedTuple):
@@ -32,6 +34,7 @@ class TrainingRound:
         "_on_finished",
         "base_model",
         "base_round",
+        "comparison",
         "epoch",
         "is_eligible",
         "is_finished",
@@ -49,6 +52,13 @@ class TrainingRound:
         # The device has enough history, or is not known to lack it.
         self.is_eligible = True
         self.is_finished = False
+        self.comparison: Comparison | None = None
+
+    def handle_losses(
+        self, best_model: bytes, losses: tuple[float, float] | JobError | None
+    ) -> None:
+        if isinstance(losses, tuple):
+            self.comparison = build_comparison(*losses, best_model)
 
     def handle_update(self, result: bytes | JobError | None) -> None:
         self.update = result if isinstance(result, bytes) else None

@@ -4,16 +4,17 @@ A sampling validation visits only as much of the tree as it needs: it hands each
 the smallest subtrees first, whose members are the nearest.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import groupby
 
 from msgspec.structs import replace
 
-from meshfl.protocol.answers import ValidationResult, Witness
+from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.mesh_messages import Beacon, Reply
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.tree_view import Children
+from meshfl.rounds.witnesses import select_witnesses
 
 
 def route_validation(
@@ -66,25 +67,6 @@ def choose_domains(
         return tuple(dict.fromkeys((*own_domains, *others)))[:WITNESS_COUNT]
 
     return list_domains(*sorted(children, key=lambda c: (-len(list_domains(c)), c.device_count)))
-
-
-def select_witnesses(witnesses: Iterable[Witness]) -> tuple[Witness, ...]:
-    """Keep WITNESS_COUNT members in as many domains as possible, and non-members to add domains."""
-    distinct = dict.fromkeys(sorted(witnesses, key=lambda witness: not witness.is_member))
-    by_domain: dict[int, Witness] = {}
-    for witness in distinct:
-        by_domain.setdefault(witness.failure_domain, witness)
-    selected = list(by_domain.values())[:WITNESS_COUNT]
-    members = [witness for witness in selected if witness.is_member]
-    members += [witness for witness in distinct if witness.is_member and witness not in members]
-    return (*members[:WITNESS_COUNT], *(w for w in selected if not w.is_member))
-
-
-def has_enough_witnesses(witnesses: Sequence[Witness], available_domain_count: int) -> bool:
-    member_count = len({witness.device_id for witness in witnesses if witness.is_member})
-    domain_count = len({witness.failure_domain for witness in witnesses})
-    required_domain_count = min(WITNESS_COUNT, available_domain_count)
-    return member_count >= WITNESS_COUNT and domain_count >= required_domain_count
 
 
 def merge_validation_results(results: Iterable[ValidationResult]) -> tuple[ValidationResult, ...]:

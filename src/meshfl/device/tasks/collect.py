@@ -16,7 +16,9 @@ from meshfl.protocol.answers import Answer, ClusterSum, CollectAnswer, Survey
 from meshfl.protocol.effects import Port
 from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT
+from meshfl.protocol.witness_filter import FILTER_BYTES
 from meshfl.protocol.workload import Platform
+from meshfl.rounds.restoration import ArchiveSearch
 from meshfl.rounds.sums import merge_sums
 from meshfl.rounds.trainer import Trainer
 
@@ -26,10 +28,12 @@ class CollectTask(VotingTask[Collect]):
         "_domains",
         "_is_handed_over",
         "_platform",
+        "_search",
         "_sums",
         "_surveyor",
         "_surveys",
         "_trainer",
+        "_witness_filter",
         "member_counts",
     )
     answer_type = CollectAnswer
@@ -42,12 +46,15 @@ class CollectTask(VotingTask[Collect]):
         replica: Replica,
         trainer: Trainer,
         surveyor: Surveyor,
+        search: ArchiveSearch,
         platform: Platform,
     ) -> None:
         super().__init__(request, port, waves, replica)
         self._trainer = trainer
         self._surveyor = surveyor
+        self._search = search
         self._platform = platform
+        self._witness_filter = platform.archive.witness_filters.get(search.device_id, 0)
         self._sums: dict[int, list[ClusterSum]] = {}
         self._domains: tuple[int, ...] = ()
         self._surveys: tuple[Survey, ...] = ()
@@ -70,6 +77,10 @@ class CollectTask(VotingTask[Collect]):
             self._domains = tuple(dict.fromkeys(self._domains + answer.domains))[:MAX_DOMAIN_COUNT]
         if answer.survey is not None:
             self._surveys += (answer.survey,)
+        if answer.witness_filter is not None:
+            child_filter = int.from_bytes(answer.witness_filter[:FILTER_BYTES])
+            self._witness_filter |= child_filter
+            self._search.add_child_filter(child, child_filter)
 
     def take_partial_answers(
         self, last: Answer, is_only_pending_child: bool, subtree_size: int
@@ -142,4 +153,7 @@ class CollectTask(VotingTask[Collect]):
     def _take_remainder(self, sums: tuple[ClusterSum, ...]) -> CollectAnswer:
         survey = merge_surveys(self._surveys) if self._surveys else None
         self._surveys = ()
-        return CollectAnswer(sums, self._take_votes(), self._domains, survey)
+        witness_filter = (
+            self._witness_filter.to_bytes(FILTER_BYTES) if self._witness_filter else None
+        )
+        return CollectAnswer(sums, self._take_votes(), self._domains, survey, witness_filter)

@@ -8,6 +8,7 @@ from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult, 
 from meshfl.protocol.effects import Port, ScoreJob
 from meshfl.protocol.round_messages import Validation
 from meshfl.protocol.workload import JobError
+from meshfl.rounds.comparison import is_sampled
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.validation import merge_validation_results
 
@@ -16,6 +17,7 @@ class ValidationTask(WaveTask[Validation]):
     __slots__ = (
         "_device_id",
         "_failure_domain",
+        "_holder_children",
         "_is_scoring",
         "_losses",
         "_membership",
@@ -34,13 +36,16 @@ class ValidationTask(WaveTask[Validation]):
         models: ModelCache,
         device_id: str,
         failure_domain: int,
+        holder_children: dict[str, int],
     ) -> None:
+        """The task adds to `holder_children` the child that reported each possible witness."""
         super().__init__(request, waves, replica)
         self._port = port
         self._membership = membership
         self._models = models
         self._device_id = device_id
         self._failure_domain = failure_domain
+        self._holder_children = holder_children
         self._is_scoring = False
         self._losses: tuple[float, ...] | JobError | None = None
         self._results: list[ValidationResult] = []
@@ -49,6 +54,9 @@ class ValidationTask(WaveTask[Validation]):
         if type(answer) is not ValidationAnswer:
             raise self._build_type_error(answer)
         self._results += answer.results
+        for result in answer.results:
+            for witness in result.witnesses:
+                self._holder_children[witness.device_id] = child
 
     def take_answer(self) -> ValidationAnswer:
         is_current = self._replica.durable.head.hash == self.request.header.head_hash
@@ -63,9 +71,9 @@ class ValidationTask(WaveTask[Validation]):
         if any(key in models.requests for group in groups for key in group.model_hashes):
             return False
         for group in groups:
-            models.pin_models(group.model_hashes, replica.head)
+            models.pin_models(group.model_hashes)
             stride = group.score_stride
-            is_drawn = stride and not hash((self._port.index, replica.head.number)) % stride
+            is_drawn = stride and is_sampled(self._port.index, replica.head.number, stride)
             is_member = group.cluster_index == self._membership.cluster_index
             if is_drawn and is_member and replica.is_confirmed:
                 scored = tuple(filter(None, map(models.get_model, group.model_hashes)))
@@ -88,9 +96,6 @@ class ValidationTask(WaveTask[Validation]):
     def _add_own_results(self) -> None:
         durable = self._replica.durable
         stored = {model.hash for model in durable.models}
-        if durable.witnessed_hashes is not None:
-            # After a failed write, a head's model can be on the disk without being archived.
-            stored -= self._replica.head.model_masks.keys() - durable.witnessed_hashes
         own_index = durable.head.cluster_indexes.get(durable.cluster_id or "")
         for group in self.request.groups:
             if stored.issuperset(group.model_hashes):

@@ -221,6 +221,10 @@ class NodeApi:
             )
         if self._node.state_writer.is_failing:
             raise StorageError("the devices cannot vote: the disk is full or failing")
+        if restoring_count := self._host.count_restoring_devices():
+            raise web.HTTPServiceUnavailable(
+                text=f"{restoring_count} devices are restoring the versions that they witnessed"
+            )
         return build_json(schema.Health("ok"))
 
     async def _get_openapi_document(self, request: web.Request) -> web.Response:

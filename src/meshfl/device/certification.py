@@ -1,0 +1,78 @@
+"""The root's wave that makes committed heads saved versions.
+
+It names as witnesses the devices that stored a model in its validation, and reaches only them. Once
+they hold the commit too, the version is saved, and the next wave to all devices announces that.
+"""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from meshfl.mesh.runner import WaveKind, WaveRunner
+from meshfl.protocol.answers import Answer, CertificationAnswer, SavedHeads, Witness
+from meshfl.protocol.effects import Port
+from meshfl.protocol.history import Save
+from meshfl.protocol.records import Epoch, Version
+from meshfl.protocol.round_messages import Certification
+from meshfl.rounds.witnesses import has_enough_witnesses
+
+
+class Certifier:
+    def __init__(self, port: Port, runner: WaveRunner, get_head: Callable[[], Epoch]) -> None:
+        self._port = port
+        self._runner = runner
+        self._get_head = get_head
+        self._certified: dict[str, Version] = {}
+        self._unannounced: dict[Version, tuple[str, ...]] = {}
+
+    def is_certified(self, head: Version) -> bool:
+        return head.round == 0 or self._certified.get(head.cluster_id) == head
+
+    def take_saved_heads(self) -> SavedHeads | None:
+        """Return the witnesses that no wave has announced yet."""
+        if not self._unannounced:
+            return None
+        heads = enumerate(entry.head for entry in self._get_head().record.clusters)
+        witnesses, self._unannounced = self._unannounced, {}
+        return SavedHeads(tuple((i, witnesses[head]) for i, head in heads if head in witnesses))
+
+    def certify_heads(
+        self,
+        holders: Mapping[int, tuple[Witness, ...]],
+        domain_count: int,
+        on_finished: Callable[[], None],
+    ) -> None:
+        """Certify the heads that have `holders`, by cluster index, and no certificate yet."""
+        entries = self._get_head().record.clusters
+        witnesses = tuple(
+            (cluster_index, witness.device_id)
+            for cluster_index, cluster_holders in holders.items()
+            if not self.is_certified(entries[cluster_index].head)
+            for witness in cluster_holders
+        )
+        if not witnesses:
+            on_finished()
+            return
+        heads = {cluster_index: entries[cluster_index].head for cluster_index, _ in witnesses}
+        request = Certification(self._runner.build_header(WaveKind.SAVE), witnesses)
+        self._runner.run_wave(
+            request, partial(self._handle_answer, heads, domain_count, on_finished)
+        )
+
+    def _handle_answer(
+        self,
+        heads: Mapping[int, Version],
+        domain_count: int,
+        on_finished: Callable[[], None],
+        answer: Answer,
+    ) -> None:
+        assert isinstance(answer, CertificationAnswer)
+        for cluster_index, head in heads.items():
+            witnesses = [witness for index, witness in answer.witnesses if index == cluster_index]
+            if has_enough_witnesses(witnesses, domain_count):
+                device_ids = tuple(sorted({witness.device_id for witness in witnesses}))
+                self._certified[head.cluster_id], self._unannounced[head] = head, device_ids
+                model_hash = head.model_hash.hex()
+                self._port.record(
+                    Save(head.cluster_id, head.version, head.round, model_hash, device_ids)
+                )
+        on_finished()

@@ -1,0 +1,81 @@
+"""Indexes a node's saved versions by witness, and adds restored ones to its group commits."""
+
+import logging
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
+from functools import reduce
+from operator import or_
+
+from meshfl.errors import StorageError
+from meshfl.host import archive
+from meshfl.host.store import Store
+from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
+from meshfl.protocol.witness_filter import build_filter
+
+_logger = logging.getLogger(__name__)
+
+
+class WitnessArchive:
+    """Implements protocol.archive_messages.Archive."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.witness_filters: dict[str, int] = {}
+        # By list of witnesses, the sorted names of their versions. Few distinct lists exist.
+        self._names: dict[tuple[str, ...], list[bytes]] = {}
+        self._saved_names: set[bytes] = set()
+        self._restored_rows: dict[bytes, bytes] = {}
+        # The rows of the batch in flight.
+        self._batch: dict[bytes, bytes | None] = {}
+        for key, value in store.scan_prefix(archive.SAVED_PREFIX):
+            self._index_row(key, value)
+
+    def read_versions(self, device_id: str, request: RestoreRequest) -> list[ArchivedVersion]:
+        if device_id == request.device_id or device_id not in self.witness_filters:
+            return []
+        after_name = archive.build_version_name(*request.after_key)
+        stop_name = archive.build_version_name(request.max_version + 1, "")
+        selected = set()
+        for witnesses, names in self._names.items():
+            if device_id in witnesses and request.device_id in witnesses:
+                start, stop = bisect_right(names, after_name), bisect_left(names, stop_name)
+                selected.update(names[start : min(stop, start + request.max_count)])
+        try:
+            names = sorted(selected)[: request.max_count]
+            return [archive.read_saved_version(self._store, name) for name in names]
+        except StorageError:
+            _logger.exception("cannot read the versions that %s restores", request.device_id)
+            return []
+
+    def add_versions(self, versions: Iterable[ArchivedVersion]) -> None:
+        for version in versions:
+            self._restored_rows |= archive.encode_version(version)
+
+    def extend_batch(self, batch: dict[bytes, bytes | None]) -> None:
+        """Add the restored rows, and keep `batch` from replacing a version's witnesses.
+
+        A new proposer certifies a head again. Its first witnesses must still know each other.
+        """
+        for key in [key for key in batch if key.startswith(archive.SAVED_PREFIX)]:
+            if key.removeprefix(archive.SAVED_PREFIX) in self._saved_names:
+                del batch[key]
+        batch |= self._restored_rows
+        self._batch = batch
+
+    def complete_batch(self) -> None:
+        """Note that the last extended batch is durable."""
+        for key, value in self._batch.items():
+            self._restored_rows.pop(key, None)
+            if value is not None and key.startswith(archive.SAVED_PREFIX):
+                self._index_row(key, value)
+        self._batch = {}
+
+    def _index_row(self, key: bytes, value: bytes) -> None:
+        witnesses, name = archive.decode_witnesses(value), key.removeprefix(archive.SAVED_PREFIX)
+        if witnesses not in self._names:
+            self._names[witnesses] = []
+            filters, bits = self.witness_filters, reduce(or_, map(build_filter, witnesses), 0)
+            filters |= {device_id: filters.get(device_id, 0) | bits for device_id in witnesses}
+        names = self._names[witnesses]
+        names[bisect_left(names, name) : bisect_right(names, name)] = [name]
+        self._saved_names.add(name)

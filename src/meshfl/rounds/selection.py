@@ -1,0 +1,122 @@
+"""Chooses which of a cluster's candidates to commit, if any.
+
+Two samples of members decide. Those nearest to the root score the candidates against the head. A
+sample that is drawn anew from the whole cluster in each epoch scores the head against the best
+earlier version. The product of the two ratios limits a candidate's loss relative to that best one.
+From the second rejection in a row, the head's model is committed again.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from meshfl.protocol.answers import ClusterSum, ValidationResult, Witness
+from meshfl.protocol.history import Candidate
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, compute_hash
+from meshfl.protocol.round_messages import ValidationGroup, ValidationScope
+from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
+from meshfl.rounds.sums import count_eligible_members
+from meshfl.rounds.witnesses import has_enough_witnesses
+
+# Members that validate each candidate. More cost a longer validation wave.
+SAMPLE_SIZE = 32
+# The members of a large cluster can be far from the root, and it gains nothing from blends.
+LARGE_CLUSTER_SIZE = 2000
+LARGE_CLUSTER_SAMPLE_SIZE = 12
+# A blend with another cluster's model replaces the candidate if its loss is below this factor.
+BLEND_LOSS_RATIO = 0.99
+# After this many rejections in a row, a step of 1/4096 of the length has failed too.
+REPORTED_REJECTION_COUNT = 12
+
+
+class Selection(NamedTuple):
+    """The new values of a ClusterEntry."""
+
+    model: bytes
+    validation_loss: float | None
+    best_hash: bytes
+
+
+# By cluster index.
+Selections = Mapping[int, Selection]
+
+
+@dataclass
+class CandidateSet:
+    """One cluster's models to validate: the head's if present, the candidate and its blends."""
+
+    entry: ClusterEntry
+    total: ClusterSum
+    head_model: bytes | None
+    candidates: list[bytes] = field(default_factory=list)
+    # The epochs just before this one in which all candidates were rejected.
+    rejection_count: int = 0
+    # The only candidate is the best earlier model, which replaces a clearly worse head.
+    is_rollback: bool = False
+    is_rejected: bool = False
+    # Why the cluster gets no new model, unless too few members answered.
+    stall_reason: str | None = None
+    # Another validation wave may change the outcome.
+    is_open: bool = True
+    # Enough devices to witness a version, which have stored the models.
+    holders: tuple[Witness, ...] = ()
+    selection: Selection | None = None
+
+    @property
+    def cluster_index(self) -> int:
+        return self.total.cluster_index
+
+    def build_group(self, scope: ValidationScope) -> ValidationGroup:
+        baseline = () if self.head_model is None else (self.head_model,)
+        model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
+        if not self.candidates:
+            return ValidationGroup(self.cluster_index, 2 * WITNESS_COUNT, model_hashes, 0)
+        member_count = self.total.member_count
+        stride = 1 if scope == ValidationScope.SAMPLE else max(1, member_count // (2 * SAMPLE_SIZE))
+        quota = SAMPLE_SIZE if member_count < LARGE_CLUSTER_SIZE else LARGE_CLUSTER_SAMPLE_SIZE
+        return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
+
+    def add_result(self, result: ValidationResult, domain_count: int) -> None:
+        if not has_enough_witnesses(result.witnesses, domain_count):
+            return
+        self.holders, self.selection = result.witnesses, self._select_model(result)
+        is_scored = result.scored_count + result.failed_count > 0
+        self.is_open = bool(self.candidates) and self.selection is None and not is_scored
+        if self.selection is None and result.failed_count > result.scored_count:
+            self.stall_reason = (
+                f"validation raised an exception on {result.failed_count} members, "
+                "whose status names it"
+            )
+
+    def describe_selection(self) -> Candidate:
+        assert self.selection is not None
+        return Candidate(
+            self.entry.head.cluster_id,
+            self.entry.head.round + 1,
+            compute_hash(self.selection.model).hex(),
+            self.total.update_count,
+            count_eligible_members(self.entry, self.total),
+        )
+
+    def _select_model(self, result: ValidationResult) -> Selection | None:
+        if not self.candidates or result.failed_count > result.scored_count:
+            return None
+        regression = compute_regression(self.total.comparison)
+        best_hash = self.entry.best_hash if regression > 1 else self.entry.head.model_hash
+        if not result.scored_count:
+            return None if self.head_model else Selection(self.candidates[0], None, best_hash)
+        losses = result.loss_sums[-len(self.candidates) :]
+        winner = min(range(len(losses)), key=losses.__getitem__)
+        if losses[winner] > BLEND_LOSS_RATIO * losses[0]:
+            winner = 0
+        is_worse = regression * losses[winner] > MAX_LOSS_RATIO * result.loss_sums[0]
+        if not is_worse or self.head_model is None or self.is_rollback:
+            mean_loss = losses[winner] / result.scored_count
+            return Selection(self.candidates[winner], mean_loss, best_hash)
+        self.is_rejected = True
+        if self.rejection_count >= REPORTED_REJECTION_COUNT:
+            self.stall_reason = "every candidate validates clearly worse than its best version"
+        if not self.rejection_count:
+            return None
+        # A restarted member serves only a version that is newer than its boot.
+        return Selection(self.head_model, result.loss_sums[0] / result.scored_count, best_hash)

@@ -1,0 +1,31 @@
+"""Custom models that misbehave, for real nodes to load."""
+
+import os
+from pathlib import Path
+
+import numpy as np
+
+from examples.custom_model import TrendModel
+
+# The solve raises an exception while the file that this variable names exists.
+FAILURE_PATH_VARIABLE = "FAULTY_MODEL_FAILURE_PATH"
+
+
+class FailingSolveModel(TrendModel):
+    def apply_update(self, parameters, mean_update, device_count):
+        if Path(os.environ[FAILURE_PATH_VARIABLE]).exists():
+            raise ValueError("array must not contain infs or NaNs")
+        return super().apply_update(parameters, mean_update, device_count)
+
+
+class WorseningModel(TrendModel):
+    """Its offset, and with it its error, grows by 5% a round."""
+
+    def create_parameters(self):
+        return {**super().create_parameters(), "offset": np.ones(1, np.float32)}
+
+    def predict_loads(self, parameters, window):
+        return super().predict_loads(parameters, window) + parameters["offset"]
+
+    def apply_update(self, parameters, mean_update, device_count):
+        return {**parameters, "offset": 1.05 * parameters["offset"]}

@@ -1,0 +1,77 @@
+"""No chain of small steps takes a cluster far from its best version."""
+
+import pytest
+
+from meshfl.faults.actions import StartNode, StopNode
+from meshfl.protocol.round_messages import Validation
+from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
+from tests.rounds.support import create_simulation, run_to_round
+
+
+@pytest.fixture
+def worsening_model(monkeypatch):
+    """A model is its own loss as text, and each candidate is 5% worse than its base."""
+
+    def build_candidate(_, model, update):
+        return b"%r" % (1.05 * float(model) if model else 0.1)
+
+    def score_models(_, devices, models):
+        return [tuple(map(float, models))] * len(devices)
+
+    monkeypatch.setattr(LightAggregation, "build_candidate", build_candidate)
+    monkeypatch.setattr(LightWorkload, "score_models", score_models)
+
+
+def list_served_losses(simulation, seconds):
+    losses = []
+    for _ in range(2 * seconds):
+        simulation.run_for(0.5)
+        statuses = simulation.get_statuses().values()
+        losses += {float(status.served_model) for status in statuses if status.served_model}
+    return losses
+
+
+@pytest.mark.usefixtures("worsening_model")
+def test_a_worsening_model_stops_near_its_best_version_also_under_a_new_proposer():
+    with create_simulation(LightFleet(40, 5, 1)) as simulation:
+        losses = list_served_losses(simulation, 5)
+        for node in range(5):
+            simulation.apply_action(StopNode(node, "power_loss"))
+            simulation.apply_action(StartNode(node))
+            losses += list_served_losses(simulation, 10)
+        simulation.run_for(15)
+        statuses = simulation.get_statuses().values()
+    assert max(losses) == pytest.approx(0.105)
+    assert all(status.serving and "validates clearly worse" in status.reason for status in statuses)
+
+
+@pytest.mark.usefixtures("worsening_model")
+def test_a_model_that_is_worse_only_beyond_the_nearest_members_is_rolled_back(
+    monkeypatch, received_messages
+):
+    def score_models(_, devices, models):
+        nearest_members = {
+            device.port.index
+            for _, device, message in received_messages
+            if type(message) is Validation
+        }
+        return [tuple(0.1 if d in nearest_members else float(m) for m in models) for d in devices]
+
+    monkeypatch.setattr(LightWorkload, "score_models", score_models)
+    with create_simulation(LightFleet(400, 5, 1)) as simulation:
+        losses = list_served_losses(simulation, 12)
+    assert 0.11 < max(losses) < 0.125
+    assert 0.1 in losses[losses.index(max(losses)) :]
+
+
+def test_the_sample_rotates_through_the_cluster(monkeypatch):
+    validators, score_models = set(), LightWorkload.score_models
+
+    def record_validators(workload, devices, models):
+        validators.update(devices)
+        return score_models(workload, devices, models)
+
+    monkeypatch.setattr(LightWorkload, "score_models", record_validators)
+    with create_simulation(LightFleet(400, 5, 1)) as simulation:
+        run_to_round(simulation, 20)
+    assert len(validators) > 200
