@@ -143,6 +143,8 @@ class RadioRun:
         self._simulation = simulation
         self._observer = simulation.observer
         self._actions = deque()
+        self._connected_counts = {}
+        simulation.entry_listeners.append(self._count_connected_devices)
         self._payload_bytes = count_messages() if arguments.list_messages else None
 
     def run(self):
@@ -197,13 +199,39 @@ class RadioRun:
 
     def _list_round_starts(self, start_time):
         waves = self._list_fleet_waves(start_time)
-        return [end - wave.duration_seconds for end, wave in waves if wave.kind == "collect"]
+        return [
+            end - wave.duration_seconds
+            for end, wave in waves
+            if wave.kind == "collect" and 2 * wave.reply_count > self._observer.device_count
+        ]
 
     def _take_byte_counts(self):
         """Return the bytes that each device sent since the previous call."""
         previous_counts = self._observer.get_byte_counts()
         self._simulation.record_traffic()
         return self._observer.get_byte_counts() - previous_counts
+
+    def _describe_rounds(self, start_time, entries):
+        """A round lasts from its first collect wave until 99% of its final servers serve it."""
+        update_counts, serve_times, rounds = {}, defaultdict(list), []
+        for entry in entries:
+            if isinstance(entry.event, history.Serve):
+                serve_times[entry.event.version] += [entry.time] * len(entry.devices)
+        for entry in entries:
+            if isinstance(event := entry.event, history.Candidate):
+                update_counts[event.cluster_id] = event.update_count
+            elif isinstance(event, history.Decide) and (times := serve_times.pop(event.epoch, 0)):
+                round_start = min(self._list_round_starts(start_time), default=start_time)
+                seconds = np.percentile(times, 99, method="lower") - round_start
+                share = sum(update_counts.values()) / self._connected_counts[event.epoch]
+                text = f"{len(update_counts)} models in {seconds:.1f} s, {share:.1%} of the updates"
+                rounds.append((seconds, text))
+                start_time, update_counts = entry.time, {}
+        return rounds
+
+    def _count_connected_devices(self, entry):
+        if isinstance(entry.event, history.Decide):
+            self._connected_counts[entry.event.epoch] = self._observer.connected_count
 
     def _report_interval(self, interval):
         """Run one interval, and return the durations of the rounds that it completed."""
@@ -213,20 +241,10 @@ class RadioRun:
             self._payload_bytes.clear()
         self._run_until(start_time + INTERVAL_SECONDS)
         byte_counts = self._take_byte_counts()
-        rounds = [done for done in observer.rounds if done.elapsed_seconds > start_time]
-        durations = [done.elapsed_seconds - done.start_seconds for done in rounds]
-        update_counts = defaultdict(dict)
-        for event in (entry.event for entry in simulation.entries[entry_count:]):
-            if isinstance(event, getattr(history, "Candidate", ())):
-                update_counts[event.round][event.cluster_id] = event.update_count
-        descriptions = [
-            f"round {done.round} in {seconds:.1f} s with "
-            f"{sum(update_counts[done.round].values()) / done.connected_count:.1%} of the updates"
-            for done, seconds in zip(rounds, durations, strict=True)
-        ]
+        rounds = self._describe_rounds(start_time, simulation.entries[entry_count:])
         mean, busiest = byte_counts[byte_counts > 0].mean(), byte_counts.max()
         print(
-            f"Interval {interval}: {', '.join(descriptions) or 'no round'}; "
+            f"Interval {interval}: {', '.join(text for _, text in rounds) or 'no round'}; "
             f"{len(self._list_fleet_waves(start_time))} waves; "
             f"mean {mean / 1000:.2f} kB, busiest {busiest / 1000:.1f} kB "
             f"({busiest / mean:.1f} times)",
@@ -236,7 +254,7 @@ class RadioRun:
             total = sum(self._payload_bytes.values(), Counter())
             print("  mean payload:", format_counter(total, observer.device_count))
             print("  busiest payload:", format_counter(self._payload_bytes[byte_counts.argmax()]))
-        return durations
+        return [seconds for seconds, _ in rounds]
 
 
 def run_benchmark(arguments, fleet):

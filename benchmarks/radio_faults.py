@@ -63,10 +63,10 @@ def make_links_one_way(simulation, random, round_seconds, duration_seconds):
 
 
 def stop_devices(simulation, random, round_seconds, duration_seconds):
-    """A storm takes 60% of the devices in half of the mesh, and returns them over 30 minutes."""
+    """A storm takes 30% of the devices during a round. From the next, they return over 30 min."""
     device_count = len(simulation.plan.placement.device_ids)
     actions = []
-    for index in random.sample(range(device_count // 2), round(STORM_SHARE * device_count)):
+    for index in random.sample(range(device_count), round(STORM_SHARE * device_count)):
         return_seconds = INTERVAL_SECONDS + random.uniform(0, STORM_RETURN_SECONDS)
         actions.append((random.uniform(0, 60), set_running(simulation, index, False)))
         actions.append((return_seconds, set_running(simulation, index, True)))

@@ -84,17 +84,31 @@ class _TreePlanner:
             chosen = links[_find_minima(sources[links], penalties[links])]
             batches.append(self._accept_children(sources[chosen], targets[chosen]))
             links = links[parents[sources[links]] == NO_UPLINK]
-        while len(devices := devices[parents[devices] == NO_UPLINK]):
-            batches.append(self._assign_detours(devices, level))
+        while len(unassigned := devices[parents[devices] == NO_UPLINK]):
+            batches.append(self._assign_detours(unassigned, level))
         for children in reversed(batches):
             np.add.at(self._sizes, parents[children], self._sizes[children])
-        penalties += self._loads[targets] / MAX_LOAD
-        links = np.flatnonzero(targets != parents[sources])
+        self._add_backups(sources, targets, penalties)
+        self._add_lateral_backups(devices[self.uplinks[devices, -1] == NO_UPLINK], level)
+
+    def _add_lateral_backups(self, devices: Integers, level: int) -> None:
+        """Add neighbors outside the previous level that precede in (level, detour, index)."""
+        if len(devices):
+            sources, targets = self._list_links(devices)
+            steps = level - self._levels[targets]
+            gains = self._detours[sources] - self._detours[targets] + (targets < sources) / 2
+            links = np.flatnonzero((steps > 1) | ((steps == 0) & (gains > 0)))
+            self._add_backups(sources[links], targets[links], -gains[links] - steps[links])
+
+    def _add_backups(self, sources: Integers, targets: Integers, penalties: Floats) -> None:
+        penalties = penalties + self._loads[targets] / MAX_LOAD
+        is_unused = targets != self.uplinks[sources, 0]
         for column in range(1, UPLINK_COUNT):
+            links = np.flatnonzero(is_unused & (self.uplinks[sources, column] == NO_UPLINK))
             if len(links):
-                best = _find_minima(sources[links], penalties[links])
-                self.uplinks[sources[links[best]], column] = targets[links[best]]
-                links = np.delete(links, best)
+                best = links[_find_minima(sources[links], penalties[links])]
+                self.uplinks[sources[best], column] = targets[best]
+                is_unused[best] = False
 
     def _assign_detours(self, devices: Integers, level: int) -> Integers:
         """Give a parent to some of `devices`, for which the previous level has no capacity."""

@@ -78,6 +78,7 @@ class Link:
         "probe_interval_seconds",
         "queue",
         "queued_bytes",
+        "receive_time",
         "retired_incarnation",
         "retry_time",
         "timeout_count",
@@ -90,6 +91,7 @@ class Link:
         self.peer_incarnation = self.retired_incarnation = NO_INCARNATION
         # A probe is due `probe_interval_seconds` after `heard_time`.
         self.heard_time = now
+        self.receive_time = -math.inf
         self.probe_interval_seconds = self.ack_time = math.inf
         self._round_trip_seconds: float | None = None
         self._variation_seconds = 0.0

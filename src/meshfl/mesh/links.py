@@ -32,6 +32,8 @@ SHORT_QUEUE_BYTES = 256
 # ceiling: 16 to 512 s on radio. The upper limit bounds the time to notice a healed cut.
 MIN_PROBE_TIMEOUT_COUNT = 4
 MAX_PROBE_TIMEOUT_COUNT = 128
+# Both are this much longer for a neighbor never heard, where each probe starts a handshake.
+UNHEARD_PROBE_FACTOR = 8
 
 _INCARNATION_MODULUS = (1 << 32) - 1
 
@@ -68,6 +70,10 @@ class Links:
     def has_heard(self, neighbor: int) -> bool:
         link = self._links.get(neighbor)
         return link is not None and link.peer_incarnation != NO_INCARNATION
+
+    def get_receive_time(self, neighbor: int) -> float:
+        link = self._links.get(neighbor)
+        return -math.inf if link is None else link.receive_time
 
     def remove_link(self, neighbor: int) -> bool:
         """Forget `neighbor`, and return whether its link was up."""
@@ -113,7 +119,7 @@ class Links:
         if not link.is_up:
             link.is_up, link.probe_interval_seconds = True, math.inf
             self._deliver(neighbor, LinkEvent.UP)
-        link.heard_time = now
+        link.heard_time = link.receive_time = now
         if link.is_stalled:
             link.is_stalled = False
             self._deliver(neighbor, LinkEvent.RESUMED)
@@ -203,13 +209,16 @@ class Links:
         link.is_up, link.incarnation = False, self._draw_incarnation()
         link.retired_incarnation, link.is_gap_expected = NO_INCARNATION, True
         link.heard_time, link.ack_time = now, math.inf
-        timeout_seconds = self._options.backoff_ceiling_seconds
-        link.probe_interval_seconds = MIN_PROBE_TIMEOUT_COUNT * timeout_seconds
+        link.probe_interval_seconds = MIN_PROBE_TIMEOUT_COUNT * self._get_probe_unit_seconds(link)
         self._deliver(neighbor, LinkEvent.DOWN)
+
+    def _get_probe_unit_seconds(self, link: Link) -> float:
+        factor = UNHEARD_PROBE_FACTOR if link.peer_incarnation == NO_INCARNATION else 1
+        return factor * self._options.backoff_ceiling_seconds
 
     def _send_due_probe(self, neighbor: int, link: Link, now: float) -> None:
         self.probe_link(neighbor, now)
         link.heard_time = now
         if not link.is_up:
-            max_seconds = MAX_PROBE_TIMEOUT_COUNT * self._options.backoff_ceiling_seconds
+            max_seconds = MAX_PROBE_TIMEOUT_COUNT * self._get_probe_unit_seconds(link)
             link.probe_interval_seconds = min(2 * link.probe_interval_seconds, max_seconds)

@@ -30,6 +30,10 @@ MIN_POLL_SECONDS = 6.0
 MAJOR_SHARE = 0.05
 # For a leaf: about one probe in a round of 400,000 devices.
 MAX_POLL_SECONDS = 160
+# Most orphans have a new parent within the first time after their grandparent saw the stall. The
+# second covers several failed candidates, and is rarely spent, since few subtrees are major.
+HOLD_SECONDS = 8.0
+MAJOR_HOLD_SECONDS = 16.0
 # The other end of a link waits this much longer, so it hears those probes and sends none itself.
 PASSIVE_FACTOR = 1.3
 # Time for the link layer to give up on a dead parent, and for the repair. More costs polls.
@@ -118,6 +122,12 @@ class LinkMonitor:
         elif self._stalled.pop(neighbor, None) == waves.wave_id and neighbor in waves.children:
             waves.wait_for(neighbor)
 
+    def get_hold_seconds(self, device_count: int) -> float:
+        """Return how long a wave waits for the orphans of a silent child."""
+        return (
+            MAJOR_HOLD_SECONDS if device_count >= MAJOR_SHARE * self.roster_size else HOLD_SECONDS
+        )
+
     def remove_link(self, neighbor: int) -> None:
         self._stalled.pop(neighbor, None)
         self._intervals.pop(neighbor, None)
@@ -127,7 +137,7 @@ class LinkMonitor:
         for child in self._stalled:
             if child in waves.pending:
                 self._stalled[child] = waves.wave_id
-                waves.stop_waiting(child, waves.children.get(child), is_silent=True)
+                waves.stop_waiting(child, waves.children.get(child), is_lost=True)
         intervals = {}
         for neighbor in waves.pending:
             if neighbor >= 0:

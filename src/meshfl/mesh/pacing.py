@@ -27,12 +27,18 @@ WARM_UP_ROUND_COUNT = 3
 # been added for the grace period. Waiting longer gives a first partition from more signatures.
 COMPLETE_SHARE = 0.99
 GRACE_SECONDS = 5.0
+# Covers the 10 s after which a starting device gives up on a silent uplink.
+FIELD_GRACE_SECONDS = 15.0
 # An idle fleet starts a round early to confirm this share of restarted devices. It exceeds the
 # 1.25% that return in an ordinary round at 5% churn an hour.
 RESTARTED_SHARE = 0.03
 # On field links, early rounds take at most this share of the time. More would multiply the traffic
 # while the devices of a storm return one by one.
-EARLY_ROUND_DUTY_CYCLE = 0.08
+EARLY_ROUND_DUTY_CYCLE = 0.04
+# If a wave lacked this share more of the roster than the one before, links are failing often.
+# Leaves then probe their parents this many times in a round, at 0.3 kB each.
+UNSTABLE_SHARE = 0.04
+UNSTABLE_POLL_COUNT = 4
 # The first delay before a retry on stream links; it then doubles. A census is cheap there.
 MIN_RETRY_SECONDS = 0.02
 # On field links a census costs each device 0.5 kB, so the delays are 1, 3, 9 s and so on: 7 waves
@@ -100,9 +106,10 @@ class Pacer:
             self._min_delay_seconds = MIN_RETRY_SECONDS
             idle_seconds = round_interval_seconds / IDLE_CENSUS_COUNT
             self._max_delay_seconds = max(MIN_CEILING_SECONDS, idle_seconds)
+        self._grace_seconds = FIELD_GRACE_SECONDS if waves.has_field_links else GRACE_SECONDS
         self._retry_seconds = self._min_delay_seconds
-        self._round_start = self._early_round_time = 0.0
-        self._due_time = -math.inf
+        self._round_start = 0.0
+        self._due_time = self._early_round_time = self._loss_time = -math.inf
         self._versionless_epoch_count = 0
         self._first_height: int | None = None
         # The voters when their number last grew notably, and that time.
@@ -111,12 +118,13 @@ class Pacer:
         self._present_count = waves.measure_subtree()[0]
         self._change_time = port.get_time()
         self._absent_bounds: tuple[int, ...] = ()
-        self._is_blocked = True
+        self._is_blocked, self._expects_quorum = True, False
         # This many joining devices are reason for a census; 0 before the first.
         self._notable_count = 0
         self._remaining_wake_count = 0
         # The start of the pause that a wake would end; None while a wave runs.
         self._pause_start: float | None = None
+        self._pause_end = 0.0
         waves.root_listener = self
 
     def handle_progress(self, is_complete: bool) -> None:
@@ -125,19 +133,20 @@ class Pacer:
     def handle_wake(self) -> None:
         self._remaining_wake_count -= 1
         if self._remaining_wake_count == 0 and self._pause_start is not None:
-            delay_seconds = self._pause_start + self._min_delay_seconds - self._port.get_time()
-            self._runner.schedule_step(max(0.0, delay_seconds), self.start_next_wave)
+            self._schedule_wake(self._pause_start)
 
     def start_next_wave(self) -> None:
         now, self._pause_start = self._port.get_time(), None
-        if self._is_blocked or self._waves.sequence == 0:
+        expects_quorum = self._expects_quorum or self._remaining_wake_count <= 0
+        may_collect, self._expects_quorum = expects_quorum and self._is_first_root(), False
+        if self._waves.sequence == 0 or (self._is_blocked and not may_collect):
             self._take_census(self._retry_seconds)
         elif self._needs_rebuild():
             self._first_height = None
             self._tree.rebuild_tree()
             self.start_next_wave()
         elif now >= self._due_time - 1e-3:
-            self._round_start = now
+            self._round_start, self._remaining_wake_count = now, MAX_DEVICE_COUNT
             self._start_round()
         else:
             self._take_census(self._due_time - now)
@@ -149,6 +158,8 @@ class Pacer:
         growth, self._present_count = len(tally.present) - self._present_count, len(tally.present)
         if abs(growth) >= RESTARTED_SHARE * tally.roster_size:
             self._change_time = self._port.get_time()
+        if -growth >= UNSTABLE_SHARE * tally.roster_size:
+            self._loss_time = self._port.get_time()
         self._absent_bounds = ()
         if self._may_proceed(tally):
             self._is_blocked = False
@@ -156,12 +167,13 @@ class Pacer:
             return True
         if shortfall is None:
             missing_count = math.ceil(COMPLETE_SHARE * tally.roster_size) - tally.voter_count
-            limit_seconds = self._growth_time + GRACE_SECONDS - self._port.get_time()
+            limit_seconds = self._growth_time + self._grace_seconds - self._port.get_time()
         else:
             missing_count, limit_seconds = shortfall[1] - shortfall[0], math.inf
             # While devices are still starting, a search would only open needless sessions.
             if growth <= (1 - COMPLETE_SHARE) * self._present_count:
                 self._absent_bounds = choose_absent_ranges(tally.present, self._waves.sequence)
+        self._expects_quorum = shortfall is None or self._waves.sequence == 1
         self._notable_count = max(1, missing_count // 2)
         self.retry_later(0.0 if growth >= self._notable_count else limit_seconds)
         return False
@@ -199,15 +211,20 @@ class Pacer:
         if is_stalled or (not is_recovered and min(rounds, default=0) >= WARM_UP_ROUND_COUNT):
             self._due_time = self._round_start + self._round_interval_seconds
         if self._waves.has_field_links:
-            round_seconds = self._port.get_time() - self._round_start
-            self._early_round_time = self._round_start + round_seconds / EARLY_ROUND_DUTY_CYCLE
-            # A leaf whose parent has died misses at most one round.
-            period_seconds = math.ceil(max(round_seconds, self._round_interval_seconds))
-            self._runner.poll_seconds = min(period_seconds, MAX_POLL_SECONDS)
+            self._plan_field_round()
         if is_stalled:
             return self._take_retry_delay()
         self._retry_seconds = self._min_delay_seconds
         return 0.0
+
+    def _plan_field_round(self) -> None:
+        round_seconds = self._port.get_time() - self._round_start
+        self._early_round_time = self._round_start + round_seconds / EARLY_ROUND_DUTY_CYCLE
+        # A leaf whose parent has died misses at most one round.
+        poll_seconds = max(round_seconds, self._due_time - self._round_start)
+        if self._loss_time >= self._round_start - self._round_interval_seconds:
+            poll_seconds = round_seconds / UNSTABLE_POLL_COUNT
+        self._runner.poll_seconds = min(math.ceil(poll_seconds), MAX_POLL_SECONDS)
 
     def _take_census(self, pause_seconds: float) -> None:
         notable_count = self._notable_count if self._waves.sequence else 0
@@ -217,9 +234,17 @@ class Pacer:
 
     def _pause(self, delay_seconds: float) -> None:
         self._pause_start = self._port.get_time()
-        if self._remaining_wake_count <= 0:
-            delay_seconds = min(delay_seconds, self._min_delay_seconds)
+        self._pause_end = self._pause_start + delay_seconds
         self._runner.schedule_step(delay_seconds, self.start_next_wave)
+        if self._remaining_wake_count <= 0:
+            self._schedule_wake(self._pause_start)
+
+    def _schedule_wake(self, pause_start: float) -> None:
+        wake_time = pause_start + self._min_delay_seconds
+        if not self._is_blocked:
+            wake_time = max(wake_time, self._early_round_time)
+        delay_seconds = min(wake_time, self._pause_end) - self._port.get_time()
+        self._runner.schedule_step(max(0.0, delay_seconds), self.start_next_wave)
 
     def _take_retry_delay(self) -> float:
         delay_seconds = self._retry_seconds
@@ -236,9 +261,17 @@ class Pacer:
             # On field links a wave is slow, and includes devices that join while it runs.
             self._growth_time = self._runner.start_time if self._waves.has_field_links else now
             self._voter_count = tally.voter_count
-        self._is_settled |= now >= self._growth_time + GRACE_SECONDS - 1e-3
+        self._is_settled |= now >= self._growth_time + self._grace_seconds - 1e-3
         self._is_settled |= tally.voter_count >= COMPLETE_SHARE * tally.roster_size
         return self._is_settled
+
+    def _is_first_root(self) -> bool:
+        """Return whether to count the voters by a collect wave, which saves two slow traversals.
+
+        Any other root's ballot could preempt a proposer that has a quorum.
+        """
+        is_new_fleet = not self._runner.get_head().partition
+        return is_new_fleet and self._tree.root_rank == 0 and self._waves.has_field_links
 
     def _needs_rebuild(self) -> bool:
         if self._waves.has_field_links:

@@ -6,8 +6,8 @@ request up its own path. If that reaches a device below the requester's level, t
 path lower theirs to fit in between, which no child needs to know. If it reaches the requester, the
 neighbor was a descendant.
 
-Every request gets a reply or a LinkDown. An orphan defers only requests from lower levels than its
-own, so orphans never wait for each other in a cycle.
+An orphan defers only requests from lower levels than its own, so orphans never wait for each other
+in a cycle.
 """
 
 from collections.abc import Callable
@@ -23,6 +23,9 @@ from meshfl.protocol.wire import NO_DEVICE
 # A candidate that is silent for this many repair times is overtaken by the next one. Less opens
 # more sessions; more lets a dead candidate delay the repair.
 STAGGER_REPAIR_COUNT = 3
+# A search ends this long after its last request, since a candidate can die silently before it
+# replies. Giving up early costs only time: the orphan becomes a root, and merges later.
+REPLY_TIMEOUT_SECONDS = 8.0
 # A device takes this share of the gap between its parent's level and the limit, and leaves the rest
 # to the path below it. At 1/8, a float has room for a path of 200 devices.
 GAP_SHARE = 1 / 8
@@ -33,6 +36,8 @@ class _Search:
     # The next candidate comes last.
     candidates: list[int]
     request: PathRequest
+    # Increases whenever the search's timer becomes obsolete.
+    step: int = 0
     awaited: set[int] = field(default_factory=set)
 
 
@@ -56,7 +61,7 @@ class Repair:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.level, load)
         self._search = _Search(candidates[::-1], request)
-        self._ask_next_candidate(self._search, len(candidates))
+        self._ask_next_candidate(self._search)
 
     def end_search(self) -> None:
         self._search = None
@@ -98,37 +103,38 @@ class Repair:
 
     def add_candidate(self, neighbor: int) -> None:
         if self._search is not None and self._waves.parent == ORPHANED:
-            self._search.awaited.add(neighbor)
-            self._port.send(neighbor, self._search.request)
+            self._search.candidates.append(neighbor)
+            self._ask_next_candidate(self._search)
 
     def remove_candidate(self, neighbor: int) -> None:
         search = self._search
         if search is None:
             return
         if neighbor in search.candidates:
-            search.candidates[search.candidates.index(neighbor)] = NO_DEVICE
+            search.candidates.remove(neighbor)
         if neighbor in search.awaited:
             search.awaited.remove(neighbor)
-            self._ask_next_candidate(search, len(search.candidates))
+            self._ask_next_candidate(search)
 
-    def _ask_next_candidate(self, search: _Search, candidate_count: int) -> None:
-        """Continue `search`, unless it has done so since it had `candidate_count` candidates."""
-        if search is not self._search or len(search.candidates) != candidate_count:
+    def _ask_next_candidate(self, search: _Search) -> None:
+        # Even without a candidate, a link that just went down may come back within this time.
+        delay_seconds = self._waves.get_repair_seconds()
+        if search.candidates:
+            search.awaited.add(candidate := search.candidates.pop())
+            self._port.send(candidate, search.request)
+        if search.candidates:
+            delay_seconds *= STAGGER_REPAIR_COUNT
+        elif search.awaited:
+            delay_seconds += REPLY_TIMEOUT_SECONDS
+        search.step += 1
+        self._port.call_later(delay_seconds, partial(self._handle_timeout, search, search.step))
+
+    def _handle_timeout(self, search: _Search, step: int) -> None:
+        if search is not self._search or step != search.step:
             return
-        while search.candidates:
-            if (candidate := search.candidates.pop()) != NO_DEVICE:
-                search.awaited.add(candidate)
-                self._port.send(candidate, search.request)
-                self._port.call_later(
-                    STAGGER_REPAIR_COUNT * self._waves.get_repair_seconds(),
-                    partial(self._ask_next_candidate, search, len(search.candidates)),
-                )
-                return
-        # A link that just went down may come back at once.
-        self._port.call_later(self._waves.get_repair_seconds(), partial(self._fail_search, search))
-
-    def _fail_search(self, search: _Search) -> None:
-        if search is self._search and not search.awaited:
+        if search.candidates:
+            self._ask_next_candidate(search)
+        else:
             self._search = None
             self._on_finished(None)
 

@@ -72,7 +72,7 @@ class WaveRunner:
         self._port = port
         self._tree = tree
         self._waves = waves
-        self._get_head = get_head
+        self.get_head = get_head
         self._start_wave = start_wave
         self._hop_seconds = self._min_hop_seconds = min_hop_seconds
         self._timeouts: dict[WaveKind, float] = {}
@@ -100,7 +100,7 @@ class WaveRunner:
     ) -> WaveHeader:
         """Return the header for the next call of run_wave."""
         self._kind = kind
-        tree, head = self._tree, self._get_head()
+        tree, head = self._tree, self.get_head()
         return WaveHeader(
             tree.tree_id,
             tree.term,

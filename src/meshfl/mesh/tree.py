@@ -15,7 +15,7 @@ or that is led back into a worse tree that it has left; that device drops its pa
 """
 
 from bisect import bisect
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -50,6 +50,10 @@ TREE_TIMEOUT_SECONDS = 900.0
 MAX_FIELD_REPAIR_CANDIDATES = 8
 MAX_FIELD_MOVE_CANDIDATES = 3
 MAX_FORMER_TREES = 16
+# A tree of this size returns to a former tree only after a request has reached that one's root. A
+# needless merge costs each device about 1 kB; the request costs 0.6 kB per hop.
+MIN_VERIFYING_DEVICE_COUNT = 30
+ROOT_LEVEL = 0.0
 # Makes the levels of equally deep devices differ.
 _LEVEL_STEP_PER_INDEX = 1 / (128 * MAX_DEVICE_COUNT)
 
@@ -76,10 +80,11 @@ class Tree:
         "_overloaded_parents",
         "_port",
         "_repair",
-        "_root_rank",
         "_spec",
+        "_verified_neighbor",
         "_waves",
         "links",
+        "root_rank",
         "shortfall",
         "term",
         "tree_id",
@@ -103,13 +108,14 @@ class Tree:
         self.tree_id = NO_TREE
         # 0 unless the tree has a quorum.
         self.term = self._highest_term = 0
-        self._root_rank = MAX_DEVICE_COUNT
+        self.root_rank = MAX_DEVICE_COUNT
         # Present and required voters, if the last wave here reported that there is no quorum.
         self.shortfall: tuple[int, int] | None = None
         # The term and the last wave of each, so that no wave is answered twice.
         self._former_trees: dict[int, tuple[int, int]] = {}
         self._overloaded_parents: tuple[int, ...] = ()
         self._has_flooded = self._is_new = False
+        self._verified_neighbor = NO_DEVICE
         self._repair: Repair | None = None
         self._monitor = waves.monitor = (
             LinkMonitor(port, waves, self._return_to_uplink) if waves.has_field_links else None
@@ -142,7 +148,9 @@ class Tree:
     def rebuild_tree(self) -> None:
         """Stay the root, of a new tree that floods every link."""
         term = self._highest_term + 1
-        self._enter_tree(self.draw_nonce(), term, self._root_rank, NO_DEVICE, 0.0, is_flood=True)
+        self._enter_tree(
+            self.draw_nonce(), term, self.root_rank, NO_DEVICE, ROOT_LEVEL, is_flood=True
+        )
 
     def transfer_root(self, failure_domain: int) -> None:
         """Make a device outside `failure_domain` the root, if the subtree has one."""
@@ -187,9 +195,12 @@ class Tree:
         if self._monitor is None:
             return
         self._monitor.set_stalled(neighbor, stall.is_stalled)
-        if neighbor != self._waves.parent or self.tree_id == NO_TREE:
+        if neighbor != self._waves.parent:
             return
-        if not stall.is_stalled:
+        if self.tree_id == NO_TREE:
+            if stall.is_stalled:
+                self._join_next_uplink(neighbor)
+        elif not stall.is_stalled:
             self._get_repair().end_search()
         elif self._waves.children:
             self._replace_parent(neighbor)
@@ -217,6 +228,9 @@ class Tree:
         elif not self._is_better(beacon):
             self._send_beacon(source)
             waves.remove_child(source)
+        elif self._needs_verification(source, beacon):
+            self._port.send(source, PathRequest(beacon.tree_id, ROOT_LEVEL))
+            waves.remove_child(source)
         elif self.tree_id != NO_TREE or waves.parent == ORPHANED or beacon.is_flood:
             self._join_tree(source, beacon)
         else:
@@ -234,6 +248,10 @@ class Tree:
     def handle_path_reply(self, source: int, reply: PathReply) -> None:
         if reply.tree_id == self.tree_id and self._repair is not None:
             self._repair.handle_reply(source, reply)
+        elif reply.level_limit == ROOT_LEVEL:
+            # The answer to this beacon names another tree if that one has dissolved meanwhile.
+            self._verified_neighbor = source
+            self._send_beacon(source)
 
     def handle_reparent_request(self, source: int) -> None:
         if source == self._waves.parent and source not in self._overloaded_parents:
@@ -283,14 +301,26 @@ class Tree:
             for link in self.links
             if bisect(bounds, link) % 2 and link != waves.parent and link not in waves.children
         ]
-        if absent and waves.has_field_links:
-            absent = [absent[hash((index, waves.sequence)) % len(absent)]]
+        draw = hash((index, waves.sequence))
         if absent:
-            self._port.multicast(absent, self._build_beacon())
+            targets = [absent[draw % len(absent)]] if waves.has_field_links else absent
+            self._port.multicast(targets, self._build_beacon())
+        elif down := [
+            n for n in self._spec.neighbors if n not in self.links and bisect(bounds, n) % 2
+        ]:
+            self._port.probe_link(down[draw % len(down)])
 
     def _is_better(self, beacon: Beacon) -> bool:
-        own_key = self.term, -self._root_rank, self.tree_id
+        own_key = self.term, -self.root_rank, self.tree_id
         return (beacon.term, -beacon.root_rank, beacon.tree_id) > own_key
+
+    def _needs_verification(self, source: int, beacon: Beacon) -> bool:
+        """Return whether `beacon` may come from a part of a former tree that has lost its root."""
+        former = self._former_trees.get(beacon.tree_id)
+        if former is None or beacon.sequence > former[1] or source in self._waves.children:
+            return False
+        device_count = max(self._waves.measure_subtree()[0], *(self.shortfall or (0,))[:1])
+        return device_count >= MIN_VERIFYING_DEVICE_COUNT and source != self._verified_neighbor
 
     def _is_loop(self, parent_beacon: Beacon) -> bool:
         if parent_beacon.parent == self._port.index:
@@ -312,19 +342,25 @@ class Tree:
             self._send_beacon(child)
             waves.remove_child(child)
 
-    def _list_uplinks(self) -> Collection[int]:
+    def _list_uplinks(self) -> Sequence[int]:
         spec = self._spec
         if spec.uplinks is None:
             return sorted(neighbor for neighbor in spec.neighbors if neighbor < spec.index)
         return spec.uplinks
 
-    def _join_uplink(self, excluded: int = NO_DEVICE) -> None:
+    def _join_next_uplink(self, previous: int) -> bool:
+        """Join the first uplink after `previous` whose link is up; return whether there is one."""
         uplinks = self._list_uplinks()
-        for uplink in uplinks:
-            if uplink in self.links and uplink != excluded:
+        for uplink in uplinks[uplinks.index(previous) + 1 if previous in uplinks else 0 :]:
+            if uplink in self.links:
                 self._set_parent(uplink)
-                return
-        may_connect = uplinks and not self._waves.has_field_links
+                return True
+        return False
+
+    def _join_uplink(self, previous: int = NO_DEVICE) -> None:
+        if self._join_next_uplink(previous):
+            return
+        may_connect = self._list_uplinks() and not self._waves.has_field_links
         delay_seconds = UPLINK_TIMEOUT_SECONDS if may_connect else 0
         self._port.call_later(delay_seconds, partial(self._end_start, False))
 
@@ -394,7 +430,7 @@ class Tree:
 
     def _become_root(self, term: int) -> None:
         rank = self._spec.election_rank
-        self._enter_tree(self.draw_nonce(), term, rank, NO_DEVICE, 0.0, is_flood=False)
+        self._enter_tree(self.draw_nonce(), term, rank, NO_DEVICE, ROOT_LEVEL, is_flood=False)
         self._listener.start_proposing()
 
     def _join_tree(self, parent: int, beacon: Beacon) -> None:
@@ -417,11 +453,11 @@ class Tree:
             if len(former_trees) == MAX_FORMER_TREES:
                 del former_trees[min(former_trees, key=lambda former: former_trees[former][0])]
             former_trees[self.tree_id] = self.term, waves.sequence
-        self.tree_id, self.term, self._root_rank = tree_id, term, root_rank
+        self.tree_id, self.term, self.root_rank = tree_id, term, root_rank
         if term:
             self._highest_term, self.shortfall = max(self._highest_term, term), None
         self._is_new, self._has_flooded, self._overloaded_parents = True, is_flood, ()
-        former_parent = waves.parent
+        self._verified_neighbor, former_parent = NO_DEVICE, waves.parent
         if is_flood:
             waves.children.clear()
         links = self.links if is_flood else self.links.keys() & (former_parent,)
@@ -446,7 +482,7 @@ class Tree:
         return Beacon(
             self.tree_id,
             self.term,
-            self._root_rank,
+            self.root_rank,
             waves.level,
             waves.parent,
             waves.sequence,

@@ -28,8 +28,6 @@ LATE_RATIO = 16
 REPAIR_HOP_COUNT = 12
 # Covers the scheduling delays of a busy host, where a hop takes microseconds.
 MIN_REPAIR_SECONDS = 0.1
-# On field links, the parent and the children of a dead relay give up on it up to this far apart.
-FIELD_HOLD_SECONDS = 8.0
 # Bounds the traffic of a relay below which many links flap.
 MAX_REPORTS_PER_WAVE = 8
 # The root chooses CensusPlan.wake_stride so that this many wakes are reason for a census. With
@@ -69,6 +67,8 @@ class RootListener(Protocol):
 
 class Monitor(Protocol):
     def send_reply(self, reply: Reply) -> None: ...
+
+    def get_hold_seconds(self, device_count: int) -> float: ...
 
     def update_watches(self) -> None:
         """The neighbors that the device waits for have changed."""
@@ -249,18 +249,21 @@ class Waves:
         if self._invited:
             self._invited.discard(child)
         if child in self.pending:
-            self.stop_waiting(child, subtree, is_silent=is_lost and self.has_field_links)
+            self.stop_waiting(child, subtree, is_lost=is_lost)
         elif subtree is not None:
             self._report_changes()
         self._moving_children.pop(child, None)
         if self.monitor is not None:
             self.monitor.update_watches()
 
-    def stop_waiting(self, child: int, subtree: Beacon | Reply | None, *, is_silent: bool) -> None:
+    def stop_waiting(self, child: int, subtree: Beacon | Reply | None, *, is_lost: bool) -> None:
         self.pending.remove(child)
-        is_awaited = subtree is not None and subtree.device_count >= self._min_awaited_count
-        if is_awaited and (is_silent or child not in self._moving_children):
-            self._start_hold(FIELD_HOLD_SECONDS if is_silent else self.get_repair_seconds())
+        device_count = 0 if subtree is None else subtree.device_count
+        is_awaited = device_count >= self._min_awaited_count
+        if is_awaited and is_lost and self.monitor is not None:
+            self._start_hold(self.monitor.get_hold_seconds(device_count))
+        elif is_awaited and child not in self._moving_children:
+            self._start_hold(self.get_repair_seconds())
         elif not self.pending:
             self.reply_if_complete()
 
