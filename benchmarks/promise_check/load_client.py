@@ -21,6 +21,7 @@ import aiohttp
 import msgspec
 
 from benchmarks.promise_check.record import Exchange
+from meshfl.client.node import build_headers, read_token
 
 REQUEST_TIMEOUT_SECONDS = 5
 WRITERS_PER_NODE = 2
@@ -31,6 +32,8 @@ class LoadClient:
     def __init__(self, session, urls, record_file, posts_per_second, poll_seconds):
         self._poll_seconds = poll_seconds
         self.should_stop = asyncio.Event()
+        # By node.
+        self.write_headers = {}
         self._session = session
         self._urls = {f"node-{index}": url for index, url in enumerate(urls)}
         self._record_file = record_file
@@ -50,8 +53,11 @@ class LoadClient:
         """Record one exchange. Return its response if the status is 200, or else None."""
         start_time, status, content = self._clock_offset + time.monotonic(), 0, None
         url = f"{self._urls[node]}/v1/{path.format(subject)}"
+        headers = self.write_headers.get(node) if body else None
         try:
-            async with self._session.request("POST" if body else "GET", url, json=body) as response:
+            async with self._session.request(
+                "POST" if body else "GET", url, json=body, headers=headers
+            ) as response:
                 data = await response.read()
             status, is_json = response.status, response.content_type == "application/json"
             content = msgspec.json.decode(data) if is_json else hashlib.sha256(data).hexdigest()
@@ -116,10 +122,10 @@ def draw_reading(device_id, forecast):
 
 
 async def record_load(arguments):
-    token = arguments.token_file.read_text().strip() if arguments.token_file else None
+    token = read_token(arguments.token_file) if arguments.token_file else None
     session = aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=arguments.ca_file)),
-        headers={"Authorization": f"Bearer {token}"} if token else {},
+        headers=build_headers(token),
         timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
     )
     async with session:
@@ -131,6 +137,8 @@ async def record_load(arguments):
                 arguments.posts_per_second,
                 arguments.poll_seconds,
             )
+            for index, path in enumerate(arguments.write_token_file or ()):
+                client.write_headers[f"node-{index}"] = build_headers(read_token(path))
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, client.should_stop.set)
             await client.run_load()
 
@@ -140,6 +148,7 @@ def main():
     parser.add_argument("record_path", type=Path)
     parser.add_argument("urls", nargs="+")
     parser.add_argument("--token-file", type=Path)
+    parser.add_argument("--write-token-file", type=Path, action="append", help="one for each URL")
     parser.add_argument("--ca-file", type=Path)
     parser.add_argument("--posts-per-second", type=float, default=30, help="for each node, at most")
     parser.add_argument("--poll-seconds", type=float, default=0.25, help="between polls of a node")

@@ -94,6 +94,8 @@ def start_load_client(fleet):
     command = [sys.executable, "-m", "benchmarks.promise_check.load_client"]
     command += [fleet.directory / "requests.record", *(client.url for client in fleet.clients)]
     command += ["--token-file", fleet.state_directory / "api.token"]
+    for node in range(len(fleet.nodes)):
+        command += ["--write-token-file", fleet.get_config_path(node).with_name("write.token")]
     command += ["--ca-file", fleet.state_directory / "ca.crt"]
     command += ["--posts-per-second", str(POSTS_PER_SECOND / len(fleet.nodes))]
     command += ["--poll-seconds", str(len(fleet.nodes) / POLLS_PER_SECOND)]

@@ -75,7 +75,7 @@ def run_pilot(fleet, timeout_seconds):
         sys.exit(f"a sensor has no model after {timeout_seconds} s")
     script = post_script.replace("/etc/meshfl", str(fleet.get_config_path(POSTING_NODE).parent))
     client, device_id = fleet.clients[POSTING_NODE], DEVICE_IDS[POSTING_NODE]
-    os.environ["TOKEN"] = (fleet.state_directory / "api.token").read_text()
+    os.environ["TOKEN"] = fleet.get_config_path(POSTING_NODE).with_name("write.token").read_text()
     previous_origin = client.get_forecast(device_id).origin
     print(run_shell(script, fleet.namespaces[POSTING_NODE].wrap_command))
     forecast = client.get_forecast(device_id)

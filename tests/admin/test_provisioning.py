@@ -34,9 +34,10 @@ def test_init_writes_node_directories_without_operator_secrets(fleet_path, tmp_p
     assert configs[0].peers["node-1"] == "a.invalid:7001"
     assert all(config.api_listen.startswith("127.0.0.1:") for config in configs)
     contents = b"".join(path.read_bytes() for path in state.glob("node-*/**/*.*"))
-    for secret_path in (state / "operator/ca.key", state / "api.token"):
+    for secret_path in (state / "operator/ca.key", state / "api.token", state / "metrics.token"):
         assert secret_path.read_bytes() not in contents
         assert secret_path.stat().st_mode & 0o077 == 0
+    assert (state / "node-0/write.token").stat().st_mode & 0o077 == 0
     state.rename(tmp_path / "moved")
     assert all(Path(entry.config).exists() for entry in read_node_list(tmp_path / "moved"))
 

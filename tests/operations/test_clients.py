@@ -130,7 +130,11 @@ def document(running_fleet):
 
 def test_openapi_document_is_valid_and_lists_every_route(running_fleet, document):
     openapi_spec_validator.validate(document)
-    node = SimpleNamespace(config=read_config(running_fleet.get_entry(0).config), host=None)
+    node = SimpleNamespace(
+        config=read_config(running_fleet.get_entry(0).config),
+        host=None,
+        credentials=SimpleNamespace(directory=Path()),
+    )
     routes = NodeApi(node).build_application().router.routes()
     served = {(r.resource.canonical, r.method.lower()) for r in routes if r.method != "HEAD"}
     assert served == {(path, method) for path, item in document["paths"].items() for method in item}

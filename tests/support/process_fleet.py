@@ -4,8 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from meshfl.admin.discovery import connect_fleet
 from meshfl.checker.verify import verify_histories
-from meshfl.client.node import NodeClient
 from meshfl.launcher.fault_commands import encode_command
 from meshfl.node.config import read_node_list
 from meshfl.synthetic.generator import generate_fleet
@@ -39,7 +39,18 @@ class ProcessFleet:
         return next(entry for entry in read_node_list(self.state) if entry.name == f"node-{node}")
 
     def get_client(self, node):
-        return NodeClient(self.get_entry(node).api_url, timeout_seconds=TIMEOUT_SECONDS)
+        urls = [self.get_entry(node).api_url]
+        return connect_fleet(self.state, urls=urls, timeout_seconds=TIMEOUT_SECONDS).nodes[0]
+
+    def enable_remote_api(self, encoding="utf-8"):
+        """Make the nodes require TLS and tokens from their next start."""
+        for path in self.state.glob("*/node.toml"):
+            text = path.read_text("utf-8-sig")
+            path.write_text(
+                text.replace('api_listen = "127.0.0.1', 'api_listen = "0.0.0.0'), encoding
+            )
+        path = self.state / "nodes.json"
+        path.write_text(path.read_text().replace("http:", "https:"))
 
     def get_directory(self, node):
         return Path(self.get_entry(node).config).parent

@@ -1,16 +1,14 @@
 """Finds the nodes of a running fleet, and the credentials for their HTTP API."""
 
+import os
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from meshfl.client.fleet import FleetClient
-from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, NodeClient
+from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, NodeClient, read_token
 from meshfl.errors import InputError
-from meshfl.node.config import API_TOKEN_FILE, CA_CERTIFICATE_FILE, read_node_list
-
-
-def read_token(path: Path) -> str:
-    return path.read_text(encoding="ascii", errors="replace").strip()
+from meshfl.node.config import API_TOKEN_FILE, CA_CERTIFICATE_FILE, WRITE_TOKEN_FILE, read_node_list
 
 
 def connect_fleet(
@@ -23,21 +21,24 @@ def connect_fleet(
 ) -> FleetClient:
     """Return a client of `urls`, or else of all nodes of `state_directory`. Sends no request.
 
-    `token` and `ca_file` default to those in `state_directory`.
+    `token` and `ca_file` default to those in `state_directory`, which also supplies the write
+    tokens of its nodes.
     """
-    names: dict[str, str | None] = dict.fromkeys(urls)
+    entries = []
     if state_directory is not None:
         directory = Path(state_directory)
-        names = names or {entry.api_url: entry.name for entry in read_node_list(directory)}
+        entries = [] if urls else read_node_list(directory)
         if token is None and (directory / API_TOKEN_FILE).exists():
             token = read_token(directory / API_TOKEN_FILE)
         if ca_file is None and (directory / CA_CERTIFICATE_FILE).exists():
             ca_file = directory / CA_CERTIFICATE_FILE
-    if not names:
+    if not urls and not entries:
         raise InputError("no node given; pass --state DIR or --url URL")
-    return FleetClient(
-        [
-            NodeClient(url, token, ca_file, name=name, timeout_seconds=timeout_seconds)
-            for url, name in names.items()
-        ]
+    create_client = partial(
+        NodeClient, token=token, ca_file=ca_file, timeout_seconds=timeout_seconds
     )
+    nodes = [create_client(url) for url in dict.fromkeys(urls)]
+    for entry in entries:
+        token_file = os.path.join(os.path.dirname(entry.config), WRITE_TOKEN_FILE)
+        nodes.append(create_client(entry.api_url, name=entry.name, write_token_file=token_file))
+    return FleetClient(nodes)

@@ -1,7 +1,5 @@
 """Creation of a fleet's state directory: `meshfl init` and `meshfl format`."""
 
-import hashlib
-import secrets
 import shutil
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -12,7 +10,9 @@ from msgspec import Raw, msgpack
 from meshfl.admin.authority import create_authority, encode_private_key
 from meshfl.admin.placement import Placement, Topology, format_node_name, plan_placement
 from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
+from meshfl.admin.settings import RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
+from meshfl.admin.tokens import ensure_token
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, TransportName
@@ -89,6 +89,8 @@ def _list_state_paths(state_directory: Path) -> list[Path]:
         files.OPERATOR_DIRECTORY,
         files.CA_CERTIFICATE_FILE,
         files.API_TOKEN_FILE,
+        files.METRICS_TOKEN_FILE,
+        RUN_FILE,
         "node-[0-9]*/",
     )
     return [path for pattern in patterns for path in state_directory.glob(pattern)]
@@ -103,11 +105,11 @@ def _create_operator_state(
     transport: TransportName,
 ) -> OperatorState:
     authority = create_authority(settings.fleet_id)
-    token = secrets.token_hex(32).encode()
     key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
     write_file(key_path, encode_private_key(authority.key), PRIVATE_FILE_MODE)
     write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
-    write_file(state_directory / files.API_TOKEN_FILE, token, PRIVATE_FILE_MODE)
+    api_token_sha256 = ensure_token(state_directory / files.API_TOKEN_FILE)
+    metrics_token_sha256 = ensure_token(state_directory / files.METRICS_TOKEN_FILE)
     registry = Registry(device_ids=list(placement.device_ids), nodes=[])
     for node, (site, devices) in enumerate(zip(sites, placement.node_ranges, strict=True)):
         config = NodeConfig(
@@ -117,7 +119,8 @@ def _create_operator_state(
             mesh_listen=str(site.mesh_address.get_listen_address()),
             transport=transport,
             api_listen=str(site.api_address.get_listen_address()),
-            api_token_sha256=hashlib.sha256(token).hexdigest(),
+            api_token_sha256=api_token_sha256,
+            metrics_token_sha256=metrics_token_sha256,
             settings=settings,
             peers={
                 format_node_name(peer): str(sites[peer].mesh_address)

@@ -7,7 +7,7 @@ from http import HTTPStatus
 from msgspec import json
 
 from meshfl.admin.registry import OperatorState
-from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
 from meshfl.client.schema import ChangeReceipt
 from meshfl.node import config as files
 
@@ -32,7 +32,7 @@ def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]
 
 def _send_changes(client: NodeClient, changes: list[bytes]) -> bool:
     def post_batch(batch: list[bytes]) -> int:
-        response = client.send_request("POST", "/v1/changes", json.encode(batch))
+        response = client.send_request("POST", CHANGES_PATH, json.encode(batch))
         return json.decode(response, type=ChangeReceipt).change_count
 
     try:

@@ -17,6 +17,7 @@ from meshfl.admin.authority import (
     encode_public_key,
     generate_key,
 )
+from meshfl.admin.tokens import generate_token
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_fixed_settings
@@ -100,6 +101,7 @@ class OperatorState:
         record.public_key = encode_public_key(key)
         directory.mkdir(exist_ok=True)
         create_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
+        create_file(directory / files.WRITE_TOKEN_FILE, generate_token(), PRIVATE_FILE_MODE)
         create_file(directory / files.CERTIFICATE_FILE, self.issue_certificate(record))
         create_file(directory / files.CA_CERTIFICATE_FILE, self.authority.encode_certificate())
         create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))

@@ -9,8 +9,9 @@ import typer
 from rich.console import Console
 from rich.table import Column, Table
 
-from meshfl.admin.discovery import connect_fleet, read_token
+from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
+from meshfl.client.node import read_token
 
 # Rows are not wrapped when the output goes to a file or a pipe.
 UNWRAPPED_WIDTH = 1000

@@ -3,7 +3,7 @@
 import ipaddress
 import ssl
 from collections.abc import Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import cache
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
@@ -28,6 +28,7 @@ from meshfl.errors import InputError, MeshflError
 from meshfl.protocol.records import compute_hash
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
+CHANGES_PATH = "/v1/changes"
 
 Body = TypeVar("Body")
 
@@ -80,6 +81,19 @@ class TlsConnection(HTTPSConnection):
         self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=host)
 
 
+def read_token(path: Path) -> str:
+    return path.read_text(encoding="utf-8-sig", errors="replace").strip()
+
+
+def build_headers(token: str | None) -> dict[str, str]:
+    headers = {"Content-Type": "application/json"}
+    if token:
+        if not (token.isascii() and token.isprintable()):
+            raise InputError("the token must be one line of printable ASCII characters")
+        headers["Authorization"] = f"Bearer {token}"
+    return headers
+
+
 def build_device_path(device_id: str) -> str:
     return f"/v1/devices/{quote(device_id, safe='')}"
 
@@ -88,6 +102,7 @@ class NodeClient:
     """Thread-safe: each request uses its own connection. Methods raise NodeError.
 
     `ca_file` is the certificate that signed the node's; the default is the system's trust store.
+    Readings are posted with the token in `write_token_file` if that exists, or else with `token`.
     """
 
     def __init__(
@@ -97,22 +112,20 @@ class NodeClient:
         ca_file: Path | str | None = None,
         *,
         name: str | None = None,
+        write_token_file: Path | str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.url = url.rstrip("/")
         self.name = name or self.url
         self.timeout_seconds = timeout_seconds
         self._parts = parse_url(self.url)
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = build_headers(token)
+        self._write_token_file = write_token_file
         self._tls_context = None
         if self._parts.scheme == "https":
             self._tls_context = load_tls_context(Path(ca_file) if ca_file else None)
         elif token and not is_loopback(self._parts.hostname or ""):
             raise InputError(f"{url} would receive the token unencrypted; use an https:// URL")
-        if token:
-            if not (token.isascii() and token.isprintable()):
-                raise InputError("the token must be one line of printable ASCII characters")
-            self._headers["Authorization"] = f"Bearer {token}"
 
     def get_fleet(self) -> FleetInfo:
         return self._get_json("/v1/fleet", FleetInfo)
@@ -165,9 +178,10 @@ class NodeClient:
 
     def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """Return the body of a 2xx response. Follows no redirect and uses no proxy."""
+        headers = self._select_headers(method, path)
         try:
             with closing(self._create_connection()) as connection:
-                connection.request(method, self._parts.path + path, body, self._headers)
+                connection.request(method, self._parts.path + path, body, headers)
                 response = connection.getresponse()
                 content = response.read()
         except TimeoutError as error:
@@ -181,6 +195,18 @@ class NodeClient:
         except msgspec.DecodeError:
             cause = response.reason
         raise NodeError(self.url, f"{cause} (HTTP {response.status})", response.status)
+
+    def _select_headers(self, method: str, path: str) -> dict[str, str]:
+        # Without TLS the node listens on loopback, where it needs no token.
+        if (
+            method == "POST"
+            and path != CHANGES_PATH
+            and self._tls_context
+            and self._write_token_file
+        ):
+            with suppress(FileNotFoundError):
+                return build_headers(read_token(Path(self._write_token_file)))
+        return self._headers
 
     def _create_connection(self) -> HTTPConnection:
         # RFC 6874 spells the % before the zone of a link-local address as %25.

@@ -40,10 +40,13 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
 }
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
 INVALID_QUERY = {400: "A query parameter is invalid"}
-COMMON_ERRORS = {401: "The API does not listen on loopback, and the token is missing or wrong"}
+COMMON_ERRORS = {
+    401: "The API does not listen on loopback, and the token is missing or wrong",
+    403: "The token does not permit this request",
+}
 POST_ERRORS = {
     400: "The body is invalid",
-    403: "The request has an Origin header",
+    403: "The token does not permit this request, or it has an Origin header",
     413: "The body is too large",
     503: "The disk is full or failing; repeat the request later",
 }
@@ -183,7 +186,8 @@ def build_openapi_document() -> dict[str, Any]:
             "title": "meshfl node API",
             "version": API_VERSION,
             "description": "A node answers only for its own devices. On loopback it needs no "
-            "token; on any other address it needs TLS and the fleet's token.",
+            "token; on any other address it needs TLS and a token: the node's write token "
+            "to post readings, and the fleet's read token otherwise.",
         },
         "security": [{}, {"token": []}],
         "paths": paths,

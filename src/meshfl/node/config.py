@@ -1,5 +1,6 @@
 """Files of a state directory and of a node directory."""
 
+import hashlib
 import tomllib
 from collections.abc import Callable
 from enum import StrEnum
@@ -18,6 +19,7 @@ from meshfl.protocol.settings import DeviceSpec, FleetSettings
 NODE_LIST_FILE = "nodes.json"
 OPERATOR_DIRECTORY = "operator"
 API_TOKEN_FILE = "api.token"
+METRICS_TOKEN_FILE = "metrics.token"
 # In a state directory and in each node directory.
 CA_CERTIFICATE_FILE = "ca.crt"
 # In a node directory.
@@ -25,6 +27,7 @@ CONFIG_FILE = "node.toml"
 PROVISIONING_FILE = "devices.msgpack"
 CERTIFICATE_FILE = "node.crt"
 KEY_FILE = "node.key"
+WRITE_TOKEN_FILE = "write.token"
 DATA_DIRECTORY = "data"
 
 T = TypeVar("T")
@@ -51,9 +54,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     mesh_listen: str
     # The same on all nodes of a fleet. Directories of release 0.1 lack the key.
     transport: TransportName = TransportName.STREAM
-    # On any address but loopback, the API uses TLS and requires the token.
+    # On any address but loopback, the API uses TLS and requires a token.
     api_listen: str
     api_token_sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    # Empty in a directory of release 0.1 until `meshfl upgrade`.
+    metrics_token_sha256: Annotated[str, Meta(pattern="^([0-9a-f]{64})?$")] = ""
     # Silence after which a peer counts as down. The node adds to it while its own event loop lags.
     peer_timeout_seconds: Annotated[float, Meta(ge=0.1)] = 3.0
     # Interval at which the node looks for new data in the fleet directory's reading files.
@@ -93,6 +98,10 @@ class NodeEntry(Struct, frozen=True):
         return msgspec.structs.replace(self, config=str(config_path))
 
 
+def hash_token(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
 def decode_file(path: Path, decode: Callable[[bytes], T]) -> T:
     """Read a file that `meshfl init` wrote."""
     try:
@@ -107,7 +116,8 @@ def decode_file(path: Path, decode: Callable[[bytes], T]) -> T:
 
 def read_config(path: Path | str) -> NodeConfig:
     config = decode_file(
-        Path(path), lambda content: msgspec.convert(tomllib.loads(content.decode()), NodeConfig)
+        Path(path),
+        lambda content: msgspec.convert(tomllib.loads(content.decode("utf-8-sig")), NodeConfig),
     )
     try:
         for address in (config.mesh_listen, config.api_listen, *config.peers.values()):

@@ -1,8 +1,6 @@
 """The HTTP API of a node."""
 
 import asyncio
-import hashlib
-import hmac
 import logging
 import socket
 import sys
@@ -21,6 +19,7 @@ from meshfl.host.archive import read_model
 from meshfl.node.addresses import LISTEN_BACKLOG, parse_address
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
+from meshfl.node.http.access import TokenChecker
 from meshfl.node.http.forecasts import ForecastHandlers
 from meshfl.node.http.readings import ReadingHandlers
 from meshfl.node.http.requests import (
@@ -94,6 +93,7 @@ class NodeApi:
     def __init__(self, node: Node) -> None:
         self.is_remote = not parse_address(node.config.api_listen).is_loopback
         self._node, self._host = node, node.host
+        self._token_checker = TokenChecker(node.config, node.credentials.directory)
 
     def build_application(self) -> web.Application:
         application = web.Application(
@@ -146,13 +146,7 @@ class NodeApi:
         if request.method == "POST" and "Origin" in request.headers:
             raise web.HTTPForbidden(text="requests from web pages cannot change a node")
         if self.is_remote:
-            token = request.headers.get("Authorization", "").removeprefix("Bearer ")
-            digest = hashlib.sha256(token.encode(errors="replace")).hexdigest()
-            if not hmac.compare_digest(digest, self._node.config.api_token_sha256):
-                raise web.HTTPUnauthorized(
-                    text="send the fleet's API token as `Authorization: Bearer TOKEN`",
-                    headers={"WWW-Authenticate": "Bearer"},
-                )
+            self._token_checker.authorize_request(request)
 
     async def _get_fleet(self, request: web.Request) -> web.Response:
         fleet_id = self._node.config.settings.fleet_id

@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from meshfl.client.schema import NodeSummary
 from meshfl.node.assembly import Node
 from meshfl.node.http.staleness import StaleCause, find_stale_causes
+from meshfl.protocol.status import State
 
 
 class NodeCollector(Collector):
@@ -56,7 +57,7 @@ class NodeCollector(Collector):
             yield GaugeMetricFamily(f"meshfl_{name}", description, value)
 
     def _collect_labeled_gauges(self) -> Iterator[Metric]:
-        state_counts: Counter[str] = Counter()
+        state_counts = dict.fromkeys((*get_args(State), "stopped"), 0)
         for group in self._summary.groups:
             state_counts[group.state] += group.device_count
         yield _build_gauge("devices", "Devices by state.", "state", state_counts)
