@@ -84,6 +84,7 @@ class SavedVersion(Struct, frozen=True):
     parent_hash: str
     model_hash: str
     witnesses: list[str]
+    validation_loss: float | None = None
 
 
 class ClusterInfo(Struct, frozen=True):
@@ -139,6 +140,9 @@ class NodeSummary(Struct, frozen=True):
     proposer_ids: list[str]
     groups: list[DeviceGroup]
     devices: DeviceColumns | None = None
+    disk_problem: str | None = None
+    uptime_seconds: float = 0.0
+    round_interval_seconds: float = 0.0
 
 
 class ReadingReceipt(Struct, frozen=True, omit_defaults=True):

@@ -125,7 +125,13 @@ def build_status(
             counts = count_states(summary.groups)
             nodes.append(
                 NodeStatus(
-                    summary.name, node.url, None, summary.epoch, counts, summary.proposer_ids
+                    summary.name,
+                    node.url,
+                    None,
+                    summary.epoch,
+                    counts,
+                    summary.proposer_ids,
+                    summary.disk_problem,
                 )
             )
     groups = [group for node_groups in groups_by_node.values() for group in node_groups]

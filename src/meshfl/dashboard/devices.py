@@ -1,4 +1,4 @@
-"""Per-device columns behind the map: position, state, cluster and bytes sent."""
+"""Per-device columns behind the map: position, state, cluster, version and recent traffic."""
 
 import math
 from collections.abc import Sequence
@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from meshfl.client.schema import NodeSummary
+from meshfl.client.schema import FleetInfo, NodeSummary, Serving
 
 # The browser receives indexes into this tuple.
 STATES = (
@@ -19,9 +19,20 @@ STATES = (
     "insufficient_history",
     "stopped",
 )
+# `sent` counts the bytes of the current and the previous period, `period_sent` of the current one.
 ROW_TYPE = np.dtype(
-    [("state", "u1"), ("cluster", "<u2"), ("node", "<u4"), ("counter", "i8"), ("sent", "i8")]
+    [
+        ("state", "u1"),
+        ("cluster", "<u2"),
+        ("node", "<u4"),
+        ("serving", object),
+        ("counter", "i8"),
+        ("sent", "i8"),
+        ("period_sent", "i8"),
+    ]
 )
+# A period is the round interval, or this long, so that it holds several rounds and polls.
+MIN_TRAFFIC_PERIOD_SECONDS = 10.0
 
 
 class DeviceView(Struct, frozen=True):
@@ -30,12 +41,19 @@ class DeviceView(Struct, frozen=True):
     node: str | None
     state: str
     cluster_id: str | None
+    serving: Serving | None
+    # Rounds from `serving` to the head of its cluster; None if that cluster no longer exists.
+    lag_rounds: int | None
     sent_bytes: int
     load_ratio: float
 
 
 def intern_name(indexes: dict[str | None, int], name: str | None) -> int:
     return indexes.setdefault(name, len(indexes))
+
+
+def normalize_id(device_id: str) -> str:
+    return "".join(device_id.casefold().split())
 
 
 class DeviceTable:
@@ -46,26 +64,57 @@ class DeviceTable:
         self.rows = {device_id: row for row, device_id in enumerate(self.device_ids)}
         self.cluster_indexes: dict[str | None, int] = {None: 0}
         self.mean_sent_bytes = 0.0
+        self.traffic_period_seconds = MIN_TRAFFIC_PERIOD_SECONDS
+        self._period_start_time = -math.inf
+        self._uptimes: dict[str, float] = {}
+        self._head_rounds: dict[str, int] = {}
         self._node_indexes: dict[str | None, int] = {None: 0}
         self._positions = np.asarray([] if positions is None else positions, float).reshape(-1, 2)
         self._table = np.zeros(len(self.device_ids), ROW_TYPE)
 
-    def update_rows(self, summaries: Sequence[NodeSummary]) -> None:
-        """Devices absent from `summaries` become unreachable and keep their last cluster."""
+    def update_rows(
+        self, summaries: Sequence[NodeSummary], fleet: FleetInfo | None, now: float
+    ) -> None:
+        """Devices absent from `summaries` are unreachable, and keep their cluster and version."""
+        if fleet:
+            self._head_rounds = {cluster.cluster_id: cluster.round for cluster in fleet.clusters}
+        intervals = [summary.round_interval_seconds for summary in summaries]
+        self.traffic_period_seconds = max([MIN_TRAFFIC_PERIOD_SECONDS, *intervals])
+        period_count = (now - self._period_start_time) / self.traffic_period_seconds
+        if period_count >= 2:
+            self._table["period_sent"] = 0
         self._table["state"] = STATES.index("unreachable")
         for summary in summaries:
             self._update_node(summary)
-        sent_bytes = self._table["sent"][self._table["node"] > 0]
+        if period_count >= 1:
+            self._period_start_time = now
+            self._table["sent"], self._table["period_sent"] = self._table["period_sent"], 0
+        is_reachable = self._table["state"] != STATES.index("unreachable")
+        self._table["sent"] *= is_reachable
+        sent_bytes = self._table["sent"][is_reachable]
         self.mean_sent_bytes = float(sent_bytes.mean()) if len(sent_bytes) else 0.0
 
+    def find_row(self, text: str) -> int | None:
+        """Prefer an exact identifier, then ignore case and white space."""
+        if text in self.rows:
+            return self.rows[text]
+        key = normalize_id(text)
+        return next((row for name, row in self.rows.items() if normalize_id(name) == key), None)
+
     def get_view(self, row: int) -> DeviceView:
-        state, cluster, node, _, sent_bytes = self._table[row].item()
+        state, cluster, node, serving, _, sent_bytes, _ = self._table[row].item()
+        node_name = list(self._node_indexes)[node]
+        lag_rounds = None
+        if serving and serving.cluster_id in self._head_rounds:
+            lag_rounds = max(self._head_rounds[serving.cluster_id] - serving.round, 0)
         return DeviceView(
             row=row,
             device_id=self.device_ids[row],
-            node=list(self._node_indexes)[node],
+            node=node_name,
             state=STATES[state],
             cluster_id=list(self.cluster_indexes)[cluster],
+            serving=serving,
+            lag_rounds=lag_rounds,
             sent_bytes=sent_bytes,
             load_ratio=sent_bytes / max(self.mean_sent_bytes, 1),
         )
@@ -108,10 +157,23 @@ class DeviceTable:
         table["state"][rows] = np.array(states)[group_indexes]
         table["cluster"][rows] = np.array(clusters)[group_indexes]
         table["node"][rows] = intern_name(self._node_indexes, summary.name)
+        table["serving"][rows] = np.array([group.serving for group in summary.groups], object)[
+            group_indexes
+        ]
         counters = np.array(summary.devices.sent_bytes, np.int64)
         increments = counters - table["counter"][rows]
-        # A counter that decreased was reset by a restart.
-        table["sent"][rows] += np.where(increments < 0, counters, increments)
+        elapsed_seconds = summary.uptime_seconds - self._uptimes.get(summary.name, 0.0)
+        self._uptimes[summary.name] = summary.uptime_seconds
+        if elapsed_seconds < 0 or (increments < 0).any():
+            # A restart resets the counters, and changes the devices' positions in the tree.
+            increments, elapsed_seconds = counters, summary.uptime_seconds
+            table["sent"][rows] = table["period_sent"][rows] = 0
+        if elapsed_seconds > self.traffic_period_seconds:
+            increments = (increments * self.traffic_period_seconds / elapsed_seconds).astype(
+                np.int64
+            )
+        table["sent"][rows] += increments
+        table["period_sent"][rows] += increments
         table["counter"][rows] = counters
 
     def _get_rows(self, device_ids: Sequence[str]) -> NDArray[np.intp]:

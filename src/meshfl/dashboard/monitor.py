@@ -1,44 +1,41 @@
-"""Polls the nodes on behalf of all open pages, and accumulates the clusters' chains."""
+"""Polls the nodes on behalf of all open pages."""
 
 import asyncio
 import math
 import time
-from collections import defaultdict
-from contextlib import suppress
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from meshfl.client.fleet import FleetClient, sort_by_epoch
-from meshfl.client.node import NodeError
-from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
-from meshfl.client.status import FleetStatus
+from meshfl.client.fleet import FleetClient
+from meshfl.client.schema import FleetInfo, NodeSummary
+from meshfl.client.status import FleetStatus, list_alarms
+from meshfl.dashboard.clusters import ClusterDetails, fetch_details
 from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView
 
 MIN_POLL_INTERVAL_SECONDS = 2.0
 # Lengthens the poll interval on large fleets, which bounds the load on their nodes.
 MAX_POLLED_DEVICES_PER_SECOND = 40_000
-MAX_CHAIN_LENGTH = 48
+# A page must tell a slow poll from a frozen server, so it gets the old snapshot after this long.
+MAX_WAIT_SECONDS = 2.0
 BUSIEST_DEVICE_COUNT = 8
-
-
-class ChainLink(Struct):
-    version: int
-    round: int
-    model_hash: str
-    witnesses: list[str] = []
-    # Known only for versions that were the head during a poll.
-    validation_loss: float | None = None
 
 
 class Snapshot(Struct, frozen=True):
     status: FleetStatus
-    chains: dict[str, list[ChainLink]]
+    alarms: list[str]
+    # The last known epoch, which outlasts `status.fleet` when no node responds.
+    fleet: FleetInfo | None
+    details: dict[str, ClusterDetails]
     busiest_devices: list[DeviceView]
     mean_sent_bytes: float
+    traffic_period_seconds: float
     # Meaning of the indexes in DeviceTable.encode_columns.
     states: tuple[str, ...]
     cluster_ids: list[str | None]
-    poll_interval_seconds: float
+    poll_unix_seconds: float
+    # How long the next poll has been running.
+    pending_seconds: float = 0.0
 
 
 class FleetMonitor:
@@ -47,57 +44,60 @@ class FleetMonitor:
     def __init__(self, client: FleetClient, devices: DeviceTable) -> None:
         self.devices = devices
         self._client = client
-        self._chains: defaultdict[str, dict[int, ChainLink]] = defaultdict(dict)
-        self._lock = asyncio.Lock()
+        self._fleet: FleetInfo | None = None
+        self._details: dict[str, ClusterDetails] = {}
         self._snapshot: Snapshot | None = None
-        self._expiry_time = -math.inf
+        self._poll: asyncio.Task[None] | None = None
+        self._poll_start_time = self._expiry_time = -math.inf
 
-    async def get_snapshot(self) -> Snapshot:
-        async with self._lock:
-            if self._snapshot is None or time.monotonic() >= self._expiry_time:
-                self._snapshot = self._build_snapshot(*await asyncio.to_thread(self._poll_nodes))
-                self._expiry_time = time.monotonic() + self._snapshot.poll_interval_seconds
-            return self._snapshot
+    async def get_snapshot(self) -> Snapshot | None:
+        """Return None while the first poll is running."""
+        if self._poll is None and time.monotonic() >= self._expiry_time:
+            self._poll_start_time = time.monotonic()
+            self._poll = asyncio.create_task(self._update_snapshot())
+        if self._poll is not None:
+            try:
+                await asyncio.wait_for(asyncio.shield(self._poll), MAX_WAIT_SECONDS)
+            except TimeoutError:
+                pending_seconds = time.monotonic() - self._poll_start_time
+                return self._snapshot and replace(self._snapshot, pending_seconds=pending_seconds)
+        return self._snapshot
 
-    def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary], list[SavedVersion]]:
+    async def _update_snapshot(self) -> None:
+        try:
+            status, summaries, self._details = await asyncio.to_thread(self._poll_nodes)
+        finally:
+            self._poll = None
+        devices, now = self.devices, time.monotonic()
+        devices.update_rows(summaries, status.fleet, now)
+        self._fleet = status.fleet or self._fleet
+        self._snapshot = Snapshot(
+            status=status,
+            alarms=list_alarms(status),
+            fleet=self._fleet,
+            details=self._details,
+            busiest_devices=devices.list_busiest(BUSIEST_DEVICE_COUNT),
+            mean_sent_bytes=devices.mean_sent_bytes,
+            traffic_period_seconds=devices.traffic_period_seconds,
+            states=STATES,
+            cluster_ids=list(devices.cluster_indexes),
+            poll_unix_seconds=time.time(),
+        )
+        interval_seconds = len(devices.rows) / MAX_POLLED_DEVICES_PER_SECOND
+        self._expiry_time = now + max(MIN_POLL_INTERVAL_SECONDS, interval_seconds)
+
+    def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary], dict[str, ClusterDetails]]:
         summaries = self._client.get_summaries(with_devices=True)
         status = self._client.get_status(summaries)
         if status.fleet is None:
-            return status, [], []
-        versions = []
-        if limit := MAX_CHAIN_LENGTH * len(status.fleet.clusters):
-            with suppress(NodeError):
-                versions = sort_by_epoch(summaries)[0].list_versions(limit=limit)
-        current_summaries = [
-            summary
-            for summary in summaries.values()
+            return status, [], self._details
+        current = {
+            node: summary
+            for node, summary in summaries.items()
             if isinstance(summary, NodeSummary) and summary.fleet_id == status.fleet.fleet_id
-        ]
-        return status, current_summaries, versions
-
-    def _build_snapshot(
-        self, status: FleetStatus, summaries: list[NodeSummary], versions: list[SavedVersion]
-    ) -> Snapshot:
-        self.devices.update_rows(summaries)
-        for saved in versions:
-            self._get_link(saved).witnesses = saved.witnesses
-        for cluster in status.fleet.clusters if status.fleet else ():
-            if cluster.round:
-                self._get_link(cluster).validation_loss = cluster.validation_loss
-        for cluster_id, chain in self._chains.items():
-            self._chains[cluster_id] = dict(sorted(chain.items())[-MAX_CHAIN_LENGTH:])
-        return Snapshot(
-            status=status,
-            chains={name: list(chain.values()) for name, chain in self._chains.items()},
-            busiest_devices=self.devices.list_busiest(BUSIEST_DEVICE_COUNT),
-            mean_sent_bytes=self.devices.mean_sent_bytes,
-            states=STATES,
-            cluster_ids=list(self.devices.cluster_indexes),
-            poll_interval_seconds=max(
-                MIN_POLL_INTERVAL_SECONDS, len(self.devices.rows) / MAX_POLLED_DEVICES_PER_SECOND
-            ),
+        }
+        return (
+            status,
+            list(current.values()),
+            fetch_details(status.fleet, {**current}, self._details),
         )
-
-    def _get_link(self, record: SavedVersion | ClusterInfo) -> ChainLink:
-        link = ChainLink(record.version, record.round, record.model_hash)
-        return self._chains[record.cluster_id].setdefault(record.version, link)

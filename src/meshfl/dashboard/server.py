@@ -60,7 +60,7 @@ async def get_columns(request: web.Request) -> web.Response:
 @routes.get("/api/device")
 async def find_device(request: web.Request) -> web.Response:
     devices = request.app[MONITOR].devices
-    row = devices.rows.get(request.query.get("id", ""))
+    row = devices.find_row(request.query.get("id", ""))
     return build_json_response(None if row is None else devices.get_view(row))
 
 

@@ -51,8 +51,8 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
     if entry.answered_count is not None and entry.answered_count < entry.required_count:
         return "paused", (
             f"too few members of cluster {durable.cluster_id}: "
-            f"{entry.answered_count} present, {entry.required_count} required; "
-            "reconnect the others, or replace or revoke them"
+            f"{entry.answered_count} present, {entry.required_count} required in the last round; "
+            "waiting for the next round; reconnect any others, or replace or revoke them"
         )
     if stall_reason := device.stall_reasons.get(membership.cluster_index):
         return "paused", f"cluster {durable.cluster_id} gets no new model: {stall_reason}"

@@ -178,7 +178,7 @@ def _run_stages(
     is_initial = _is_initial(parameters)
     profile_unit, prior_days = moments[0], moments[_PRIOR_DAYS]
     if profile_unit > 0:
-        profile = parameters["profile"] * profile_unit
+        profile = decode_profile(parameters)
         terms = baseline.compute_baseline_terms(segment, profile, prior_days)
     else:
         terms = baseline.compute_baseline_terms(segment)
@@ -208,3 +208,9 @@ def _run_stages(
     return _Stages(
         FeatureBuilder(segment, expected_loads, anomalies, anomaly_forecasts), statistics
     )
+
+
+def decode_profile(parameters: Parameters) -> Floats:
+    """Return the cluster's scaled load, [day type, slot]."""
+    profile: Floats = parameters["profile"] * parameters["moments"][0]
+    return profile

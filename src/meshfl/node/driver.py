@@ -49,6 +49,7 @@ class HostDriver:
         """`flush_functions` write out the records of a slice before its frames are sent."""
         self.host = host
         self.hooks = DriverHooks()
+        self.start_time = time.monotonic()
         self.busy_seconds = 0.0
         # While this is true, slices are short, for the latency of forecasts.
         self.is_pacing: Callable[[], bool] = lambda: False

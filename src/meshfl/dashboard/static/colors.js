@@ -25,7 +25,7 @@ const LOAD_BINS = [
 ];
 
 export function getClusterColor(snapshot, clusterId) {
-  const index = (snapshot.status.fleet?.clusters ?? []).findIndex(
+  const index = (snapshot.fleet?.clusters ?? []).findIndex(
     (cluster) => cluster.cluster_id === clusterId,
   );
   return index < 0 ? NO_CLUSTER_COLOR : CLUSTER_COLORS[index % CLUSTER_COLORS.length];
@@ -41,7 +41,7 @@ const describeState = (state) => ({
 // `layer` wins, so that a paused device or an overloaded bridge is not hidden by its neighbors.
 export const COLOR_MODES = {
   cluster(snapshot, { clusters, states }) {
-    const current = (snapshot.status.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id);
+    const current = (snapshot.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id);
     const legend = [
       ...current.map((id) => ({ label: id, color: getClusterColor(snapshot, id) })),
       { label: "no current cluster", color: NO_CLUSTER_COLOR },

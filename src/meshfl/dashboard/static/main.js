@@ -4,7 +4,12 @@ import { COLOR_MODES } from "./colors.js";
 import { DeviceMap } from "./map.js";
 import { renderLegend, renderPanels, renderSelection, setContent } from "./panels.js";
 
-const RETRY_INTERVAL_SECONDS = 2;
+// Their sum bounds the time until the page shows that its server is frozen or cut off.
+const POLL_INTERVAL_SECONDS = 2;
+const REQUEST_TIMEOUT_SECONDS = 6;
+// Longer than a node's default timeout, which is reported as that node's error instead.
+const MAX_PENDING_SECONDS = 8;
+const MAX_ALARM_COUNT = 4;
 
 const colorMode = document.getElementById("color-mode");
 const map = new DeviceMap(document.getElementById("map"), (row) => selectDevice(`rows/${row}`));
@@ -13,7 +18,9 @@ let columns = null;
 let selectedRow = null;
 
 async function fetchResource(path) {
-  const response = await fetch(`api/${path}`);
+  const response = await fetch(`api/${path}`, {
+    signal: AbortSignal.timeout(1000 * REQUEST_TIMEOUT_SECONDS),
+  });
   if (!response.ok) throw new Error(`HTTP ${response.status}`);
   const isJson = response.headers.get("Content-Type").startsWith("application/json");
   return isJson ? response.json() : response.arrayBuffer();
@@ -50,30 +57,48 @@ function updateColors() {
   renderLegend(colors);
 }
 
-function showAlert(text) {
-  Object.assign(document.getElementById("alert"), { textContent: text, hidden: !text });
+// `staleReason` is null while the page shows the fleet's present state.
+function showAlarms(staleReason) {
+  const alarms = [staleReason, ...(snapshot?.alarms ?? [])].filter(Boolean);
+  const omittedCount = alarms.splice(MAX_ALARM_COUNT).length;
+  if (omittedCount) alarms.push(`${omittedCount} more under Nodes, and Paused and waiting`);
+  const textContent = alarms.join("\n");
+  Object.assign(document.getElementById("alert"), { textContent, hidden: !textContent });
+  document.body.classList.toggle("stale", staleReason !== null);
+  setContent("cluster-age", staleReason ? "stale: as last known" : "");
 }
 
+// Returns the reason why the page is stale, or null.
 async function refreshPage() {
-  snapshot = await fetchResource("snapshot");
-  columns = decodeColumns(await fetchResource("columns"));
-  if (map.positions.length !== 2 * columns.states.length) {
-    map.setPositions(new Float32Array(await fetchResource("positions")));
+  const newest = await fetchResource("snapshot");
+  if (newest === null) return snapshot && "This page is outdated: meshfl dashboard is starting.";
+  if (newest.poll_unix_seconds !== snapshot?.poll_unix_seconds) {
+    const newestColumns = decodeColumns(await fetchResource("columns"));
+    if (map.positions.length !== 2 * newestColumns.states.length) {
+      map.setPositions(new Float32Array(await fetchResource("positions")));
+    }
+    [snapshot, columns] = [newest, newestColumns];
+    updateColors();
+    renderPanels(snapshot);
+    await refreshSelection();
+    const pollTime = new Date(1000 * snapshot.poll_unix_seconds);
+    setContent("updated", `Updated ${pollTime.toLocaleTimeString()}`);
   }
-  updateColors();
-  renderPanels(snapshot);
-  await refreshSelection();
-  setContent("updated", `Updated ${new Date().toLocaleTimeString()}`);
-  showAlert(snapshot.status.fleet ? "" : "No node responds. See the errors under Nodes.");
+  if (newest.pending_seconds > MAX_PENDING_SECONDS) {
+    const seconds = newest.pending_seconds.toFixed(0);
+    return `This page is outdated: a poll of the nodes has been running for ${seconds} s.`;
+  }
+  return snapshot.status.fleet ? null : "No node responds.";
 }
 
 async function pollServer() {
   try {
-    if (!document.hidden) await refreshPage();
+    if (!document.hidden) showAlarms(await refreshPage());
   } catch (error) {
-    showAlert(`This page is outdated: the update from meshfl dashboard failed (${error.message}).`);
+    const cause = error.name === "TimeoutError" ? "no response" : error.message;
+    showAlarms(`This page is outdated: the update from meshfl dashboard failed (${cause}).`);
   }
-  setTimeout(pollServer, 1000 * (snapshot?.poll_interval_seconds ?? RETRY_INTERVAL_SECONDS));
+  setTimeout(pollServer, 1000 * POLL_INTERVAL_SECONDS);
 }
 
 colorMode.addEventListener("change", updateColors);

@@ -1,6 +1,9 @@
 // A pannable scatter plot. It writes pixels directly: one canvas call per device is too slow.
 
 const MAX_ZOOM = 2000;
+// A search zooms in until about this many devices are in view.
+const ZOOMED_DEVICE_COUNT = 200;
+const MIN_SEARCH_ZOOM = 2;
 const MARGIN_PIXELS = 12;
 const CLICK_RADIUS_PIXELS = 12;
 const DRAG_THRESHOLD_PIXELS = 4;
@@ -61,7 +64,11 @@ export class DeviceMap {
 
   selectRow(row, shouldCenter) {
     this.#selectedRow = row;
-    if (shouldCenter) this.#center = [...this.positions.subarray(2 * row, 2 * row + 2)];
+    if (shouldCenter) {
+      this.#center = [...this.positions.subarray(2 * row, 2 * row + 2)];
+      const zoom = Math.sqrt(this.positions.length / 2 / ZOOMED_DEVICE_COUNT);
+      this.#zoom = Math.max(this.#zoom, zoom, MIN_SEARCH_ZOOM);
+    }
     this.#requestDraw();
   }
 

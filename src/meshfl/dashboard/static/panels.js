@@ -1,10 +1,10 @@
 // Tables and labels. All content enters the page as text nodes, never as markup.
 
+import { createChart } from "./chart.js";
 import { getClusterColor } from "./colors.js";
 
 const SHOWN_VERSION_COUNT = 5;
 const OVERLOAD_RATIO = 5;
-const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
 const formatCount = (count) => count.toLocaleString("en");
 const sumValues = (counts) => Object.values(counts).reduce((total, count) => total + count, 0);
@@ -39,6 +39,9 @@ function renderTable(id, headers, rows, emptyText) {
 
 const createLabel = (...children) => createElement("span", { className: "label" }, ...children);
 
+const createLines = (...lines) =>
+  createElement("div", {}, ...lines.map((line) => createElement("div", {}, line)));
+
 function createColorLabel(color, text) {
   const swatch = createElement("span", { className: "swatch" });
   swatch.style.background = `#${color.toString(16).padStart(6, "0")}`;
@@ -56,19 +59,31 @@ function createStateCounts(counts) {
   return parts.length ? createElement("span", {}, ...parts.slice(1)) : null;
 }
 
-function createSparkline(values) {
-  if (values.length < 2) return "";
-  const high = Math.max(...values);
-  // The vertical range is at least 10% of the loss, so that noise does not look like a trend.
-  const range = Math.max(high - Math.min(...values), 0.1 * high) || 1;
-  const points = values.map((value, index) => [
-    (60 * index) / (values.length - 1),
-    2 + (12 * (high - value)) / range,
-  ]);
-  const svg = document.createElementNS(SVG_NAMESPACE, "svg");
-  const line = svg.appendChild(document.createElementNS(SVG_NAMESPACE, "polyline"));
-  line.setAttribute("points", points.join(" "));
-  return svg;
+function createLossChart(chain) {
+  const links = chain.filter((link) => link.validation_loss !== null);
+  const losses = links.map((link) => link.validation_loss);
+  if (links.length < 2) return losses[0]?.toFixed(4);
+  const high = Math.max(...losses);
+  return createChart(
+    [links.map((link) => [link.round, link.validation_loss])],
+    { range: [links[0].round, links.at(-1).round], format: formatCount },
+    // The range is at least 10% of the loss, so that noise does not look like a trend.
+    { range: [Math.min(...losses, 0.9 * high), high], format: (loss) => loss.toFixed(3) },
+    `Newest: ${losses.at(-1).toFixed(4)}`,
+  );
+}
+
+function createDayChart(days) {
+  if (!days) return null;
+  return createChart(
+    days.map((loads) => loads.map((load, slot) => [(24 * (slot + 0.5)) / loads.length, load])),
+    { range: [0, 24], format: (hour) => `${hour}:00` },
+    {
+      range: [Math.min(0, ...days.flat()), Math.max(...days.flat())],
+      format: (load) => `${Math.round(100 * load)}%`,
+    },
+    "Share of a member's mean absolute load, by local time. Solid: working days. Dashed: weekends.",
+  );
 }
 
 function createChain(chain) {
@@ -82,7 +97,7 @@ function createChain(chain) {
   return createElement("span", { className: "chain" }, ...links);
 }
 
-function renderOverview({ fleet, nodes, state_counts }) {
+function renderOverview({ fleet, status: { nodes, state_counts } }) {
   const figures = {
     Fleet: fleet?.fleet_id,
     Epoch: fleet?.epoch,
@@ -100,23 +115,26 @@ function renderOverview({ fleet, nodes, state_counts }) {
 }
 
 function renderClusters(snapshot) {
-  const rows = (snapshot.status.fleet?.clusters ?? []).map((cluster) => {
-    const chain = snapshot.chains[cluster.cluster_id] ?? [];
-    const losses = chain.map((link) => link.validation_loss).filter((loss) => loss !== null);
+  const rows = (snapshot.fleet?.clusters ?? []).map((cluster) => {
+    const { chain, typical_days } = snapshot.details[cluster.cluster_id];
     return [
       createColorLabel(getClusterColor(snapshot, cluster.cluster_id), cluster.cluster_id),
-      formatCount(cluster.member_count),
-      createStateCounts(snapshot.status.activity[cluster.cluster_id].state_counts),
-      cluster.round ? cluster.version : null,
-      createChain(chain),
-      createLabel(cluster.validation_loss?.toFixed(4), createSparkline(losses)),
+      createLines(
+        formatCount(cluster.member_count),
+        createStateCounts(snapshot.status.activity[cluster.cluster_id]?.state_counts ?? {}),
+      ),
+      createDayChart(typical_days),
+      createLossChart(chain),
+      createLines(cluster.round ? cluster.version : null, createChain(chain)),
       cluster.conductance?.toFixed(3),
     ];
   });
   const headers = [
-    "Cluster", "Members", "Devices", "Version", "Chain (rounds)", "Validation loss", "Conductance",
+    "Cluster", "Members", "Typical day (weekend dashed)", "Validation loss by round",
+    "Version, newest rounds", "Conductance",
   ];
-  renderTable("clusters", headers, rows, "No partition is known yet.");
+  const emptyText = snapshot.fleet ? "The fleet has no clusters yet." : "No node has responded.";
+  renderTable("clusters", headers, rows, emptyText);
 }
 
 function renderWaiting({ waiting }) {
@@ -131,7 +149,7 @@ function renderWaiting({ waiting }) {
   renderTable("waiting", headers, rows, "No reporting device is paused or waiting.");
 }
 
-function renderBridges({ busiest_devices, mean_sent_bytes }) {
+function renderBridges({ busiest_devices, mean_sent_bytes, traffic_period_seconds: seconds }) {
   const limits = { max: 2 * OVERLOAD_RATIO, high: OVERLOAD_RATIO, optimum: 0 };
   const rows = busiest_devices.map((device) => [
     device.device_id,
@@ -143,9 +161,10 @@ function renderBridges({ busiest_devices, mean_sent_bytes }) {
       markProblem(`${device.load_ratio.toFixed(1)}×`, device.load_ratio > OVERLOAD_RATIO),
     ),
   ]);
-  setContent("mean-load", `busiest devices; the mean is ${formatBytes(mean_sent_bytes)}`);
+  const mean = formatBytes(mean_sent_bytes);
+  setContent("mean-load", `busiest in the last ${seconds} to ${2 * seconds} s; the mean is ${mean}`);
   const headers = ["Device", "Node", "Cluster", "Sent", "Ratio to the mean"];
-  renderTable("bridges", headers, rows, "No traffic is recorded yet.");
+  renderTable("bridges", headers, rows, "No recent traffic is recorded.");
 }
 
 function renderCertificates({ fleet }) {
@@ -159,23 +178,25 @@ function renderCertificates({ fleet }) {
 }
 
 function renderNodes({ nodes }) {
-  const getSeverity = (node) => (node.error ? 2 : Number("paused" in node.state_counts));
+  const getProblem = (node) => node.error ?? node.disk_problem;
+  const getSeverity = (node) => (getProblem(node) ? 2 : Number("paused" in node.state_counts));
   const rows = nodes
     .toSorted((first, second) => getSeverity(second) - getSeverity(first))
     .map((node) => [
       node.name + (node.proposer_ids.length ? " (proposer)" : ""),
       node.epoch,
-      node.error ? markProblem(node.error, true) : createStateCounts(node.state_counts),
+      createStateCounts(node.state_counts),
+      getProblem(node) && markProblem(getProblem(node), true),
     ]);
-  renderTable("nodes", ["Node", "Epoch", "Devices"], rows, "");
+  renderTable("nodes", ["Node", "Epoch", "Devices", "Problem"], rows, "");
 }
 
 export function renderPanels(snapshot) {
-  renderOverview(snapshot.status);
+  renderOverview(snapshot);
   renderClusters(snapshot);
   renderWaiting(snapshot.status);
   renderBridges(snapshot);
-  renderCertificates(snapshot.status);
+  renderCertificates(snapshot);
   renderNodes(snapshot.status);
 }
 
@@ -188,12 +209,21 @@ export function renderLegend({ legend, indexes }) {
   setContent("legend", ...labels.filter((_, index) => counts[index]));
 }
 
+function describeServing({ serving, cluster_id, lag_rounds }) {
+  if (!serving) return "serves no version";
+  const origin = serving.cluster_id === cluster_id ? "" : ` of ${serving.cluster_id}`;
+  const lag = { null: "no longer trained", 0: "up to date", 1: "1 round behind" }[lag_rounds];
+  const position = `round ${serving.round}, ${lag ?? `${lag_rounds} rounds behind`}`;
+  return `serves version ${serving.version}${origin} (${position})`;
+}
+
 export function renderSelection(device) {
   const details = [
     device.state,
     device.cluster_id && `cluster ${device.cluster_id}`,
+    describeServing(device),
     device.node,
-    `sent ${formatBytes(device.sent_bytes)} (${device.load_ratio.toFixed(1)}× the mean)`,
+    `recently sent ${formatBytes(device.sent_bytes)} (${device.load_ratio.toFixed(1)}× the mean)`,
   ];
   const name = createElement("strong", {}, device.device_id);
   setContent("selection", name, `: ${details.filter(Boolean).join(", ")}`);

@@ -1,6 +1,8 @@
 """Builds the bodies of the HTTP API. Long listings come in pages, between which the node runs."""
 
 import asyncio
+import shutil
+import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from functools import lru_cache
@@ -21,6 +23,8 @@ from meshfl.protocol.settings import DeviceSpec
 # Each page takes about a millisecond.
 DEVICE_PAGE_SIZE = 200
 VERSION_PAGE_SIZE = 100
+# The next write may be a round interval away, so little free space counts as a problem already.
+MIN_FREE_BYTES = 1 << 20
 
 
 @lru_cache(maxsize=256)
@@ -71,7 +75,22 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
         proposer_ids=[host.specs[index].device_id for index in host.get_proposers()],
         groups=groups,
         devices=columns if with_devices else None,
+        disk_problem=describe_disk_problem(node),
+        uptime_seconds=time.monotonic() - node.driver.start_time,
+        round_interval_seconds=config.settings.round_interval_seconds,
     )
+
+
+def describe_disk_problem(node: Node) -> str | None:
+    if node.host.disk_problem:
+        return node.host.disk_problem
+    if node.state_writer.is_failing or node.readings_writer.is_failing:
+        return "the disk is full or failing"
+    try:
+        free_bytes = shutil.disk_usage(node.store.path).free
+    except OSError as error:
+        return f"the data directory is unavailable: {error.strerror}"
+    return "the disk is full or nearly full" if free_bytes < MIN_FREE_BYTES else None
 
 
 async def iterate_version_pages(

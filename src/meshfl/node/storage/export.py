@@ -32,7 +32,11 @@ def describe_version(version: Version) -> dict[str, Any]:
 
 
 def build_saved_version(stored: StoredVersion) -> SavedVersion:
-    return SavedVersion(**describe_version(stored.version), witnesses=list(stored.witnesses))
+    return SavedVersion(
+        **describe_version(stored.version),
+        witnesses=list(stored.witnesses),
+        validation_loss=stored.validation_loss,
+    )
 
 
 class VersionReader:
