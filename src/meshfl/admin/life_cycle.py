@@ -10,7 +10,7 @@ from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.placement import format_node_name
-from meshfl.admin.registry import NodeRecord, OperatorState
+from meshfl.admin.registry import NodeRecord, OperatorState, issue_certificate, write_node_directory
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.errors import InputError
 from meshfl.node import config as files
@@ -137,7 +137,8 @@ def renew_certificates(
     for directory, record in zip(directories, records, strict=True):
         directory.mkdir(exist_ok=True)
         write_file(
-            directory / files.CERTIFICATE_FILE, state.issue_certificate(record, validity_days)
+            directory / files.CERTIFICATE_FILE,
+            issue_certificate(state.authority, record, validity_days),
         )
     return [directory / files.CERTIFICATE_FILE for directory in directories]
 
@@ -228,5 +229,6 @@ def _write_node(state: OperatorState, record: NodeRecord, directory_name: str) -
     )
     peers = state.registry.build_change_log().get_peers(record.config.name, record.config.peers)
     record.config = replace(record.config, peers=peers)
-    state.write_node_directory(directory, record, provisioning)
+    provisioning = replace(provisioning, peer_devices=state.registry.get_initial_devices(peers))
+    write_node_directory(state.authority, directory, record, provisioning)
     sync_trees([directory])

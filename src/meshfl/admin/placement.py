@@ -70,10 +70,8 @@ class Placement:
 
     def get_peer_nodes(self, node: int) -> list[int]:
         """Return the other nodes that host a mesh neighbor of one of the node's devices."""
-        hosted = self.node_ranges[node]
-        targets = self._get_link_targets(hosted)
-        remote = targets[(targets < hosted.start) | (targets >= hosted.stop)]
-        return [int(peer) for peer in np.unique(self.get_nodes(remote))]
+        targets = self._get_link_targets(self.node_ranges[node])
+        return sorted(set(self.get_nodes(targets).tolist()) - {node})
 
     def _get_link_targets(self, indexes: range) -> Integers:
         offsets = self.neighbor_offsets

@@ -1,13 +1,16 @@
 """Creation of a fleet's state directory: `meshfl init` and `meshfl format`."""
 
+import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
 from msgspec import Raw, msgpack
 
 from meshfl.admin.authority import create_authority, encode_private_key
+from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.placement import Placement, Topology, format_node_name, plan_placement
 from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
 from meshfl.admin.settings import RUN_FILE
@@ -55,10 +58,11 @@ def provision_fleet(
     # Of two concurrent calls, only one passes this line.
     (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
     try:
-        state = _create_operator_state(
-            state_directory, fleet.path, settings, placement, sites, transport
-        )
-        _write_nodes(state, placement, report_progress)
+        state = _create_operator_state(state_directory, settings.fleet_id, placement)
+        nodes = _register_nodes(state, fleet.path, settings, placement, sites, transport)
+        public_keys = write_node_directories(state, nodes, len(sites), report_progress)
+        for record, public_key in zip(state.registry.nodes, public_keys, strict=True):
+            record.public_key = public_key
         state.save_registry()
     except BaseException:
         for path in _list_state_paths(state_directory):
@@ -97,64 +101,58 @@ def _list_state_paths(state_directory: Path) -> list[Path]:
 
 
 def _create_operator_state(
-    state_directory: Path,
+    state_directory: Path, fleet_id: str, placement: Placement
+) -> OperatorState:
+    authority = create_authority(fleet_id)
+    key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
+    write_file(key_path, encode_private_key(authority.key), PRIVATE_FILE_MODE)
+    write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
+    registry = Registry(device_ids=list(placement.device_ids), nodes=[])
+    return OperatorState(state_directory, authority, registry)
+
+
+def _register_nodes(
+    state: OperatorState,
     fleet_directory: Path,
     settings: FleetSettings,
     placement: Placement,
     sites: list[Site],
     transport: TransportName,
-) -> OperatorState:
-    authority = create_authority(settings.fleet_id)
-    key_path = state_directory / files.OPERATOR_DIRECTORY / AUTHORITY_KEY_FILE
-    write_file(key_path, encode_private_key(authority.key), PRIVATE_FILE_MODE)
-    write_file(state_directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
-    api_token_sha256 = ensure_token(state_directory / files.API_TOKEN_FILE)
-    metrics_token_sha256 = ensure_token(state_directory / files.METRICS_TOKEN_FILE)
-    registry = Registry(device_ids=list(placement.device_ids), nodes=[])
-    for node, (site, devices) in enumerate(zip(sites, placement.node_ranges, strict=True)):
-        config = NodeConfig(
-            name=format_node_name(node),
-            failure_domain=site.failure_domain,
-            fleet_directory=str(fleet_directory.resolve()),
-            mesh_listen=str(site.mesh_address.get_listen_address()),
-            transport=transport,
-            api_listen=str(site.api_address.get_listen_address()),
-            api_token_sha256=api_token_sha256,
-            metrics_token_sha256=metrics_token_sha256,
-            settings=settings,
-            peers={
-                format_node_name(peer): str(sites[peer].mesh_address)
-                for peer in placement.get_peer_nodes(node)
-            },
+) -> Iterator[tuple[NodeRecord, Provisioning]]:
+    """Add each node to the registry, and yield the content of its directory."""
+    create_config = partial(
+        NodeConfig,
+        fleet_directory=str(fleet_directory.resolve()),
+        transport=transport,
+        api_token_sha256=ensure_token(state.state_directory / files.API_TOKEN_FILE),
+        metrics_token_sha256=ensure_token(state.state_directory / files.METRICS_TOKEN_FILE),
+        settings=settings,
+    )
+    peers = [(format_node_name(node), str(site.mesh_address)) for node, site in enumerate(sites)]
+    ranges = [(devices.start, devices.stop) for devices in placement.node_ranges]
+    for node, site in enumerate(sites):
+        (name, mesh_address), specs = peers[node], placement.build_specs(node)
+        peer_nodes = placement.get_peer_nodes(node)
+        config_path = os.path.join(state.state_directory, name, files.CONFIG_FILE)
+        record = NodeRecord(
+            config=create_config(
+                name=name,
+                failure_domain=site.failure_domain,
+                mesh_listen=str(site.mesh_address.get_listen_address()),
+                api_listen=str(site.api_address.get_listen_address()),
+                peers=dict(peers[peer] for peer in peer_nodes),
+            ),
+            entry=NodeEntry(name, config_path, site.api_url, mesh_address, len(specs)),
+            initial_devices=ranges[node],
+            initial_specs=Raw(msgpack.encode(specs)),
+            serial=state.registry.allocate_serial(),
         )
-        config_path = str(state_directory / config.name / files.CONFIG_FILE)
-        registry.nodes.append(
-            NodeRecord(
-                config=config,
-                entry=NodeEntry(
-                    config.name, config_path, site.api_url, str(site.mesh_address), len(devices)
-                ),
-                initial_devices=(devices.start, devices.stop),
-                initial_specs=Raw(),
-                serial=registry.allocate_serial(),
-            )
+        state.registry.nodes.append(record)
+        yield (
+            record,
+            Provisioning(
+                initial_device_count=len(placement.device_ids),
+                specs=specs,
+                peer_devices={peers[peer][0]: ranges[peer] for peer in peer_nodes},
+            ),
         )
-    return OperatorState(state_directory, authority, registry)
-
-
-def _write_nodes(
-    state: OperatorState, placement: Placement, report_progress: Callable[[int, int], None]
-) -> None:
-    device_count, node_count = len(placement.device_ids), len(placement.node_ranges)
-    epoch = build_epoch(0, range(device_count))
-    for node, record in enumerate(state.registry.nodes):
-        directory = state.state_directory / record.config.name
-        specs = placement.build_specs(node)
-        record.initial_specs = Raw(msgpack.encode(specs))
-        provisioning = Provisioning(initial_device_count=device_count, specs=specs)
-        state.write_node_directory(directory, record, provisioning)
-        identity = Identity(record.config.settings.fleet_id, record.config.name)
-        devices = placement.node_ranges[node]
-        format_directory(directory / files.DATA_DIRECTORY, identity, devices, epoch)
-        report_progress(node + 1, node_count)
-    sync_trees(state.state_directory / entry.name for entry in state.entries)

@@ -88,43 +88,42 @@ class OperatorState:
     def entries(self) -> list[NodeEntry]:
         return [record.entry for record in self.registry.nodes if record.entry.device_count]
 
-    def write_node_directory(
-        self, directory: Path, record: NodeRecord, provisioning: Provisioning
-    ) -> None:
-        """Write a node's configuration and a new, certified key. The caller syncs them."""
-        provisioning = replace(
-            provisioning,
-            fixed_settings=select_fixed_settings(record.config.settings),
-            peer_devices=self.registry.get_initial_devices(record.config.peers),
-        )
-        key = generate_key()
-        record.public_key = encode_public_key(key)
-        directory.mkdir(exist_ok=True)
-        create_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
-        create_file(directory / files.WRITE_TOKEN_FILE, generate_token(), PRIVATE_FILE_MODE)
-        create_file(directory / files.CERTIFICATE_FILE, self.issue_certificate(record))
-        create_file(directory / files.CA_CERTIFICATE_FILE, self.authority.encode_certificate())
-        create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
-        create_file(directory / files.CONFIG_FILE, toml.encode(record.config))
-
-    def issue_certificate(
-        self, record: NodeRecord, validity_days: float = DEFAULT_VALIDITY_DAYS
-    ) -> bytes:
-        return self.authority.issue_certificate(
-            record.config.name,
-            record.public_key,
-            serial=record.serial,
-            devices=range(*record.initial_devices),
-            host=parse_address(record.entry.mesh_address).host,
-            validity_days=validity_days,
-        )
-
     def save_registry(self) -> None:
         directory = self.state_directory / files.OPERATOR_DIRECTORY
         write_file(directory / REGISTRY_FILE, msgpack.encode(self.registry), PRIVATE_FILE_MODE)
         sync_directory(directory)
         files.write_node_list(self.state_directory, self.entries)
         sync_directory(self.state_directory)
+
+
+def write_node_directory(
+    authority: Authority, directory: Path, record: NodeRecord, provisioning: Provisioning
+) -> None:
+    """Write a node's configuration and a new, certified key. The caller syncs them."""
+    fixed_settings = select_fixed_settings(record.config.settings)
+    provisioning = replace(provisioning, fixed_settings=fixed_settings)
+    key = generate_key()
+    record.public_key = encode_public_key(key)
+    directory.mkdir(exist_ok=True)
+    create_file(directory / files.KEY_FILE, encode_private_key(key), PRIVATE_FILE_MODE)
+    create_file(directory / files.WRITE_TOKEN_FILE, generate_token(), PRIVATE_FILE_MODE)
+    create_file(directory / files.CERTIFICATE_FILE, issue_certificate(authority, record))
+    create_file(directory / files.CA_CERTIFICATE_FILE, authority.encode_certificate())
+    create_file(directory / files.PROVISIONING_FILE, msgpack.encode(provisioning))
+    create_file(directory / files.CONFIG_FILE, toml.encode(record.config))
+
+
+def issue_certificate(
+    authority: Authority, record: NodeRecord, validity_days: float = DEFAULT_VALIDITY_DAYS
+) -> bytes:
+    return authority.issue_certificate(
+        record.config.name,
+        record.public_key,
+        serial=record.serial,
+        devices=range(*record.initial_devices),
+        host=parse_address(record.entry.mesh_address).host,
+        validity_days=validity_days,
+    )
 
 
 def read_registry(state_directory: Path) -> Registry:

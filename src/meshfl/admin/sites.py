@@ -72,11 +72,12 @@ def plan_sites(
         api_ports = allocate_ports(port_count, {address.port for address in addresses})
     else:
         api_ports = list(range(api_port, api_port + port_count))
+    parse_address(str(Address(LOOPBACK_HOST, api_ports[-1])))
     free_ports = {machine: iter(api_ports) for machine in machines}
     sites = []
     for address, machine, key in zip(addresses, machines, domain_keys, strict=True):
         api_host = address.host if remote_api else LOOPBACK_HOST
-        api_address = parse_address(str(Address(api_host, next(free_ports[machine]))))
+        api_address = Address(api_host, next(free_ports[machine]))
         sites.append(Site(address, api_address, domains[key]))
     listeners = addresses + [Address(s.mesh_address.host, s.api_address.port) for s in sites]
     address, use_count = Counter(listeners).most_common(1)[0]

@@ -73,8 +73,14 @@ def format_store(
     store: Store, devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
 ) -> None:
     """Write the first epoch of a fleet generation to a store that holds no device state."""
+    store.write_batch(list_first_rows(devices, epoch, models))
+
+
+def list_first_rows(
+    devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
+) -> dict[bytes, bytes]:
     state = DurableState(epoch, is_empty=False, models=frozenset(map(open_model, models)))
-    store.write_batch(list_blobs(state) | encode_states(0, {state: list(devices)}))
+    return list_blobs(state) | encode_states(0, {state: list(devices)})
 
 
 def list_versions(store: Store) -> list[StoredVersion]:

@@ -38,13 +38,14 @@ class Address(NamedTuple):
 
     @property
     def is_loopback(self) -> bool:
-        return is_loopback(self.host)
+        # The prefixes spare `init` the parsing of every address of a large fleet.
+        return self.host.startswith(("127.", "localhost", "0", ":")) and is_loopback(self.host)
 
     def get_listen_address(self) -> "Address":
         """Return the address to bind. A host name may resolve to either IP version, or to a NAT."""
         if self.is_loopback:
             return self
-        is_ipv4 = isinstance(parse_ip_address(self.host), IPv4Address)
+        is_ipv4 = not self.is_ipv6 and parse_ip_address(self.host) is not None
         return Address(ANY_IPV4_HOST if is_ipv4 else ANY_HOST, self.port)
 
 

@@ -13,12 +13,12 @@ from typing import NamedTuple
 from msgspec import Struct, json
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import ARCHIVE_PREFIXES, format_store, read_states
+from meshfl.host.archive import ARCHIVE_PREFIXES, list_first_rows, read_states
 from meshfl.host.store import Store
-from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_path
+from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_directory, sync_path
 from meshfl.node.files import lock_directory as lock_directory
 from meshfl.node.storage.salvage import salvage_rows
-from meshfl.node.storage.store import SqliteStore
+from meshfl.node.storage.store import SqliteStore, encode_store
 from meshfl.protocol.records import Epoch
 
 # Format 1 differs in its posted readings, which reading_migration.py converts.
@@ -78,9 +78,16 @@ def format_directory(
                     f"{path} is already a data directory (it contains {used_path.name}); "
                     "start the node on it as it is, or choose an empty directory"
                 )
-        with SqliteStore(path / STATE_FILE, sync_writes=False) as store:
-            write_identity(store, identity)
-            format_store(store, devices, epoch, models)
+        create_file(path / STATE_FILE, encode_first_state(identity, devices, epoch, models))
+
+
+def encode_first_state(
+    identity: Identity, devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
+) -> bytes:
+    """Return the STATE_FILE of a fleet's first start."""
+    return encode_store(
+        {IDENTITY_KEY: json.encode(identity)} | list_first_rows(devices, epoch, models)
+    )
 
 
 @contextmanager

@@ -3,7 +3,7 @@
 import sqlite3
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from itertools import chain, islice
 from pathlib import Path
 from typing import Self
@@ -111,7 +111,6 @@ class SqliteStore:
         if not self._has_schema:
             self._initialize_file()
         batch = {**self._deferred_rows, **batch}
-        rows = ((key, _compute_checksum(key, value or b""), value) for key, value in batch.items())
         with self._translate_errors(), self._writer:
             page_count = 0 if self.are_checkpoints_paused else self._checkpoint_page_count
             if page_count != self._applied_page_count:
@@ -119,11 +118,7 @@ class SqliteStore:
                 self._applied_page_count = page_count
             if len(batch) > MAX_STATEMENT_ROWS:
                 self._writer.execute("BEGIN")
-            while chunk := list(islice(rows, MAX_STATEMENT_ROWS)):
-                placeholders = ",".join(["(?,?,?)"] * len(chunk))
-                self._writer.execute(
-                    f"INSERT INTO changes VALUES {placeholders}", list(chain.from_iterable(chunk))
-                )
+            _insert_rows(self._writer, batch)
         self._deferred_rows.clear()
 
     def write_or_defer_batch(self, batch: WriteBatch) -> None:
@@ -210,6 +205,25 @@ class StorePage:
 
     def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
         return self._store.scan_backward(prefix, prefix + self.suffix_bound, self._row_count)[::-1]
+
+
+def encode_store(batch: WriteBatch) -> bytes:
+    """Return the file of a new store that holds `batch`, without any disk operation."""
+    with closing(sqlite3.connect(":memory:", isolation_level=None)) as connection:
+        connection.executescript(SCHEMA)
+        _insert_rows(connection, batch)
+        content = connection.serialize()
+    # Bytes 18 and 19 of the header select write-ahead logging, which no in-memory database has.
+    return content[:18] + b"\x02\x02" + content[20:]
+
+
+def _insert_rows(connection: sqlite3.Connection, batch: WriteBatch) -> None:
+    rows = ((key, _compute_checksum(key, value or b""), value) for key, value in batch.items())
+    while chunk := list(islice(rows, MAX_STATEMENT_ROWS)):
+        placeholders = ",".join(["(?,?,?)"] * len(chunk))
+        connection.execute(
+            f"INSERT INTO changes VALUES {placeholders}", list(chain.from_iterable(chunk))
+        )
 
 
 def _compute_checksum(key: bytes, value: bytes) -> int:
