@@ -1,15 +1,25 @@
 """`meshfl forecast`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from meshfl.cli import client_options as options
+from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
+from meshfl.client.status import format_names
+from meshfl.errors import InputError
 
 
 def run_forecast(
-    device_id: Annotated[str, typer.Argument(help="Identifier from devices.csv.")],
+    device_id: Annotated[str | None, typer.Argument(help="Identifier from devices.csv.")] = None,
+    all_devices: Annotated[
+        bool, typer.Option("--all", help="Write every device's forecast to --output.")
+    ] = False,
+    output_path: Annotated[
+        Path | None, typer.Option("--output", "-o", metavar="FILE", help="A .csv or .parquet file.")
+    ] = None,
     as_json: options.JsonOption = False,
     state_directory: options.StateOption = None,
     urls: options.UrlOption = None,
@@ -18,8 +28,18 @@ def run_forecast(
     ca_file: options.CaFileOption = None,
     timeout: options.TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Print the current load forecast of one device."""
+    """Print the current load forecast of one device, or write those of all reachable nodes."""
+    if (
+        (device_id is None) != all_devices
+        or (output_path is None) == all_devices
+        or (all_devices and as_json)
+    ):
+        raise InputError("give either DEVICE_ID [--json], or --all --output FILE")
     client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    if output_path is not None:
+        export_forecasts(client, output_path)
+        return
+    assert device_id is not None
     forecast = client.get_forecast(device_id)
     if as_json:
         options.print_json(forecast)
@@ -39,3 +59,19 @@ def run_forecast(
             for timestamp, *loads in zip(forecast.timestamps, *columns, strict=True)
         ],
     )
+
+
+def export_forecasts(client: FleetClient, output_path: Path) -> None:
+    from meshfl.client.forecast_table import write_forecasts
+
+    device_count, stale_count, errors = write_forecasts(client, output_path)
+    print(
+        f"Wrote the forecasts of {device_count:,} devices ({stale_count:,} stale) to {output_path}."
+    )
+    if errors:
+        causes = format_names([f"{name}: {error.cause}" for name, error in errors.items()])
+        typer.echo(
+            f"warning: the devices of {len(errors):,} of {len(client.nodes):,} nodes are missing; "
+            f"{causes}",
+            err=True,
+        )

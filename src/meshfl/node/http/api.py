@@ -159,7 +159,7 @@ class NodeApi:
     async def _list_devices(self, request: web.Request) -> web.Response:
         pages = [
             msgspec.json.encode([views.build_device_info(self._node, spec) for spec in specs])
-            async for specs in views.iterate_device_pages(self._host)
+            async for specs in views.iterate_device_pages(self._node)
         ]
         return join_json_arrays(pages)
 
@@ -177,7 +177,7 @@ class NodeApi:
 
     async def _list_versions(self, request: web.Request) -> web.Response:
         query = parse_query(request, VersionQuery)
-        pages = views.iterate_version_pages(self._node.store, query.include_unsaved, query.limit)
+        pages = views.iterate_version_pages(self._node, query.include_unsaved, query.limit)
         return join_json_arrays(reversed([msgspec.json.encode(page) async for page in pages]))
 
     async def _get_model(self, request: web.Request) -> web.Response:

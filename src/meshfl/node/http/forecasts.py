@@ -1,6 +1,5 @@
 """The HTTP handlers that serve forecasts."""
 
-import asyncio
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
@@ -65,14 +64,13 @@ class ForecastHandlers:
     async def _iterate_batches(self) -> AsyncIterator[list[schema.Forecast]]:
         node, workload = self._node, get_forecasting(self._node).workload
         groups: defaultdict[bytes | None, list[tuple[DeviceSpec, DeviceStatus]]] = defaultdict(list)
-        async for specs in views.iterate_device_pages(node.host):
+        async for specs in views.iterate_device_pages(node):
             for spec in specs:
                 status = node.get_status(spec)
                 groups[_select_model(status)].append((spec, status))
         batch_size = 1
         for model, pending in groups.items():
             while pending:
-                await asyncio.sleep(0)
                 await node.driver.request_gate.wait_for_turn()
                 start_time = time.monotonic()
                 batch = [pair for pair in pending[:batch_size] if pair[0].index in node.host.specs]

@@ -1,6 +1,5 @@
 """Builds the bodies of the HTTP API. Long listings come in pages, between which the node runs."""
 
-import asyncio
 import shutil
 import time
 from collections import Counter
@@ -13,10 +12,9 @@ import msgspec
 from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition
 from meshfl.host.archive import list_versions
-from meshfl.host.host import Host
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import build_saved_version, describe_version
-from meshfl.node.storage.store import SqliteStore, StorePage
+from meshfl.node.storage.store import StorePage
 from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.settings import DeviceSpec
 
@@ -44,10 +42,11 @@ def build_device_info(node: Node, spec: DeviceSpec) -> schema.DeviceInfo:
     )
 
 
-async def iterate_device_pages(host: Host) -> AsyncIterator[list[DeviceSpec]]:
+async def iterate_device_pages(node: Node) -> AsyncIterator[list[DeviceSpec]]:
+    host = node.host
     specs = list(host.specs.values())
     for start in range(0, len(specs), DEVICE_PAGE_SIZE):
-        await asyncio.sleep(0)
+        await node.driver.request_gate.wait_for_turn()
         yield [spec for spec in specs[start : start + DEVICE_PAGE_SIZE] if spec.index in host.specs]
 
 
@@ -55,7 +54,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
     host, config = node.host, node.config
     group_indexes: dict[tuple[Any, ...], int] = {}
     columns = schema.DeviceColumns([], [], [])
-    async for specs in iterate_device_pages(host):
+    async for specs in iterate_device_pages(node):
         for spec in specs:
             status = node.get_status(spec)
             state = "stopped" if status is STOPPED_STATUS else status.state
@@ -94,17 +93,17 @@ def describe_disk_problem(node: Node) -> str | None:
 
 
 async def iterate_version_pages(
-    store: SqliteStore, include_unsaved: bool, limit: int
+    node: Node, include_unsaved: bool, limit: int
 ) -> AsyncIterator[list[schema.SavedVersion]]:
     """Yield the newest `limit` versions. The newest page comes first; each page is ascending."""
-    page = StorePage(store, VERSION_PAGE_SIZE)
+    page = StorePage(node.store, VERSION_PAGE_SIZE)
     while limit and (versions := list_versions(page)):
         oldest = versions[0].version
         page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
         selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
         limit -= len(selected)
         yield [build_saved_version(stored) for stored in selected]
-        await asyncio.sleep(0)
+        await node.driver.request_gate.wait_for_turn()
 
 
 def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:
