@@ -49,7 +49,7 @@ if {suffix!r} not in EXTENSION_SUFFIXES:
         + " loads *" + EXTENSION_SUFFIXES[0] + "; set MESHFL_PYTHON or rebuild the bundle"
     )
 if __name__ == "__main__":
-    from meshfl.cli.main import main
+    from meshfl.__main__ import main
 
     try:
         main()

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from meshfl.errors import MeshflError
+from meshfl.cli.exit_codes import exit_on_error
 
 # The module meshfl.cli.<name>_command defines `run_<name>`, or a Typer `app` with subcommands.
 COMMAND_NAMES = (
@@ -31,7 +31,6 @@ COMMAND_NAMES = (
     "backup",
     "recover",
 )
-EXIT_ERROR = 2
 
 
 def print_version(is_requested: bool) -> None:
@@ -69,8 +68,5 @@ def main() -> None:
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
     invoked = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
-    try:
+    with exit_on_error():
         build_application(invoked or COMMAND_NAMES)(prog_name="meshfl")
-    except (MeshflError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
-        sys.exit(EXIT_ERROR)

@@ -1,15 +1,11 @@
 """`meshfl node`."""
 
-import gc
-import logging
-import signal
-import sys
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from meshfl.cli.node_process import restart_with_arguments
 from meshfl.cli.options import ChurnOption, ReplayOption
 
 
@@ -49,22 +45,14 @@ def run_node(
     data directory that is in use or another node's; 3 storage unavailable; 4 store corrupted
     while running (restart the node); 5 revoked.
     """
-    # Until the event loop takes over these signals, nothing has been written that needs closing.
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: sys.exit(0))
-    gc.disable()
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    from meshfl.admin.settings import convert_values
-    from meshfl.node import process
-
-    prepare_node = None
-    if churn or replay or fault_control:
-        from meshfl.launcher.fault_control import install_faults
-
-        prepare_node = partial(
-            install_faults, churn_per_hour=churn, replay_steps=replay, fault_control=fault_control
-        )
-    values = {"round_interval_seconds": round_interval, "train_fraction": train_fraction}
-    overrides = convert_values(values)
-    options = process.NodeOptions(config, data_directory, fleet, history, capture, overrides)
-    raise typer.Exit(process.run_node(options, prepare_node=prepare_node))
+    restart_with_arguments(
+        paths={
+            "config_path": config,
+            "data_directory": data_directory,
+            "fleet_directory": fleet,
+            "history_path": history,
+            "capture_directory": capture,
+        },
+        settings={"round_interval_seconds": round_interval, "train_fraction": train_fraction},
+        faults={"churn_per_hour": churn, "replay_steps": replay, "fault_control": fault_control},
+    )
