@@ -30,6 +30,7 @@ COMMAND_NAMES = (
     "device",
     "backup",
     "recover",
+    "upgrade",
 )
 
 
