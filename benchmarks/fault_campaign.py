@@ -20,15 +20,16 @@ from threadpoolctl import threadpool_limits
 
 from meshfl.faults.schedule import Outage, get_target_groups
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
-from meshfl.simulator.light_fleet import compute_signature_pool, plan_light_fleet
-from meshfl.simulator.simulation import Simulation
+from meshfl.simulator.light_fleet import compute_signature_pool
 
 PROGRESS_INTERVAL = 1000
 
 
 def explain_seed(arguments):
-    case = draw_case(arguments.seed, beyond_model=arguments.beyond_model)
-    simulation = Simulation(plan_light_fleet(case.fleet, case.options))
+    case = draw_case(
+        arguments.seed, beyond_model=arguments.beyond_model, min_device_count=arguments.min_devices
+    )
+    simulation = case.build_simulation()
     result = run_case(simulation)
     print(case.fleet, case.options.profile, sep="\n")
     for start_time, fault in result.started_faults:
@@ -60,6 +61,9 @@ def print_coverage(results):
     print("Recovery (simulated): p50 {:.1f} s, p99 {:.1f} s, max {:.1f} s".format(*recovery))
     slowest = sorted(results, key=lambda result: -result.recovery_seconds)[:5]
     print("Slowest recoveries: seeds", *(result.seed for result in slowest))
+    for name, field in (("proposers", "rival_count"), ("records", "rival_record_count")):
+        counter = Counter(f"{getattr(result, field)}:" for result in results)
+        print(f"Schedules by the most {name} for one epoch:", format_counts(counter))
     print(f"Saved versions checked: {sum(result.saved_version_count for result in results):,}")
 
 
@@ -87,7 +91,14 @@ def run_campaign(arguments):
     logging.disable()
     compute_signature_pool()
     with ProcessPoolExecutor(arguments.workers) as executor:
-        for result in executor.map(partial(run_seed, beyond_model=arguments.beyond_model), seeds):
+        for result in executor.map(
+            partial(
+                run_seed,
+                beyond_model=arguments.beyond_model,
+                min_device_count=arguments.min_devices,
+            ),
+            seeds,
+        ):
             results.append(result)
             for rule, description in result.failures:
                 if rule not in failed_seeds:
@@ -113,6 +124,7 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--beyond-model", action="store_true", help="add mass disk loss")
+    parser.add_argument("--min-devices", type=int, default=0, help="enlarge smaller fleets")
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")
     arguments = parser.parse_args()

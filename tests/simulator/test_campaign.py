@@ -3,6 +3,7 @@ from pathlib import Path
 import pytest
 
 from meshfl.simulator.campaign import draw_case, run_seed
+from meshfl.simulator.contributions import ContributorAggregation
 
 SEED_COUNT = 200
 FAILED_SEEDS = [
@@ -25,3 +26,11 @@ def test_promises_hold_and_the_fleet_recovers(seed):
 )
 def test_one_reachable_intact_disk_prevents_a_fork_beyond_the_fault_model(seed):
     assert run_seed(seed, beyond_model=True).failures == []
+
+
+def test_an_update_that_counts_twice_is_found(monkeypatch):
+    def repeat_first_update(aggregation, updates):
+        return b"".join(updates) + updates[0][:4]
+
+    monkeypatch.setattr(ContributorAggregation, "merge_updates", repeat_first_update)
+    assert [rule for rule, _ in run_seed(1).failures] == ["wrong_weight"]

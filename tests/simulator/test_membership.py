@@ -1,7 +1,9 @@
 """The roster and the member counts fall only against evidence."""
 
+from meshfl.consensus.roster import RosterPlan, RosterPlanner
 from meshfl.faults.actions import ReplaceDevice
 from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
     check_promises,
     collect_entries,
@@ -85,3 +87,19 @@ def test_a_fleet_whose_devices_are_all_replaced_keeps_its_size_and_trains():
         assert set(epoch.roster) == set(range(40, 80))
         assert sum(entry.member_count for entry in epoch.record.clusters) == 40
     check_promises(simulation)
+
+
+def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
+    def evict_absent_voters(planner, head, tally, revoked, may_wait):
+        return RosterPlan(tally.present, 0, tally.present)
+
+    monkeypatch.setattr(RosterPlanner, "plan_roster", evict_absent_voters)
+    with start_simulation(LightFleet(200, 4, 5, drift_epoch=12)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(2.5)
+        _, members = find_smallest_cluster(simulation)
+        set_running(simulation, members[3:], False)
+        simulation.run_for(3)
+        set_running(simulation, members, False)
+        simulation.run_for(12)
+    assert check.violations.keys() == {"fleet_minority", "cluster_minority", "deleted_cluster"}

@@ -67,6 +67,33 @@ def draw_schedule(
     return FaultSchedule(tuple(sampler.draw_faults()))
 
 
+def draw_duel(
+    seed: int, round_seconds: float, hop_seconds: float, detection_seconds: float
+) -> tuple[Fault, ...]:
+    """Return faults that isolate one proposer after another, each while its record is in flight.
+
+    Each lasts longer than `detection_seconds`, so that the proposer returns to find a rival.
+    """
+    random = Random(f"{seed}/duel")
+    faults: list[Fault] = []
+    at_seconds = random.uniform(0, 4 * round_seconds)
+    for _ in range(random.randint(2, 5)):
+        timing: dict[str, Any] = {
+            "at_seconds": round(at_seconds, 3),
+            "at_phase": "commit",
+            "delay_seconds": round(random.choice([0, random.uniform(0, 4 * hop_seconds)]), 4),
+            "duration_seconds": round(
+                detection_seconds * random.uniform(1.2, 3) + random.random(), 3
+            ),
+        }
+        targets: Targets = random.choice([("proposer",), ("proposer", "random")])
+        pause = schedule.Pause(targets=targets, **timing)
+        cut = schedule.Partition(sides=(targets,), one_way=random.random() < 0.3, **timing)
+        faults.append(pause if random.random() < 0.3 else cut)
+        at_seconds += random.uniform(0.5, 1) * max(round_seconds, detection_seconds)
+    return tuple(faults)
+
+
 class FaultSampler:
     def __init__(
         self,

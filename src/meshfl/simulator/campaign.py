@@ -1,15 +1,18 @@
 """One case of the fault campaign: a seeded fleet, a fault phase, a liveness phase and checks."""
 
 import traceback
-from collections import Counter
-from dataclasses import dataclass, field
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field, replace
+from functools import partial
 from random import Random
 
 from meshfl.checker.verify import verify_entries
-from meshfl.faults.random_schedule import draw_schedule
-from meshfl.faults.schedule import Fault, PowerLoss
+from meshfl.faults.random_schedule import draw_duel, draw_schedule
+from meshfl.faults.schedule import Fault, FaultSchedule, PowerLoss
+from meshfl.protocol.history import Entry, Propose
+from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
 from meshfl.simulator.durability import DurabilityCheck
-from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, plan_light_fleet
 from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.minorities import MinorityCheck
 from meshfl.simulator.plan import SimulationOptions
@@ -19,6 +22,9 @@ from meshfl.synthetic.scenarios import Territory
 
 # Ranges of the device count, and the share of cases in each.
 SIZE_SHARES = {(20, 40): 0.80, (41, 120): 0.17, (121, 500): 0.025, (501, 2000): 0.005}
+# Every fifth fleet is raised to a size in this range, at which trees have several levels per node.
+LARGE_FLEET_STRIDE = 5
+LARGE_FLEET_SIZES = (200, 300)
 TERRITORIES: tuple[Territory, ...] = ("square", "square", "line", "towns", "city")
 FAULT_START_ROUNDS = 8
 # Limits of the two phases, in round intervals.
@@ -30,6 +36,11 @@ LIVENESS_PHASE_ROUNDS = 120
 class Case:
     fleet: LightFleet
     options: SimulationOptions
+
+    def build_simulation(self) -> Simulation:
+        pool, plan = compute_signature_pool(), plan_light_fleet(self.fleet, self.options)
+        load_node_data = partial(ContributorWorkload, self.fleet, pool, self.options.seed)
+        return Simulation(replace(plan, load_node_data=load_node_data))
 
     def has_reachable_evidence(self) -> bool:
         """Return whether the only fault is one simultaneous power loss that spares some node."""
@@ -51,12 +62,18 @@ class CaseResult:
     # From the end of the faults until the fleet is live.
     recovery_seconds: float = 0.0
     saved_version_count: int = 0
+    # The most proposers, and the most different records, that competed for one epoch.
+    rival_count: int = 0
+    rival_record_count: int = 0
 
 
-def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
+def draw_case(seed: int, *, beyond_model: bool = False, min_device_count: int = 0) -> Case:
     random = Random(f"{seed}/case")
     [size_range] = random.choices(list(SIZE_SHARES), list(SIZE_SHARES.values()))
     device_count, node_count = random.randint(*size_range), random.randint(3, 12)
+    if seed % LARGE_FLEET_STRIDE == 0:
+        device_count = max(device_count, Random(f"{seed}/size").randint(*LARGE_FLEET_SIZES))
+    device_count = max(device_count, min_device_count)
     round_seconds = random.choice([1.0, 2.0, 4.0])
     faults = draw_schedule(
         seed,
@@ -75,9 +92,11 @@ def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
         mean_degree=random.choice([4, 8, 20]),
         nodes_per_domain=random.choice([1, 1, 1, 2]),
         round_interval_seconds=round_seconds,
-        drift_epoch=random.randint(2, FAULT_START_ROUNDS) if has_drift else None,
         has_local_steps=seed % 2 == 1,
     )
+    has_duel = random.choice([False, False, True])
+    if has_drift:
+        fleet = replace(fleet, drift_epoch=random.randint(2, FAULT_START_ROUNDS))
     hop_seconds = random.choice([0.0005, 0.002, 0.02])
     profile = LinkProfile(
         hop_seconds=hop_seconds,
@@ -85,13 +104,16 @@ def draw_case(seed: int, *, beyond_model: bool = False) -> Case:
         fsync_seconds=random.choice([0.0005, 0.005, 0.05]),
         keepalive_timeout_seconds=random.choice([0.5, 3.0]),
     )
+    if has_duel and not beyond_model:
+        duel = draw_duel(seed, round_seconds, hop_seconds, profile.keepalive_timeout_seconds)
+        faults = FaultSchedule(faults.faults + duel)
     return Case(fleet, SimulationOptions(seed, profile, faults))
 
 
-def run_seed(seed: int, *, beyond_model: bool = False) -> CaseResult:
+def run_seed(seed: int, *, beyond_model: bool = False, min_device_count: int = 0) -> CaseResult:
     """Beyond the fault model, only safety is required, and only with a reachable intact disk."""
-    case = draw_case(seed, beyond_model=beyond_model)
-    result = run_case(Simulation(plan_light_fleet(case.fleet, case.options)))
+    case = draw_case(seed, beyond_model=beyond_model, min_device_count=min_device_count)
+    result = run_case(case.build_simulation())
     if beyond_model:
         rules = {rule for rule, _ in result.failures} - {"exception", "device_error"}
         result.unpromised_rules = sorted(
@@ -103,8 +125,17 @@ def run_seed(seed: int, *, beyond_model: bool = False) -> CaseResult:
     return result
 
 
+def count_rivals(entries: list[Entry]) -> tuple[int, int]:
+    proposers, records = defaultdict(set), defaultdict(set)
+    for entry in entries:
+        if isinstance(entry.event, Propose):
+            proposers[entry.event.parent_hash].add(entry.devices[0])
+            records[entry.event.parent_hash].add(entry.event.epoch_hash)
+    return max(map(len, proposers.values()), default=0), max(map(len, records.values()), default=0)
+
+
 def run_case(simulation: Simulation) -> CaseResult:
-    """Run both phases on a new `simulation`. An exception in a host counts as a failure."""
+    """Run both phases on a Case's new `simulation`. An exception in a host counts as a failure."""
     injector, round_seconds = simulation.injector, simulation.plan.settings.round_interval_seconds
     result = CaseResult(simulation.plan.options.seed, started_faults=injector.started_faults)
     durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
@@ -130,6 +161,8 @@ def run_case(simulation: Simulation) -> CaseResult:
     result.failures += [("lost_version", loss) for loss in durability.find_losses()][:1]
     if any(outcome.device_error_count for outcome in simulation.outcomes.values()):
         result.failures.append(("device_error", "a device raised an error; see the log"))
+    result.failures += [("wrong_weight", text) for text in find_wrong_weights(simulation)][:1]
+    result.rival_count, result.rival_record_count = count_rivals(simulation.entries)
     result.failures += minorities.violations.items()
     if reconnection.violation:
         result.failures.append(("reconnected_lag", reconnection.violation))
