@@ -176,7 +176,7 @@ def measure_message_bytes():
         model = workload.aggregation.build_candidate(None, *workload.compute_updates([0], None, 1))
         (update,) = workload.compute_updates([0], model, 2)
     sum_bytes = measure_reply_bytes(CollectAnswer((ClusterSum(0, 1, 1, update),)))
-    return sum_bytes, len(encode_message(ModelTransfer(model, 1))) + ENVELOPE_BYTES
+    return sum_bytes, len(encode_message(ModelTransfer(model))) + ENVELOPE_BYTES
 
 
 def build_parser(description, scenarios=("regional", "bridges", "rural-line")):

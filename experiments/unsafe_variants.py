@@ -67,7 +67,7 @@ def train_before_commit():
         accepted = device.replica._acceptor.state.accepted
         cluster_id = device.replica.durable.cluster_id
         if isinstance(message, Propose) and accepted and cluster_id in accepted.cluster_indexes:
-            device.trainer._start_round(accepted, accepted.cluster_indexes[cluster_id], -1, None)
+            device.trainer.start_round(accepted, cluster_id, {}, device.replica)
 
     return patch.object(Device, "receive_message", train_on_accept)
 
@@ -79,6 +79,6 @@ def remove_quorums():
         patch.object(Tally, "has_confirmed_majority", lambda tally: tally.confirmed_count > 0),
         patch.object(ClusterEntry, "required_count", WITNESS_COUNT),
         patch.object(candidates, "count_required_updates", lambda *_: WITNESS_COUNT),
-        patch.object(Acceptor, "check_commit", lambda *_: None),
+        patch.object(Acceptor, "_check_commit", lambda *_: None),
     ):
         yield

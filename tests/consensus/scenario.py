@@ -10,7 +10,7 @@ from meshfl.consensus import events, promises
 from meshfl.consensus.acceptor import Acceptor, ConflictError
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import STATUS_NAMES, decode_vote_set
-from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, build_epoch, compute_hash
+from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, build_epoch, compute_hash, open_bundle
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 BLANK_DISK = events.AcceptorState(NO_EPOCH, True, NO_BALLOT, NO_BALLOT, None)
@@ -166,7 +166,8 @@ class Scenario:
             yield f"has promised {vote.refused}"
         if vote.accepted:
             ballot, bundle = vote.accepted
-            yield f"has accepted {self._get_name(compute_hash(bundle.record))} under {ballot}"
+            epoch = next(filter(None, (open_bundle(bundle, e) for e in self._records.values())))
+            yield f"has accepted {self._get_name(epoch.hash)} under {ballot}"
         if vote.abandoned != NO_BALLOT:
             yield f"knows {vote.abandoned} as abandoned"
         if vote.newer:

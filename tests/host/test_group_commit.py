@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from meshfl.host import archive
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
@@ -46,7 +47,8 @@ def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witnes
     storage = GroupCommit(store)
     for number in range(1, count + 1):
         state = build_state(number)
-        state = state._replace(
+        state = replace(
+            state,
             models=state.models | {open_model(b"rejected %d" % number)},
             witnessed_hashes=frozenset(model.hash for model in state.models if number == 7),
         )
@@ -61,7 +63,7 @@ def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witnes
 
 def test_a_replaced_state_still_archives_its_saved_version():
     store, storage = open_storage()
-    storage.queue_state(0, build_state(1)._replace(saved=SavedHeads(((0, ("a", "b", "c")),))))
+    storage.queue_state(0, replace(build_state(1), saved=SavedHeads(((0, ("a", "b", "c")),))))
     storage.queue_state(0, build_state(2))
     write_queued_states(store, storage)
     assert [v.witnesses for v in archive.list_versions(store)] == [("a", "b", "c"), ()]

@@ -2,8 +2,8 @@
 
 import pytest
 
+from meshfl.device.device import Device
 from meshfl.faults.actions import SetDeviceRunning
-from meshfl.host.port import DevicePort
 from meshfl.protocol.history import Train, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
@@ -82,13 +82,13 @@ def test_an_idle_fleet_is_almost_silent():
 
 def test_transient_loops_do_not_inflate_subtree_statistics(monkeypatch):
     counts = []
-    multicast = DevicePort.multicast
+    receive_message = Device.receive_message
 
-    def record_count(port, targets, message):
+    def record_count(device, source, message):
         counts.append(getattr(message, "device_count", 0))
-        multicast(port, targets, message)
+        receive_message(device, source, message)
 
-    monkeypatch.setattr(DevicePort, "multicast", record_count)
+    monkeypatch.setattr(Device, "receive_message", record_count)
     fleet = LightFleet(DEVICE_COUNT, 12, 1, mean_degree=10, round_interval_seconds=0)
     options = SimulationOptions(churn_per_hour=0.2, profile=LinkProfile(hop_seconds=0.01))
     with Simulation(plan_light_fleet(fleet, options)) as simulation:

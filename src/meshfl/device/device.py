@@ -100,10 +100,13 @@ class Device:
         self.refresh_signature()
 
     def receive_message(self, source: int, message: Message) -> None:
-        if source in self.tree.links:
+        if source not in self.tree.links:
+            if type(message) is LinkUp:
+                self.tree.handle_link_up(source)
+        elif type(message) is mesh_messages.Reply:
+            self.waves.handle_reply(source, message)
+        else:
             _HANDLERS[type(message)](self, source, message)
-        elif type(message) is LinkUp:
-            self.tree.handle_link_up(source)
 
     def handle_durable(self, state: DurableState) -> None:
         self.replica.handle_durable(state)
@@ -121,6 +124,9 @@ class Device:
 
     def refresh_signature(self) -> None:
         self.port.compute(SignatureJob(), self._handle_own_signature)
+
+    def is_restoring(self) -> bool:
+        return self.replica.first_unrestored_version is not None or self._restorer is not None
 
     def get_head(self) -> Epoch:
         return self.replica.head
@@ -172,7 +178,10 @@ class Device:
 
     def _handle_census(self, source: int, request: Census) -> None:
         if self.tree.admit_wave(source, request.header):
-            self._start_task(source, CensusTask(request, self.port, self.waves, self.replica))
+            task = CensusTask(
+                request=request, port=self.port, waves=self.waves, replica=self.replica
+            )
+            self._start_task(source, task)
 
     def _handle_collect(self, source: int, request: Collect) -> None:
         if not self.tree.admit_wave(source, request.header):
@@ -185,14 +194,14 @@ class Device:
         if substitute and substitute[1]:
             self.models.request_model(substitute[1])
         task = CollectTask(
-            request,
-            self.port,
-            self.waves,
-            self.replica,
-            self.trainer,
-            self._surveyor,
-            self._search,
-            self._platform,
+            request=request,
+            port=self.port,
+            waves=self.waves,
+            replica=self.replica,
+            trainer=self.trainer,
+            surveyor=self._surveyor,
+            search=self._search,
+            platform=self._platform,
         )
         self._member_counts, self._holder_children = task.member_counts, {}
         self._start_task(source, task)
@@ -206,15 +215,15 @@ class Device:
             request, waves.children, self._member_counts, own_index, waves.own_domains
         )
         task = ValidationTask(
-            request,
-            self.port,
-            waves,
-            replica,
-            membership,
-            self.models,
-            self._device_id,
-            self._platform.failure_domain,
-            self._holder_children,
+            request=request,
+            port=self.port,
+            waves=waves,
+            replica=replica,
+            membership=membership,
+            models=self.models,
+            device_id=self._device_id,
+            failure_domain=self._platform.failure_domain,
+            holder_children=self._holder_children,
         )
         self._start_task(source, task, reversed(list(routes)))
 
@@ -223,19 +232,22 @@ class Device:
             self.stall_reasons = request.stall_reasons
             if request.witness_filter is not None and not self.replica.is_confirmed:
                 self._apply_witness_filter(int.from_bytes(request.witness_filter))
-            self._start_task(source, ProposeTask(request, self.port, self.waves, self.replica))
+            task = ProposeTask(
+                request=request, port=self.port, waves=self.waves, replica=self.replica
+            )
+            self._start_task(source, task)
 
     def _handle_certification(self, source: int, request: Certification) -> None:
         if not self.tree.admit_wave(source, request.header):
             return
         task = CertificationTask(
-            request,
-            self.port,
-            self.waves,
-            self.replica,
-            self.models,
-            self._device_id,
-            self._platform.failure_domain,
+            request=request,
+            port=self.port,
+            waves=self.waves,
+            replica=self.replica,
+            models=self.models,
+            device_id=self._device_id,
+            failure_domain=self._platform.failure_domain,
         )
         routes = route_certification(request, self.waves.children, self._holder_children)
         self._start_task(source, task, routes)
@@ -248,7 +260,7 @@ class Device:
         if models.requests:
             models.repeat_requests()
         self.waves.open_wave(request, task, routes)
-        self.replica.follow_head(request.header.head_epoch, request.header.head_hash, source)
+        self.replica.follow_head(request.header, source)
         self.waves.own_cluster_mask = self.membership.cluster_mask
         if type(request) is Validation:
             for group in request.groups:
@@ -314,18 +326,27 @@ class Device:
         self.replica.handle_head_transfer(transfer)
         self.waves.own_cluster_mask = self.membership.cluster_mask
         self._resume_task()
-        if source != self.waves.parent and (model_hash := self.replica.get_missing_model_hash()):
+        if source != self.waves.parent:
             # The parent, if there is one, may be as far behind as this device was.
-            self.port.send(source, round_messages.ModelRequest(model_hash))
+            self.replica.request_head_model(source)
         self._continue_catch_up()
 
     def _handle_model_transfer(self, _: int, transfer: round_messages.ModelTransfer) -> None:
-        was_requested = bool(self.models.requests)
-        self.models.handle_transfer(transfer)
+        self.models.add_model(transfer.model)
+        self._use_new_models()
+
+    def _handle_model_push(self, _: int, push: round_messages.ModelPush) -> None:
+        serving = self.replica.serving
+        is_current = serving is not None and serving.version == self.replica.head.number
+        is_awaited = bool(self.models.requests) or not is_current
+        self.models.push_models(push.models)
+        if is_awaited:
+            self._use_new_models()
+
+    def _use_new_models(self) -> None:
         if self.replica.serve_head():
             self.replica.persist_state()
-        if was_requested:
-            self._resume_task()
+        self._resume_task()
 
     def _handle_model_missing(self, _: int, missing: round_messages.ModelMissing) -> None:
         self.models.handle_missing(missing)
@@ -357,7 +378,6 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     Propose: Device._handle_propose,
     Certification: Device._handle_certification,
     mesh_messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
-    mesh_messages.Reply: lambda device, source, reply: device.waves.handle_reply(source, reply),
     round_messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
         receipt, device.tree.links, device.tree.list_session_links()
     ),
@@ -369,6 +389,7 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
         request.model_hash, source
     ),
     round_messages.ModelTransfer: Device._handle_model_transfer,
+    round_messages.ModelPush: Device._handle_model_push,
     round_messages.ModelMissing: Device._handle_model_missing,
     mesh_messages.Wake: lambda device, *_: device.waves.wake_root(),
     round_messages.Gossip: lambda device, *args: device.trainer.handle_gossip(*args),

@@ -6,6 +6,8 @@ serving and the reported cluster follow `durable`.
 
 from collections.abc import Collection, Container, Sequence
 
+from msgspec.structs import astuple, replace
+
 from meshfl.clustering.membership import Membership
 from meshfl.consensus.acceptor import MAX_RECEIPT_COUNT, Acceptor, Ready
 from meshfl.consensus.confirmation import ReceiptRouter
@@ -26,8 +28,9 @@ from meshfl.consensus.quorum import STATUS_NAMES, VoterStatus, encode_vote
 from meshfl.protocol import history
 from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.effects import DurableState, Port
+from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.records import Ballot, Bundle, Epoch, Version, open_bundle
-from meshfl.protocol.round_messages import HeadRequest, HeadTransfer, Receipt
+from meshfl.protocol.round_messages import HeadRequest, HeadTransfer, ModelRequest, Receipt
 from meshfl.protocol.votes import EpochOptions, Votes
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.models import ModelCache
@@ -47,6 +50,7 @@ class Replica:
         "_port",
         "_receipts",
         "_saved",
+        "_saved_epoch_hash",
         "_submitted",
         "_vote_event",
         "durable",
@@ -74,7 +78,7 @@ class Replica:
         self._membership = membership
         self._models = models
         self._receipts = receipts
-        self._acceptor = Acceptor(port.index, AcceptorState(*state[:5]))
+        self._acceptor = Acceptor(port.index, AcceptorState(*astuple(state)[:5]))
         self.head = state.head
         self.is_confirmed = False
         # Verified before the signature was known, without which the device cannot choose a cluster.
@@ -88,11 +92,12 @@ class Replica:
         # The device left its cluster with the head, as a confirmed member.
         self._has_moved = False
         self.durable = self._submitted = (
-            state._replace(cluster_id=None) if state.cluster_id else state
+            replace(state, cluster_id=None) if state.cluster_id else state
         )
         # No write is outstanding.
         self.is_durable = True
         self._saved: SavedHeads | None = None
+        self._saved_epoch_hash = b""
         # Even without a restoration to continue, the disk may be an old one.
         self.first_unrestored_version = state.first_unrestored_version
         if self.first_unrestored_version is None:
@@ -106,13 +111,19 @@ class Replica:
         self.head_source = NO_DEVICE
         self._head_requests: dict[int, HeadRequest] = {}
 
-    def follow_head(self, number: int, epoch_hash: bytes, source: int) -> None:
+    def follow_head(self, header: WaveHeader, source: int) -> None:
         """Commit the epoch that a request from `source` names, or start to fetch it."""
+        number, epoch_hash = header.head_epoch, header.head_hash
+        if header.saved is not None:
+            self._saved, self._saved_epoch_hash = header.saved, epoch_hash
         if epoch_hash != self.head.hash:
             self._apply_ready(self._acceptor.step(LearnHash(number, epoch_hash)))
             if self.head.number < number:
                 self.request_head(source)
-        elif self.serving is None or self.serving.version != number:
+            return
+        if header.saved is not None:
+            self.persist_state()
+        if self.serving is None or self.serving.version != number:
             self.request_head_model()
 
     def poll(self, head_number: int) -> None:
@@ -138,10 +149,14 @@ class Replica:
         self.vote = self._vote_event = None
         epoch = acceptor.state.accepted
         if epoch is not None and (ready.vote is None or ready.vote.is_granted):
-            self._models.push_new_heads(epoch, self.head)
+            if self._models.pinned:
+                self._models.push_new_heads(epoch, self.head)
             status_name = STATUS_NAMES[acceptor.status]
             self._vote_event = history.Vote(epoch.number, epoch.hex_hash, status_name, ballot)
-        self._apply_ready(ready)
+        if ready.vote is not None:
+            self._apply_ready(ready)
+        elif ready.state is not None:
+            self.persist_state()
 
     def merge_votes(
         self, parts: Sequence[tuple[int, Votes]], own: Votes | None, is_collect: bool
@@ -190,10 +205,6 @@ class Replica:
             for epoch_hash in epoch_hashes:
                 self._apply_ready(self._acceptor.step(ReceiptVerified(epoch_hash)))
 
-    def set_saved(self, saved: SavedHeads) -> None:
-        self._saved = saved
-        self.persist_state()
-
     def set_unrestored_version(self, version_number: int | None) -> None:
         self.first_unrestored_version = version_number
         self.persist_state()
@@ -214,7 +225,7 @@ class Replica:
             state.accepted,
             membership.cluster_id if self.is_confirmed else None,
             stored,
-            self._saved,
+            self._saved if self._saved_epoch_hash == state.head.hash else None,
             models.witnessed_hashes,
             self.first_unrestored_version,
         )
@@ -236,25 +247,29 @@ class Replica:
         state = self.durable
         if state.cluster_id is None:
             return False
-        head = state.head.get_head(state.cluster_id)
+        head = state.head.record.clusters[state.head.cluster_indexes[state.cluster_id]].head
         if head.round == 0 or head.version < self.version_floor or head == self.serving:
             return False
-        model = self._models.get_model(head.model_hash)
+        model = self._models.models.get(head.model_hash)
         if model is None:
             return False
-        self.serving, self.served_model = head, model
+        self.serving, self.served_model = head, model.data
         self._port.record(
             history.Serve(head.cluster_id, head.version, head.round, head.model_hash.hex())
         )
         return True
 
-    def get_missing_model_hash(self) -> bytes | None:
-        model_hash = self._get_head_model_hash()
-        return model_hash if model_hash and model_hash not in self._models.models else None
-
-    def request_head_model(self) -> None:
-        if model_hash := self.get_missing_model_hash():
+    def request_head_model(self, neighbor: int | None = None) -> None:
+        """Ask `neighbor`, or else the path to the root, for the head's model if it is missing."""
+        if not self._membership.cluster_mask:
+            return
+        model_hash = self.head.record.clusters[self._membership.cluster_index].head.model_hash
+        if not model_hash or model_hash in self._models.models:
+            return
+        if neighbor is None:
             self._models.request_model(model_hash)
+        else:
+            self._port.send(neighbor, ModelRequest(model_hash))
 
     def request_head(self, neighbor: int) -> None:
         self.head_source = neighbor
@@ -281,7 +296,7 @@ class Replica:
             if self._vote_event is not None and ready.vote.voters:
                 self._port.record(self._vote_event)
         if (epoch := ready.committed) is not None:
-            self.head, self.head_source, self._saved = epoch, NO_DEVICE, None
+            self.head, self.head_source = epoch, NO_DEVICE
             if self._head_requests:
                 requests, self._head_requests = self._head_requests, {}
                 for neighbor, request in requests.items():
@@ -308,8 +323,3 @@ class Replica:
 
     def _raise_version_floor(self) -> None:
         self.version_floor = self.head.number
-
-    def _get_head_model_hash(self) -> bytes:
-        if not self._membership.cluster_mask:
-            return b""
-        return self.head.record.clusters[self._membership.cluster_index].head.model_hash

@@ -172,9 +172,7 @@ class Host:
 
     def count_restoring_devices(self) -> int:
         """Count the devices that may yet have to fetch versions which they witnessed."""
-        return sum(
-            device.replica.first_unrestored_version is not None for device in self._devices.values()
-        )
+        return sum(device.is_restoring() for device in self._devices.values())
 
     def get_proposers(self) -> list[int]:
         return [index for index, device in self._devices.items() if device.proposer is not None]
@@ -309,10 +307,8 @@ class Host:
         budget = self._deliver_messages(event_count)
         budget = self._fire_timers(budget, now)
         if budget == event_count and not self._completions and self._jobs.batches:
-            self._completions.extend(
-                (self._devices[index], callback, result)
-                for index, callback, result in self._jobs.run_batch()
-            )
+            for index, callback, result in self._jobs.run_batch():
+                self._completions.append((self._devices[index], callback, result))
         self._deliver_messages(self._deliver_completions(budget))
         self._packets.send_packets(now)
         self._recorder.flush_entries()
@@ -395,12 +391,9 @@ class Host:
     def _announce_write(self, write: Write) -> None:
         for state, indexes in write.groups.items():
             self._record_durable(state, indexes)
-        devices = self._devices
-        self._completions.extend(
-            (device, device.handle_durable, state)
-            for index, state in write.states.items()
-            if (device := devices.get(index)) is not None
-        )
+        for index, state in write.states.items():
+            if (device := self._devices.get(index)) is not None:
+                self._completions.append((device, device.handle_durable, state))
 
     def _record_provision(self, specs: Iterable[DeviceSpec]) -> None:
         device_ids = {spec.index: spec.device_id for spec in specs}

@@ -30,7 +30,7 @@ class JobQueue:
         self._unscored_models: dict[int, bytes] = {}
         self.update_count = 0
 
-    def add_job(self, index: int, job: Job, callback: Callback, operand: bytes) -> None:
+    def add_job(self, index: int, job: Job, callback: Callback, operand: bytes = b"") -> None:
         jobs = self._jobs[type(job)]
         if index in jobs:
             self._remove_job(index, jobs[index])

@@ -3,16 +3,15 @@
 import heapq
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.host.group_commit import GroupCommit
-from meshfl.host.jobs import Callback, JobQueue
+from meshfl.host.jobs import JobQueue
 from meshfl.host.recorder import Recorder
 from meshfl.host.router import ENVELOPE_BYTES, Router, Routes
-from meshfl.protocol.effects import DurableState, Job
 from meshfl.protocol.frames import encode_message
-from meshfl.protocol.history import Event
 from meshfl.protocol.messages import Message
 
 # Receives the source, the target and the encoding of a message.
@@ -41,26 +40,51 @@ class HostQueues:
 class DevicePort:
     """Belongs to one boot of one device."""
 
-    __slots__ = ("_queues", "_routes", "has_field_links", "index", "sent_bytes")
+    __slots__ = (
+        "_is_indirect",
+        "_queues",
+        "_routes",
+        "compute",
+        "has_field_links",
+        "index",
+        "is_storage_failing",
+        "persist",
+        "record",
+        "sent_bytes",
+    )
 
     def __init__(self, index: int, routes: Routes, queues: HostQueues, sent_bytes: int) -> None:
         self.index = index
         self.has_field_links = queues.has_field_links
         self.sent_bytes = sent_bytes
+        self._is_indirect = queues.has_field_links or queues.capture is not None
         self._routes = routes
         self._queues = queues
+        # Each of these runs several times per epoch. A method would add a Python call.
+        self.persist = partial(queues.storage.queue_state, index)
+        self.is_storage_failing = partial(getattr, queues.storage.health, "is_failing")
+        self.compute = partial(queues.jobs.add_job, index)
+        self.record = partial(queues.recorder.add_event, index)
 
     def get_time(self) -> float:
         return self._queues.now
 
     def send(self, target: int, message: Message) -> None:
-        self.multicast((target,), message)
+        queues, packets = self._queues, self._queues.router.packets
+        if self._is_indirect or packets.link_model or self.index in packets.links:
+            self.multicast((target,), message)
+        elif target in self._routes:
+            self._routes[target].append((self.index, target, message))
+            byte_count = len(encode_message(message)) + ENVELOPE_BYTES
+            self.sent_bytes += byte_count
+            queues.byte_count += byte_count
+            queues.message_count += 1
 
     def multicast(self, targets: Iterable[int], message: Message) -> None:
         queues, routes, source = self._queues, self._routes, self.index
         encoded = encode_message(message)
         packets = queues.router.packets
-        if self.has_field_links or packets.link_model or source in packets.links or queues.capture:
+        if self._is_indirect or packets.link_model or source in packets.links:
             targets = self._send_indirectly(targets, encoded)
         count = 0
         for target in targets:
@@ -85,29 +109,21 @@ class DevicePort:
             links = self._queues.router.packets.change_links(self.index)
             links.probe_link(neighbor, self._queues.now)
 
+    def get_silence_seconds(self, neighbor: int) -> float:
+        links = self._queues.router.packets.change_links(self.index)
+        return self._queues.now - links.get_receive_time(neighbor)
+
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         queues = self._queues
         queues.timer_count += 1
         timer = (queues.now + delay_seconds, queues.timer_count, self, callback)
         heapq.heappush(queues.timers, timer)
 
-    def persist(self, state: DurableState) -> None:
-        self._queues.storage.queue_state(self.index, state)
-
-    def is_storage_failing(self) -> bool:
-        return self._queues.storage.health.is_failing
-
     def set_write_timeout(self, seconds: float) -> None:
         self._queues.storage.health.timeout_seconds = seconds
 
     def get_revoked_devices(self) -> AbstractBitMap:
         return self._queues.revoked_devices
-
-    def compute(self, job: Job, callback: Callback, operand: bytes = b"") -> None:
-        self._queues.jobs.add_job(self.index, job, callback, operand)
-
-    def record(self, event: Event) -> None:
-        self._queues.recorder.add_event(self.index, event)
 
     def _send_indirectly(self, targets: Iterable[int], encoded: bytes) -> list[int]:
         """Capture the message and pass it to the link layer. Return the targets that need none."""

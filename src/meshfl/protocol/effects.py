@@ -1,7 +1,7 @@
 """The effects of a device. A host collects them through a Port; none runs during the call."""
 
 from collections.abc import Callable, Iterable
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol
 
 from msgspec import Struct
 from pyroaring import AbstractBitMap
@@ -12,7 +12,7 @@ from meshfl.protocol.messages import Message
 from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Ballot, Epoch, Model
 
 
-class DurableState(NamedTuple):
+class DurableState(Struct, frozen=True, gc=False):
     """All that a device keeps across a restart. The defaults describe a blank disk."""
 
     head: Epoch = NO_EPOCH
@@ -72,6 +72,9 @@ class Port(Protocol):
 
     def probe_link(self, neighbor: int) -> None:
         """Test a field link once. A LinkUp or LinkDown follows if its state was outdated."""
+
+    def get_silence_seconds(self, neighbor: int) -> float:
+        """Return the time since the last packet on a field link."""
 
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
 

@@ -1,6 +1,7 @@
 """Records of the epoch log. They are immutable and identified by the SHA-256 of their encoding."""
 
 import hashlib
+import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
@@ -10,6 +11,8 @@ from pyroaring import BitMap, FrozenBitMap
 
 # A version is durable on this many members, and in this many failure domains, before its commit.
 WITNESS_COUNT = 3
+# A cluster takes about 130 bytes of a record, and there are at most 64.
+MAX_RECORD_BYTES = 1 << 16
 
 # Paxos ballot: a counter, then the proposer's boot nonce.
 Ballot = tuple[int, int]
@@ -91,6 +94,8 @@ class Bundle(Struct, frozen=True, array_like=True):
     record: bytes
     roster: bytes | None
     partition: bytes | None
+    # `record` is deflated, with its parent as the dictionary.
+    is_delta: bool = False
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -126,7 +131,7 @@ class Epoch:
 
     def build_successor_bundle(self, parent: "Epoch") -> Bundle:
         """Return the bundle for a receiver whose head is `parent`."""
-        return self.build_bundle(parent.record.roster_hash, parent.record.partition_hash)
+        return _build_delta_bundle(self, parent)
 
 
 @lru_cache(maxsize=64)
@@ -155,10 +160,32 @@ def decode_epoch(encoded_record: bytes, encoded_roster: bytes, partition: bytes)
     )
 
 
+def _build_dictionary(parent: Epoch) -> bytes:
+    """Return what a record repeats of `parent`: its unchanged fields, and the hashes of links."""
+    version_hashes = (entry.head.record_hash for entry in parent.record.clusters)
+    return b"".join((*version_hashes, parent.hash, parent.encoded_record))
+
+
+@lru_cache(maxsize=64)
+def _build_delta_bundle(epoch: Epoch, parent: Epoch) -> Bundle:
+    bundle = epoch.build_bundle(parent.record.roster_hash, parent.record.partition_hash)
+    compressor = zlib.compressobj(zlib.Z_BEST_COMPRESSION, zdict=_build_dictionary(parent))
+    delta = compressor.compress(bundle.record) + compressor.flush()
+    return Bundle(delta, bundle.roster, bundle.partition, is_delta=True)
+
+
+@lru_cache(maxsize=64)
 def open_bundle(bundle: Bundle, base: Epoch) -> Epoch | None:
     """Decode `bundle`, taking omitted parts from `base`. Return None if those do not match."""
+    encoded_record = bundle.record
+    if bundle.is_delta:
+        try:
+            decompressor = zlib.decompressobj(zdict=_build_dictionary(base))
+            encoded_record = decompressor.decompress(encoded_record, MAX_RECORD_BYTES)
+        except zlib.error:
+            return None
     return decode_epoch(
-        bundle.record,
+        encoded_record,
         base.encoded_roster if bundle.roster is None else bundle.roster,
         base.partition if bundle.partition is None else bundle.partition,
     )

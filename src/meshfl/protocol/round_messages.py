@@ -62,7 +62,7 @@ class Validation(WireStruct, frozen=True, tag=6):
 
 
 class Propose(WireStruct, frozen=True, tag=7):
-    """Paxos phase 2. The new heads' models follow as ModelTransfer messages."""
+    """Paxos phase 2. The new heads' models follow as ModelPush messages."""
 
     header: WaveHeader
     ballot: Ballot
@@ -108,8 +108,12 @@ class ModelRequest(WireStruct, frozen=True, tag=13):
 
 class ModelTransfer(WireStruct, frozen=True, tag=14):
     model: bytes
-    # The receiver forwards the model to the subtrees that hold members of these clusters.
-    cluster_mask: ClusterMask = 0
+
+
+class ModelPush(WireStruct, frozen=True, tag=44):
+    """New heads' models, each with a mask. They go on to the subtrees that hold those clusters."""
+
+    models: tuple[tuple[ClusterMask, bytes], ...]
 
 
 class ModelMissing(WireStruct, frozen=True, tag=15):
@@ -144,6 +148,7 @@ RoundMessage = (
     | HeadTransfer
     | ModelRequest
     | ModelTransfer
+    | ModelPush
     | ModelMissing
     | Gossip
     | HandOver

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable
 
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch, Model, open_model
-from meshfl.protocol.round_messages import ModelMissing, ModelRequest, ModelTransfer
+from meshfl.protocol.round_messages import ModelMissing, ModelPush, ModelRequest, ModelTransfer
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 
@@ -52,14 +52,7 @@ class ModelCache:
         return None if model is None else model.data
 
     def add_model(self, data: bytes) -> None:
-        model = open_model(data)
-        if len(self.models) >= MAX_MODEL_COUNT:
-            oldest = min(self.models.values(), key=self.pinned.__contains__)
-            del self.models[oldest.hash]
-            self._recipients.clear()
-        self.models.setdefault(model.hash, model)
-        if self.requests and (requesters := self.requests.pop(model.hash, None)):
-            self._send_model(model, requesters)
+        self.push_models(((0, data),))
 
     def retain_heads(self, epoch: Epoch) -> None:
         """Keep only the models of the heads and of the best earlier versions."""
@@ -72,31 +65,42 @@ class ModelCache:
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
         """Forward the models that `epoch` adds to `head` and that a validation has stored here."""
-        if self._tree.children:
-            for model_hash, cluster_mask in epoch.model_masks.items():
-                if model_hash in self.models and model_hash not in head.model_masks:
-                    self.handle_transfer(ModelTransfer(self.models[model_hash].data, cluster_mask))
+        new_models = [
+            (cluster_mask, self.models[model_hash].data)
+            for model_hash, cluster_mask in epoch.model_masks.items()
+            if model_hash in self.models and model_hash not in head.model_masks
+        ]
+        # On a radio, each hop can forward one model while it receives the next.
+        for batch in zip(new_models) if self._port.has_field_links else (new_models,):
+            self.push_models(batch)
 
     def pin_models(self, model_hashes: Iterable[bytes]) -> None:
-        keys = {*model_hashes, *(model.hash for model in self.pinned)}
-        self.pinned = frozenset(self.models[key] for key in keys & self.models.keys())
+        self.pinned = self.pinned.union(filter(None, map(self.models.get, model_hashes)))
 
     def witness_models(self, model_hashes: Collection[bytes]) -> None:
         self.pin_models(model_hashes)
         self.witnessed_hashes |= self.models.keys() & model_hashes
 
-    def handle_transfer(self, transfer: ModelTransfer) -> None:
-        self.add_model(transfer.model)
+    def push_models(self, models: Iterable[tuple[int, bytes]]) -> None:
+        """Add `models`, and send each child those whose cluster mask overlaps its subtree's."""
         children = self._tree.children
-        if children and (mask := transfer.cluster_mask & ~self.pushed_mask):
-            self.pushed_mask |= mask
-            recipients = self._recipients.get(open_model(transfer.model).hash, ())
-            targets = [
-                child
-                for child in reversed(children)
-                if children[child].cluster_mask & mask and child not in recipients
-            ]
-            self._port.multicast(targets, transfer)
+        batches: dict[int, tuple[tuple[int, bytes], ...]] = dict.fromkeys(reversed(children), ())
+        for cluster_mask, data in models:
+            model = open_model(data)
+            if len(self.models) >= MAX_MODEL_COUNT:
+                self._evict_model()
+            self.models.setdefault(model.hash, model)
+            if requesters := self.requests.pop(model.hash, None):
+                self._send_model(model, requesters)
+            recipients = self._recipients.get(model.hash, ())
+            new_mask = cluster_mask & ~self.pushed_mask
+            self.pushed_mask |= new_mask
+            for child, subtree in children.items():
+                if subtree.cluster_mask & new_mask and child not in recipients:
+                    batches[child] += ((cluster_mask, data),)
+        for child, batch in batches.items():
+            if batch:
+                self._port.send(child, ModelPush(batch))
 
     def request_model(self, model_hash: bytes, requester: int = NO_DEVICE) -> None:
         """Send the model to `requester`, first asking the parent for it if necessary."""
@@ -118,6 +122,11 @@ class ModelCache:
         for model_hash, requesters in requests.items():
             for requester in sorted(requesters):
                 self.request_model(model_hash, requester)
+
+    def _evict_model(self) -> None:
+        oldest = min(self.models.values(), key=self.pinned.__contains__)
+        del self.models[oldest.hash]
+        self._recipients.clear()
 
     def _send_model(self, model: Model, requesters: set[int]) -> None:
         self._recipients.setdefault(model.hash, set()).update(requesters)

@@ -1,6 +1,6 @@
 """Trains at most one round per epoch, and turns it into the device's term of the cluster's sum."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -32,8 +32,8 @@ class Trainer:
         "_on_finished",
         "_platform",
         "_port",
-        "_round",
         "_tree",
+        "round",
     )
 
     def __init__(
@@ -52,38 +52,64 @@ class Trainer:
         self._platform = platform
         self._list_peers = list_peers
         self._on_finished = on_finished
-        self._round: TrainingRound | None = None
+        self.round: TrainingRound | None = None
         self._gossip: GossipSteps | None = None
 
-    def advance_round(
-        self, request: Collect, epoch: Epoch, cluster_id: str, served: ServedVersion
-    ) -> bool:
-        """Start the round of `epoch` once its base model is here. Return whether it has ended.
+    def start_round(
+        self,
+        epoch: Epoch,
+        cluster_id: str,
+        substitutes: Mapping[int, tuple[int, bytes]],
+        served: ServedVersion,
+    ) -> None:
+        """Start the round of `epoch`, unless its base model is still being fetched.
 
-        The base is the head's model. If that is unreachable, it is the substitute that `request`
-        names, or else the newest model here.
+        The base is the head's model. If that is unreachable, it is the cluster's substitute, or
+        else the newest model here.
         """
-        if self._round is not None and self._round.epoch == epoch.number:
-            return self._round.is_finished
         cluster_index = epoch.cluster_indexes[cluster_id]
-        head = epoch.record.clusters[cluster_index].head
-        bases = [(head.round, head.model_hash)]
-        if cluster_index in request.substitutes:
-            bases.append(request.substitutes[cluster_index])
-        for base_round, model_hash in bases:
-            if model := self._models.models.get(model_hash):
-                self._start_round(epoch, cluster_index, base_round, model.data)
-                return False
-            if model_hash in self._models.requests:
-                return False
-        if served.serving is not None and served.serving.cluster_id == cluster_id:
-            self._start_round(epoch, cluster_index, served.serving.round, served.served_model)
+        port, entry = self._port, epoch.record.clusters[cluster_index]
+        base_model: bytes | None
+        if head_model := self._models.models.get(entry.head.model_hash):
+            base_round, base_model = entry.head.round, head_model.data
+        elif base := self._find_other_base(substitutes.get(cluster_index), entry.head, served):
+            base_round, base_model = base
         else:
-            self._start_round(epoch, cluster_index, -1, None)
-        return False
+            return
+        port.record(Train(epoch.number, entry.head.cluster_id))
+        self.round = training = TrainingRound(
+            epoch.number, base_round, base_model, self._on_finished
+        )
+        best = self._models.models.get(entry.best_hash)
+        if (
+            best is not None
+            and base_model is not None
+            and base_round == entry.head.round
+            and is_sampled(port.index, epoch.number, entry.member_count // COMPARISON_SAMPLE_SIZE)
+        ):
+            # Hosts score before they train, so the answer need not wait for this job.
+            score_job = ScoreJob((base_model, best.data))
+            port.compute(score_job, partial(training.handle_losses, best.data))
+        rounded_count = 1 << entry.member_count.bit_length() >> 1
+        job = UpdateJob(base_model, entry.head.round + 1, 0, rounded_count)
+        aggregation, step_count = self._platform.aggregation, self._platform.settings.gossip_steps
+        if not (step_count and aggregation.has_local_steps):
+            port.compute(job, training.handle_update)
+            return
+        if self._gossip is not None:
+            self._gossip.cancel_steps()
+        self._gossip = GossipSteps(
+            port,
+            aggregation,
+            RoundKey(epoch.number, cluster_index, base_round),
+            job,
+            step_count,
+            partial(self._list_gossip_peers, epoch),
+            training.handle_update,
+        )
 
     def build_sum(self, request: Collect, cluster_index: int) -> ClusterSum:
-        training = self._round
+        training = self.round
         if training is None or training.epoch != request.header.head_epoch:
             return ClusterSum(cluster_index, 1)
         if training.update is None:
@@ -124,41 +150,18 @@ class Trainer:
         if self._gossip is not None:
             self._gossip.stop_waiting(peer)
 
-    def _start_round(
-        self, epoch: Epoch, cluster_index: int, base_round: int, base_model: bytes | None
-    ) -> None:
-        port, entry = self._port, epoch.record.clusters[cluster_index]
-        port.record(Train(epoch.number, entry.head.cluster_id))
-        self._round = training = TrainingRound(
-            epoch.number, base_round, base_model, self._on_finished
-        )
-        best = self._models.models.get(entry.best_hash)
-        if (
-            best is not None
-            and base_model is not None
-            and base_round == entry.head.round
-            and is_sampled(port.index, epoch.number, entry.member_count // COMPARISON_SAMPLE_SIZE)
-        ):
-            # Hosts score before they train, so the answer need not wait for this job.
-            score_job = ScoreJob((base_model, best.data))
-            port.compute(score_job, partial(training.handle_losses, best.data))
-        rounded_count = 1 << entry.member_count.bit_length() >> 1
-        job = UpdateJob(base_model, entry.head.round + 1, 0, rounded_count)
-        aggregation, step_count = self._platform.aggregation, self._platform.settings.gossip_steps
-        if not (step_count and aggregation.has_local_steps):
-            port.compute(job, training.handle_update)
-            return
-        if self._gossip is not None:
-            self._gossip.cancel_steps()
-        self._gossip = GossipSteps(
-            port,
-            aggregation,
-            RoundKey(epoch.number, cluster_index, base_round),
-            job,
-            step_count,
-            partial(self._list_gossip_peers, epoch),
-            training.handle_update,
-        )
+    def _find_other_base(
+        self, substitute: tuple[int, bytes] | None, head: Version, served: ServedVersion
+    ) -> tuple[int, bytes | None] | None:
+        """Return the round and the model to train from, or None while one is being fetched."""
+        substitute_round, substitute_hash = substitute or (-1, b"")
+        if self._models.requests.keys() & {head.model_hash, substitute_hash}:
+            return None
+        if model := self._models.get_model(substitute_hash):
+            return substitute_round, model
+        if served.serving is not None and served.serving.cluster_id == head.cluster_id:
+            return served.serving.round, served.served_model
+        return -1, None
 
     def _list_gossip_peers(self, epoch: Epoch) -> list[int]:
         tree = self._tree

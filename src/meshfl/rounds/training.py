@@ -9,6 +9,8 @@ happens to an exchange, no member's work enters another's update.
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from meshfl.protocol.answers import Comparison
 from meshfl.protocol.effects import Port, UpdateJob
 from meshfl.protocol.round_messages import Gossip
@@ -29,30 +31,16 @@ def decline_offer(port: Port, source: int, offer: Gossip) -> None:
     port.send(source, Gossip(offer.epoch, offer.cluster_index, offer.base_round, False, None))
 
 
-class TrainingRound:
-    __slots__ = (
-        "_on_finished",
-        "base_model",
-        "base_round",
-        "comparison",
-        "epoch",
-        "is_eligible",
-        "is_finished",
-        "update",
-    )
-
-    def __init__(
-        self, epoch: int, base_round: int, base_model: bytes | None, on_finished: Callable[[], None]
-    ) -> None:
-        self.epoch = epoch
-        self.base_round = base_round
-        self.base_model = base_model
-        self._on_finished = on_finished
-        self.update: bytes | None = None
-        # The device has enough history, or is not known to lack it.
-        self.is_eligible = True
-        self.is_finished = False
-        self.comparison: Comparison | None = None
+class TrainingRound(Struct, eq=False):
+    epoch: int
+    base_round: int
+    base_model: bytes | None
+    on_finished: Callable[[], None]
+    update: bytes | None = None
+    comparison: Comparison | None = None
+    # The device has enough history, or is not known to lack it.
+    is_eligible: bool = True
+    is_finished: bool = False
 
     def handle_losses(
         self, best_model: bytes, losses: tuple[float, float] | JobError | None
@@ -63,7 +51,7 @@ class TrainingRound:
     def handle_update(self, result: bytes | JobError | None) -> None:
         self.update = result if isinstance(result, bytes) else None
         self.is_eligible, self.is_finished = result is not None, True
-        self._on_finished()
+        self.on_finished()
 
 
 class GossipSteps:

@@ -5,7 +5,6 @@ the smallest subtrees first, whose members are the nearest.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import groupby
 
 from msgspec.structs import replace
 
@@ -70,18 +69,18 @@ def choose_domains(
 
 
 def merge_validation_results(results: Iterable[ValidationResult]) -> tuple[ValidationResult, ...]:
-    merged = []
-    ordered = sorted(results, key=lambda result: result.cluster_index)
-    for cluster_index, group in groupby(ordered, key=lambda result: result.cluster_index):
-        parts = list(group)
-        losses = [part.loss_sums for part in parts if part.scored_count]
-        merged.append(
-            ValidationResult(
-                cluster_index,
-                select_witnesses(witness for part in parts for witness in part.witnesses),
-                sum(part.scored_count for part in parts),
-                tuple(map(sum, zip(*losses, strict=True))),
-                sum(part.failed_count for part in parts),
-            )
-        )
-    return tuple(merged)
+    totals: dict[int, ValidationResult] = {}
+    for result in results:
+        total = totals.get(result.cluster_index)
+        totals[result.cluster_index] = result if total is None else _add_results(total, result)
+    return tuple(totals.values())
+
+
+def _add_results(first: ValidationResult, second: ValidationResult) -> ValidationResult:
+    return ValidationResult(
+        first.cluster_index,
+        select_witnesses(first.witnesses + second.witnesses),
+        first.scored_count + second.scored_count,
+        tuple(map(sum, zip(*filter(None, (first.loss_sums, second.loss_sums)), strict=True))),
+        first.failed_count + second.failed_count,
+    )

@@ -9,14 +9,17 @@ A timeout can take the answer in any state, so it is built when it leaves, and h
 durable by then. The device calls `resume` after every event that can end a state.
 """
 
-from abc import ABC, abstractmethod
+from abc import abstractmethod
 from collections.abc import Sequence
 from enum import IntEnum, auto
 from typing import Generic, TypeVar
 
+from msgspec import Struct
+
 from meshfl.device.replica import Replica
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer
+from meshfl.protocol.effects import Port
 from meshfl.protocol.round_messages import Request
 
 
@@ -50,38 +53,40 @@ ANSWERING_STATES = (WORKING, READY)
 RequestT = TypeVar("RequestT", bound=Request)
 
 
-class WaveTask(ABC, Generic[RequestT]):
-    """Implements mesh.waves.WaveContent."""
+class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
+    """Implements mesh.waves.WaveContent. As a Struct, it is created without a Python call."""
 
-    __slots__ = ("_replica", "_state", "_waves", "request")
-
-    def __init__(self, request: RequestT, waves: Waves, replica: Replica) -> None:
-        self.request = request
-        self._waves = waves
-        self._replica = replica
-        self._state = CATCHING_UP
+    request: RequestT
+    port: Port
+    waves: Waves
+    replica: Replica
+    state: TaskState = CATCHING_UP
 
     def resume(self) -> None:
-        replica, header = self._replica, self.request.header
-        if self._state is CATCHING_UP:
+        replica, header = self.replica, self.request.header
+        if self.state is CATCHING_UP:
             if replica.head.number < header.head_epoch or not self._apply_request():
                 return
-            self._state = TRANSITIONS[CATCHING_UP, REQUEST_APPLIED]
-            if header.saved is not None and replica.head.hash == header.head_hash:
-                replica.set_saved(header.saved)
-        # A device that is ahead of the proposer has no work to do.
-        if self._state is WORKING and (
-            replica.head.hash != header.head_hash or self._advance_work()
-        ):
-            self._state = TRANSITIONS[WORKING, WORK_FINISHED]
-            self._waves.finish_own_answer()
+            self.state = TRANSITIONS[CATCHING_UP, REQUEST_APPLIED]
+        if self.state is not WORKING:
+            return
+        if replica.head.hash != header.head_hash:
+            # The device is ahead of the proposer.
+            is_finished = True
+        elif replica.vote is None and not replica.is_durable:
+            is_finished = self.port.is_storage_failing()
+        else:
+            is_finished = self._advance_work()
+        if is_finished:
+            self.state = TRANSITIONS[WORKING, WORK_FINISHED]
+            self.waves.finish_own_answer()
 
     @abstractmethod
     def add_answer(self, child: int, answer: Answer) -> None:
         """Raise ValueError if `answer` is of another wave's type."""
 
     @abstractmethod
-    def take_answer(self) -> Answer:
+    def take_final_answers(self) -> Sequence[Answer]:
         """Return the merge of the device's own answer and of all that were not yet taken."""
 
     def take_partial_answers(
@@ -89,8 +94,9 @@ class WaveTask(ABC, Generic[RequestT]):
     ) -> Sequence[Answer]:
         return ()
 
-    def take_final_answers(self) -> Sequence[Answer]:
-        return (self.take_answer(),)
+    def take_answer(self) -> Answer:
+        (answer,) = self.take_final_answers()
+        return answer
 
     @abstractmethod
     def _apply_request(self) -> bool:
