@@ -85,3 +85,12 @@ def test_concurrent_fleets_get_distinct_ports_below_the_ephemeral_range():
         ports = [port for group in executor.map(allocate_ports, [60] * 8) for port in group]
     assert len(set(ports)) == 480
     assert max(ports) < 32768
+
+
+def test_worker_processes_write_nodes_that_run_and_can_be_renewed(create_fleet, monkeypatch):
+    monkeypatch.setattr("meshfl.admin.node_directories.NODES_PER_TASK", 2)
+    monkeypatch.setattr("os.sync", lambda: None)
+    fleet = create_fleet(10, 5)
+    run_command("device", "renew", "--state", fleet.state)
+    fleet.start_all()
+    fleet.check_histories()

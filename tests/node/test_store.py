@@ -10,8 +10,9 @@ from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.views import iterate_version_pages
+from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.data_directory import Identity, format_directory, open_directory
-from meshfl.node.storage.store import MAX_STATEMENT_ROWS, SqliteStore
+from meshfl.node.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.protocol.history import Stop
 from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
@@ -163,7 +164,12 @@ def test_writer_merges_batches_that_arrive_during_a_commit():
 @pytest.mark.parametrize("limit", [0, 1, 450, 5000])
 def test_version_pages_match_the_full_listing(tmp_path, include_unsaved, limit):
     async def collect_pages(store):
-        return [page async for page in iterate_version_pages(store, include_unsaved, limit)]
+        return [
+            page
+            async for page in iterate_version_pages(
+                store, RequestGate(lambda: False), include_unsaved, limit
+            )
+        ]
 
     rows = {}
     for number in range(1001):
@@ -185,3 +191,11 @@ def test_torn_history_line_does_not_damage_the_next_entry(tmp_path):
     history.record_event([7], Stop())
     history.close()
     assert json.loads((tmp_path / "history").read_text().splitlines()[1])["devices"] == [7]
+
+
+def test_encoded_stores_are_valid_and_independent(tmp_path):
+    for name, batch in (("large", {b"a": bytes(50_000)}), ("small", {b"b": b"value"})):
+        (tmp_path / name).write_bytes(encode_store(batch))
+        with SqliteStore(tmp_path / name) as store:
+            store.verify_content()
+            assert dict(store.scan_prefix(b"")) == batch

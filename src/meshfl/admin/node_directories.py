@@ -17,8 +17,6 @@ from meshfl.protocol.records import build_epoch
 
 # A task takes about a second, which is also the time to start a worker process.
 NODES_PER_TASK = 500
-# More workers only contend for the file system's journal.
-MAX_WORKER_COUNT = 16
 
 Task = list[tuple[NodeRecord, Provisioning]]
 
@@ -31,7 +29,7 @@ def write_node_directories(
 ) -> list[bytes]:
     """Return the public key of each of `nodes`, which is consumed while the workers write."""
     authority_pems = encode_private_key(state.authority.key), state.authority.encode_certificate()
-    worker_count = min(cpu_count(), MAX_WORKER_COUNT, max(node_count // NODES_PER_TASK, 1))
+    worker_count = min(cpu_count(), max(node_count // NODES_PER_TASK, 1))
     results = Parallel(worker_count, return_as="generator", batch_size=1)(
         delayed(_run_task)(state.state_directory, authority_pems, task)
         for task in _encode_tasks(iter(nodes))

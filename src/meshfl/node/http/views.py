@@ -13,8 +13,9 @@ from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition
 from meshfl.host.archive import list_versions
 from meshfl.node.assembly import STOPPED_STATUS, Node
+from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.export import build_saved_version, describe_version
-from meshfl.node.storage.store import StorePage
+from meshfl.node.storage.store import SqliteStore, StorePage
 from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.settings import DeviceSpec
 
@@ -93,17 +94,17 @@ def describe_disk_problem(node: Node) -> str | None:
 
 
 async def iterate_version_pages(
-    node: Node, include_unsaved: bool, limit: int
+    store: SqliteStore, gate: RequestGate, include_unsaved: bool, limit: int
 ) -> AsyncIterator[list[schema.SavedVersion]]:
     """Yield the newest `limit` versions. The newest page comes first; each page is ascending."""
-    page = StorePage(node.store, VERSION_PAGE_SIZE)
+    page = StorePage(store, VERSION_PAGE_SIZE)
     while limit and (versions := list_versions(page)):
         oldest = versions[0].version
         page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
         selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
         limit -= len(selected)
         yield [build_saved_version(stored) for stored in selected]
-        await node.driver.request_gate.wait_for_turn()
+        await gate.wait_for_turn()
 
 
 def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:

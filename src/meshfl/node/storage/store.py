@@ -1,9 +1,11 @@
 """A durable key-value store with checksummed rows in one SQLite file."""
 
 import sqlite3
+import threading
 import zlib
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
+from functools import lru_cache
 from itertools import chain, islice
 from pathlib import Path
 from typing import Self
@@ -209,12 +211,23 @@ class StorePage:
 
 def encode_store(batch: WriteBatch) -> bytes:
     """Return the file of a new store that holds `batch`, without any disk operation."""
-    with closing(sqlite3.connect(":memory:", isolation_level=None)) as connection:
-        connection.executescript(SCHEMA)
+    connection = _connect_empty_store(threading.get_ident())
+    connection.execute("BEGIN")
+    try:
         _insert_rows(connection, batch)
         content = connection.serialize()
+    finally:
+        connection.rollback()
     # Bytes 18 and 19 of the header select write-ahead logging, which no in-memory database has.
     return content[:18] + b"\x02\x02" + content[20:]
+
+
+@lru_cache(maxsize=1)
+def _connect_empty_store(thread_id: int) -> sqlite3.Connection:
+    """Creating the schema takes three times as long as encoding a new node's store."""
+    connection = sqlite3.connect(":memory:", isolation_level=None)
+    connection.executescript(SCHEMA)
+    return connection
 
 
 def _insert_rows(connection: sqlite3.Connection, batch: WriteBatch) -> None:
