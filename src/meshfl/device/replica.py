@@ -250,7 +250,10 @@ class Replica:
         head = state.head.record.clusters[state.head.cluster_indexes[state.cluster_id]].head
         if head.round == 0 or head.version < self.version_floor or head == self.serving:
             return False
-        model = self._models.models.get(head.model_hash)
+        # On a slow disk, the cache may have dropped the model before its write completed.
+        model = self._models.models.get(head.model_hash) or next(
+            (stored for stored in state.models if stored.hash == head.model_hash), None
+        )
         if model is None:
             return False
         self.serving, self.served_model = head, model.data
