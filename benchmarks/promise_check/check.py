@@ -42,9 +42,10 @@ def check_record(exchanges, fault_events, settling_seconds=SETTLING_SECONDS):
     return results
 
 
-def check_files(record_path, log_directory):
+def check_files(record_path, log_directory, settling_seconds=SETTLING_SECONDS):
     paths = [record_path, *log_directory.rglob("*.stored")]
-    return check_record(chain.from_iterable(map(read_record, paths)), read_events(log_directory))
+    exchanges = chain.from_iterable(map(read_record, paths))
+    return check_record(exchanges, read_events(log_directory), settling_seconds)
 
 
 def main():

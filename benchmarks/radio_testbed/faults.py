@@ -12,9 +12,9 @@ import sys
 import time
 from random import Random
 
-from benchmarks.promise_check.check import check_record
-from benchmarks.promise_check.fault_log import log_event, prepare_node, read_events
-from benchmarks.promise_check.record import read_record
+from benchmarks.promise_check.check import check_files
+from benchmarks.promise_check.fault_log import log_event, prepare_node
+from benchmarks.promise_check.stored_readings import record_stored_readings
 from benchmarks.radio_testbed.fleet import add_fleet_options, open_testbed, provision_fleet
 
 KILLED_FRACTION = 0.1
@@ -138,8 +138,11 @@ def main():
         provision_fleet(fleet, options, time.time() - READINGS_AGE_SECONDS)
         run_faults(fleet, options)
         fleet.kill_nodes(fleet.nodes)
-        exchanges = read_record(fleet.directory / "requests.record")
-        results = check_record(exchanges, read_events(fleet.directory), options.settling_seconds)
+        directory = fleet.directory
+        for node in fleet.nodes:
+            data_directory = directory / f"node-{node}/data"
+            record_stored_readings(directory, fleet.get_config_path(node), data_directory)
+        results = check_files(directory / "requests.record", directory, options.settling_seconds)
     sys.exit(results.get_exit_code())
 
 
