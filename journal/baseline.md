@@ -22,8 +22,8 @@ blob per group commit.
 | Changed | To | Entry |
 |---|---|---|
 | A tree and an aggregator per cluster | One tree, whose root also finishes each cluster's sum | `shared-tree.md` |
-| Candidates spread to all members before the epoch | A sampled trial wave; models follow the proposal | `trial-wave.md` |
-| Exchange over elected bridge edges | Blends built at the root, where all sums meet, and judged in the trial | `trial-wave.md` |
+| Candidates spread to all members before the epoch | A sampled trial wave; models follow the proposal | `validation.md` |
+| Exchange over elected bridge edges | Blends built at the root, where all sums meet, and judged in the trial | `validation.md` |
 | Trickle beacons, hashed election priorities | Beacons only on a change or to an unknown neighbor; provisioned ranks | `spanning-tree.md` |
 | Receipts echoed by parents only | Also around a dead relay | `restart-rules.md` |
 | Consecutive epoch numbers | A random gap after a blackout | `restart-rules.md` |

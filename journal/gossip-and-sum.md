@@ -49,3 +49,42 @@ Disagreement, the distance of updates from their cluster's mean relative to its 
 
 **Decision.** The default stays at one step. Gossip inside clusters is a requirement of the product, custom
 models can need it, and the mean traffic stays within its budget. `--set gossip_steps=0` saves its cost.
+
+## Gossip that cannot change weights
+
+**Problems.** With one-hot updates and 1% message loss, versions gave a device up to 1.5 times its
+weight: the answering side had moved halfway, and the offering side had not. And on a radio, each of
+the 20 links that carried a signature or an offer costs a 2.5 kB handshake.
+
+| Option | Verdict |
+|---|---|
+| Keep the sum-preserving exchange on reliable links | A link that goes down between the two messages still duplicates weight |
+| Push-sum with half of the weight | Never duplicates, but a receiver that has replied loses the half. Counts of updates become fractions, and it costs a whole update per device |
+| Hand-over to the parent, which trains on from the average | The parent starts first, so it would wait for its children. That serializes computation along the tree, and splits a host's batches |
+| Exchange estimates, and sum only each device's own steps | Chosen for models with local steps. Without faults, the sum is that of all local steps, as before |
+| Hand-over without further training | Chosen for all models. On a tree link it is an early part of the reply, so it changes timing only |
+
+The first three were rejected on paper. For `linear` there is no longer any pairwise exchange, since
+nothing would read its result.
+
+Simulated with `python benchmarks/radio.py --fleet FLEET --churn 0 --intervals 3 --set model=M --set
+gossip_steps=N`, all bytes on the wire per device and 15 minutes, one seed:
+
+| Model | Off | On | Before, payload only |
+|---|---|---|---|
+| linear | 7.80 kB | 7.82 kB (+0.2%) | +18% |
+| mlp | 8.75 kB | 9.32 kB (+6.5%) | +9% |
+
+Gossip still gains nothing: after round 2, `mlp` was 2.8% above the reference error without it and 2.7%
+with it.
+
+**Wrong guess.** That the hand-over is always free. In round 1 the children's cluster masks are not yet
+known, so every relay handed over and then sent its children's sum as well: 20.9 against 19.8 kB until the
+first model. It is now skipped in the epoch after a partition.
+
+**Cost.** Conductance is now measured on the tree's links, about a tenth of all.
+
+**The gate.** A cluster's majority was counted in answers. A device that a timeout overtook answered
+without an update, so one device's own model could become the version of 1,000. Sums now count their
+updates. That exposed a stall: with the head's model lost, members train from different older models, and
+no base has a majority. The proposer now names one substitute for all.

@@ -8,9 +8,9 @@ protocol 6.7 s, idle 5.1 s, signatures with data generation 4.3 s, garbage colle
 
 | Change | Gain by itself |
 |---|---|
-| Certifying a version right after its commit (`trial-wave.md`; part of 838f9b3) | One training phase: 20.8 s to 16.1 s at 40,000 devices |
+| Certifying a version right after its commit (`validation.md`; part of 838f9b3) | One training phase: 20.8 s to 16.1 s at 40,000 devices |
 | Minibatches in large clusters (`training-kernel.md`) | Kernel time -54%. The collect wave went from about 12 s to 7 s, between commits that also hold the next two rows |
-| Trial routes from live statistics (`trial-wave.md`) | Removes a fallback of 1 to 10 s from 1 trial in 6 |
+| Trial routes from live statistics (`validation.md`) | Removes a fallback of 1 to 10 s from 1 trial in 6 |
 | Persisting only own and witnessed models | Not timed alone. Group commits were 1.5% of the profile |
 | Priority for trunk messages (`spanning-tree.md`) | None; removed |
 

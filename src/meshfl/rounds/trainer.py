@@ -130,10 +130,13 @@ class Trainer:
     def hand_over_sum(self, request: Collect, epoch: Epoch, cluster_index: int) -> bool:
         """Push the whole update and its weight to the parent, if that saves sending them later."""
         tree = self._tree
+        # After a new partition, the children's cluster masks are outdated until they reply.
+        if request.needs_edges or not self._platform.settings.gossip_steps:
+            return False
         for subtree in tree.children.values():
             if subtree.cluster_mask >> cluster_index & 1:
                 return False
-        if not self._platform.settings.gossip_steps or tree.parent not in self._list_peers(epoch):
+        if tree.parent not in self._list_peers(epoch):
             return False
         own_sum = self.build_sum(request, cluster_index)
         self._port.send(tree.parent, HandOver(request.header.wave_id, own_sum))

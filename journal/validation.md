@@ -1,4 +1,6 @@
-# The trial wave
+# Validating candidates
+
+The validation wave was first called the trial.
 
 ## Problem
 
@@ -37,8 +39,30 @@ The same wave judges blends of other clusters' models, so the exchange needs no 
 5. **A rejected candidate came back unchanged**, since training is deterministic, and its cluster never
    saved again. The next trial now also holds a step of half the length.
 
+## Against the best version, by a rotating sample
+
+**Problem.** Each candidate was compared with the head only, so a model that worsened by 5% a round
+always passed. The same 31 of 2,500 members judged 20 rounds.
+
+| Option | Verdict |
+|---|---|
+| Rotate the wave's sample through the whole cluster | Two more traversals with models: about 70 s a round at 400,000 devices (computed) |
+| Rotate it among the nearest 256 | Still one neighborhood. For a cluster with 1% of the fleet, that spans 25,000 devices |
+| Each member compares its own last 16 models | No state in the record, but 8 times the scoring, and a slower decline passes |
+| The record names the best model; a random sample compares it with the head during the collect wave | Chosen: no transfer, no wave, and it survives a change of proposer |
+
+Both models are scored on the same current readings, so a lucky loss of the past is never the bar, and the
+best version needs no expiry.
+
+Simulated, 100 devices, a custom model whose offset grows by 5% a round. Held-out error of the cluster
+model is 0.155 after round 1. After round 60 it was 1.94, and is now 0.170. Of 2,500 members, 220 now score in
+20 rounds.
+
+**Wrong guess.** That rejecting is harmless. With a fixed bar, a bad model is rejected for good. The
+cluster then has no new version, and a restarted member, which serves only versions newer than its boot,
+never served again. From the second rejection in a row, the head's model is now committed again.
+
 ## Left
 
-The sample is the members nearest to the root. That suffices to catch a clearly worse model, but is
-biased for choosing among blends. Clusters of up to 32 members, where blends matter most, are covered in
-full.
+Blends are still judged by the members nearest to the root. Clusters of up to 32 members, where blends
+matter most, are covered in full.

@@ -1,0 +1,36 @@
+# Restoring saved versions
+
+**Problem.** Replacing the disks of 6 nodes one at a time lost all 16 versions saved before. Each
+witness came back blank, and nothing copied versions to it. A blank device does not know that it was a
+witness, and at 400,000 devices with 5% churn, 5,000 devices start in each round, of which almost none
+was.
+
+| Option | Cost (computed) | Verdict |
+|---|---|---|
+| A blank device asks all its neighbors; relays keep what passes them | 20 handshakes, 50 kB per start. Relays near the root store 200 MB a year | Rejected |
+| It floods a request | One message per device, for each start | Rejected |
+| Blank devices list themselves in the collect wave | 20 kB or more near the root in each round, and a wave to tell them the result | Rejected |
+| Witnesses report each other in a Bloom filter; only devices that match ask | 128 bytes on the witnesses' paths, and in proposals that confirm a device | Chosen |
+
+The filters of the children also route the request, so it needs neither the proposer nor a wave. Treating
+every start alike covers old disks without a further rule: the device asks for versions from its own
+newest epoch on.
+
+Simulated with `python benchmarks/radio.py --devices 1000 --workers 1 --list-messages`: the filter adds
+about 125 bytes to a device's 8.4 kB per round. In a round with a restarted witness, the busiest device
+sent 1.7 kB of restored versions.
+
+## What it needed
+
+- **Named witnesses.** The wave after a commit used to reach 6 members per cluster, and everyone on their
+  paths answered as a possible witness. So the root had to keep every version of every cluster. The wave
+  now names the devices that the validation found. Its requests cost 25 bytes per device at 250 devices.
+- **Stable witnesses.** They were the first to reply, and so changed in most rounds, which would fill the
+  filter. They are now the lowest identifiers of the sample.
+- **The first list wins.** A new proposer certifies a head again. Overwriting the list left the first
+  witnesses unaware of each other.
+
+**Bug found by the test.** A node reported ready when its last reply had arrived, before that was
+durable.
+
+**Left.** A witness that is destroyed for good is not replaced, so a version's copies only ever fall from 3.
