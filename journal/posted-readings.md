@@ -101,3 +101,20 @@ other models now share the life cycle of epoch records, which a snapshot deletes
 them. Deleting by the announced list of witnesses would have been unsafe: a head is certified again
 after a restart, and a device can learn the second list without ever seeing the first, which named it.
 The device therefore marks a model before it answers as its witness.
+
+On 12 one-device nodes, the rows of versions that a node did not witness fell from 26 MB a year (median,
+scaled from 100 rounds) to none, together with the wave that names witnesses before they store a model.
+
+## The live cycle
+
+`python benchmarks/live_cycle.py --devices 37500 --nodes 3 --round-interval 25 --cycles 2 --stored-days 365`,
+at a load average of 40 to 70 on 32 cores, so the wall times overstate those of an idle machine:
+
+| Cycle | Readings | Round | Forecasts | CPU per device |
+|---|---|---|---|---|
+| The first, which fits every correction | 4.5 s | 7.8 s | 408 s | 30 ms, with the rounds that ran meanwhile |
+| The next two | 0.3 s | 12 to 14 s | 10 s | 1.6 to 2.0 ms |
+
+Single forecasts had a p99 of 2.5 s. Peak memory was 52 kB per device, against a target of 40. The buffer
+by itself takes 22.6 kB. A window of 16-bit loads would save 11 kB, but changes the models' inputs and
+was not built.

@@ -4,13 +4,12 @@ import json
 import re
 import tarfile
 from contextlib import closing
+from operator import attrgetter, itemgetter
 from pathlib import Path
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
-from meshfl.client.schema import SavedVersion
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.storage.data_directory import READINGS_FILE
 from meshfl.node.storage.export import open_snapshot
@@ -22,6 +21,8 @@ from tests.support.waiting import wait_until
 FIXTURE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
 PORT_PATTERN = re.compile(rb"(?<=127\.0\.0\.1:)\d{5}")
 NODES = range(3)
+# All released fields but the witnesses, which a cluster's head gets anew after a restart.
+VERSION_FIELDS = "cluster_id", "version", "round", "record_hash", "parent_hash", "model_hash"
 
 
 class ReleasedFleet(ProcessFleet):
@@ -52,14 +53,13 @@ def fleet(tmp_path):
 
 def check_versions(fleet, node):
     client = fleet.get_client(node)
-    expected = msgspec.convert(fleet.expected["versions"][f"node-{node}"], list[SavedVersion])
-    # The witnesses of a cluster's head are chosen again after a restart.
-    listed = [replace(version, witnesses=[]) for version in wait_until(client.list_versions)]
+    expected = fleet.expected["versions"][f"node-{node}"]
+    listed = list(map(attrgetter(*VERSION_FIELDS), wait_until(client.list_versions)))
     assert len(expected) >= 3
     for version in expected:
-        assert replace(version, witnesses=[]) in listed
+        assert itemgetter(*VERSION_FIELDS)(version) in listed
         # The client compares the model with its hash.
-        assert client.get_model(version.model_hash)
+        assert client.get_model(version["model_hash"])
 
 
 def check_forecasts(fleet, node):
