@@ -18,7 +18,7 @@ def train_source(source, step_seconds, horizon):
     if source == "local":
         return "linear", None
     buffer = create_buffer(generate_loads(6, step_seconds=step_seconds), step_seconds)
-    return source, train_model(create_workload(buffer, model=source, horizon=horizon), range(6), 2)
+    return source, train_model(create_workload(buffer, model=source, horizon=horizon), range(6), 5)
 
 
 def forecast_histories(histories, source, step_seconds=900, horizon=4):

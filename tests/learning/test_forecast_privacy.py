@@ -34,7 +34,7 @@ def replace_low_bits(readings, random):
 
 def compute_forecast_pairs(name, seed):
     members = create_workload(create_buffer(generate_loads(3, seed=seed)), model=name)
-    models = [None, train_model(members, range(3))]
+    models = [None, train_model(members, range(3), round_count=4)]
     random, histories = np.random.default_rng(seed), build_histories(seed)
     results = []
     for readings in (histories, [replace_low_bits(history, random) for history in histories]):

@@ -18,7 +18,10 @@ pytestmark = pytest.mark.filterwarnings("error")
 
 
 @pytest.mark.parametrize("name", ["linear", "mlp"])
-@pytest.mark.parametrize(("step_seconds", "horizon"), [(900, 1), (900, 96), (1800, 7), (3600, 24)])
+@pytest.mark.parametrize(
+    ("step_seconds", "horizon"),
+    [(900, 1), (900, 96), (900, 192), (1800, 7), (3600, 24), (3600, 37)],
+)
 @pytest.mark.parametrize("sign", [1, -1])
 def test_a_forecast_is_close_to_the_next_readings(name, step_seconds, horizon, sign):
     loads = sign * generate_loads(6, step_seconds=step_seconds)
@@ -104,6 +107,35 @@ def test_skewed_loads_have_an_unbiased_mean_and_calibrated_quantiles(name, horiz
         (actual < quantile).mean() for quantile in (served.lower, served.median, served.upper)
     ]
     assert shares == pytest.approx([0.1, 0.5, 0.9], abs=0.04)
+
+
+@pytest.mark.parametrize("name", ["linear", "mlp"])
+def test_a_public_holiday_is_forecast_as_a_sunday(name):
+    # The readings end at noon on the day before Ascension Day, Thursday 2024-05-09.
+    loads = generate_loads(4, days=51.5, step_seconds=3600)
+    days = np.arange(loads.shape[1]) // 24
+    # Weekends, Good Friday, Easter Monday and Labor Day.
+    loads[:, (days % 7 >= 5) | np.isin(days, [11, 14, 44])] *= 0.5
+    totals = {}
+    for holidays in ("", "US", "ch-zh"):
+        workload = create_workload(
+            create_buffer(loads, 3600), model=name, horizon=36, holidays=holidays
+        )
+        forecasts = [
+            workload.compute_forecast(0, m) for m in (None, train_model(workload, range(4)))
+        ]
+        totals[holidays] = [sum(f.load_kw[12:]) / loads[0, :24].sum() for f in forecasts]
+    assert totals[""] + totals["US"] == pytest.approx([1] * 4, rel=0.1)
+    assert totals["ch-zh"] == pytest.approx([0.5] * 2, abs=0.1)
+
+
+def test_work_on_a_public_holiday_is_no_step():
+    # The readings end at noon on Ascension Day.
+    loads = generate_loads(1, days=52.5, step_seconds=3600)
+    loads[:, np.arange(loads.shape[1]) // 24 % 7 >= 5] *= 0.4
+    workload = create_workload(create_buffer(loads, 3600), horizon=36, holidays="CH")
+    friday = workload.compute_forecast(0, None).median_kw[12:]
+    assert sum(friday) == pytest.approx(loads[0, :24].sum(), rel=0.2)
 
 
 def test_a_device_without_valid_readings_has_no_forecast():

@@ -48,7 +48,7 @@ def test_an_update_depends_on_the_devices_own_readings_only(name):
 
 
 @pytest.mark.parametrize("name", MODELS)
-@pytest.mark.parametrize("horizon", [4, 96])
+@pytest.mark.parametrize("horizon", [4, 96, 144, 192])
 def test_forecasts_do_not_depend_on_later_readings(name, horizon):
     loads = generate_loads(3, days=15)
     workload = create_workload(create_buffer(loads), model=name, horizon=horizon)
@@ -168,7 +168,9 @@ def test_an_sgd_step_follows_the_numerical_gradient(skip_count):
         ({"model": "absent_module:Model"}, "PYTHONPATH"),
         ({"model": "json:JSONDecoder"}, "subclass"),
         ({"model": "meshfl.learning.model:ForecastModel"}, "must implement compute_updates"),
-        ({"horizon": 25, "step_seconds": 3600}, "at most 24"),
+        ({"horizon": 49, "step_seconds": 3600}, "at most 48"),
+        ({"holidays": "Narnia"}, "country code such as US"),
+        ({"holidays": "US-XX"}, "US-NY"),
     ],
 )
 def test_invalid_model_settings_name_the_fix(options, message):
@@ -179,7 +181,7 @@ def test_invalid_model_settings_name_the_fix(options, message):
 def test_the_workload_imports_no_heavy_library():
     code = "import sys, meshfl.learning.workload; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
-    assert not {"numba", "scipy", "pyarrow", "joblib"} & set(modules)
+    assert not {"numba", "scipy", "pyarrow", "joblib", "holidays"} & set(modules)
 
 
 @pytest.mark.parametrize("name", ["linear", "mlp"])

@@ -182,7 +182,11 @@ def _compare_with_band(
         loads[row, :stop] *= bands["day_factors"][row].repeat(calendar.slot_count)[-stop:]
     profiles = bands["profiles"] * bands["unit"][:, None, None, None]
     profiles[:, 1:] += (MAX_VISIBLE_WIDTHS - 1) * (profiles[:, 1:] - profiles[:, :1])
-    limits = calendar.unfold_profiles(profiles)
+    grid = profiles.take(calendar.day_types, axis=2)
+    for day in calendar.holidays:
+        # A device may or may not observe a holiday.
+        grid[:, 1, day], grid[:, 2, day] = profiles[:, 1].min(axis=1), profiles[:, 2].max(axis=1)
+    limits = calendar.unfold_grid(grid)
     is_hidden = (loads < limits[:, 1, :step_count]) | (loads > limits[:, 2, :step_count])
     is_hidden |= (loads == 0) > bands["is_zero_usual"][:, None]
     return loads, limits, is_hidden

@@ -6,22 +6,25 @@
                         on recent days, yesterday, and in the two adjacent slots)
 
 The device's mean counts the cluster profile as `prior_days` extra days, so that a short history
-relies on the cluster. A day never enters its own baseline.
+relies on the cluster. A day never enters its own baseline, and a lead of over a day has a baseline
+without the day before its target.
 """
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, sum_steps
+from meshfl.learning.arrays import Floats, stack_shifts, sum_steps
 from meshfl.learning.autoregression import ORDER
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
 from meshfl.learning.regression import solve_nonnegative
 from meshfl.learning.segment import Layout, Segment
 from meshfl.learning.window import LoadSeries, LoadWindow, draw_private_noise
 
+MAX_HORIZON_DAYS = 2
 BLEND_SIZE = 5
 # The blend's terms for the same weekday, recent days and yesterday.
 SIMILAR_DAY_TERMS = slice(1, 4)
@@ -50,18 +53,46 @@ class BaselineTerms:
     mean: Floats
     # [device, BLEND_SIZE, step]
     deviations: Floats
+    # The terms for the leads of over a day, if the horizon has any.
+    distant: "BaselineTerms | None" = None
 
     def apply_blend(self, blend: Floats) -> Floats:
         """Return the baseline for `blend`, which is [BLEND_SIZE] or [device, BLEND_SIZE]."""
         return self.mean + (blend[..., None, :] @ self.deviations)[:, 0]
+
+    def stack_blend(self, blend: Floats, window: LoadWindow) -> Floats:
+        """Return the baseline for `blend` as [device, lead from 0, origin]."""
+        return self.stack_leads(lambda terms: terms.apply_blend(blend), window)
+
+    def stack_leads(
+        self, build_series: Callable[["BaselineTerms"], Floats], window: LoadWindow
+    ) -> Floats:
+        """Convert `build_series` of the terms, [..., step], to [..., lead from 0, origin]."""
+        leads = stack_shifts(build_series(self), window.horizon + 1)
+        if self.distant is None:
+            return leads
+        distant, split = (
+            self.distant.stack_leads(build_series, window),
+            window.calendar.slot_count + 1,
+        )
+        return np.concatenate([leads[..., :split, :], distant[..., split:, :]], axis=-2)
 
 
 def compute_baseline_terms(
     segment: Segment, profile: Floats | None = None, prior_days: Floats = _WEAK_PRIOR
 ) -> BaselineTerms:
     """Without a cluster `profile`, [day type, slot], the mean of all other days replaces it."""
+    terms = _compute_terms(segment, profile, prior_days, 1)
+    if segment.window.horizon <= segment.window.calendar.slot_count:
+        return terms
+    return replace(terms, distant=_compute_terms(segment, profile, prior_days, MAX_HORIZON_DAYS))
+
+
+def _compute_terms(
+    segment: Segment, profile: Floats | None, prior_days: Floats, min_age_days: int
+) -> BaselineTerms:
     window = segment.window
-    day_types, kernels = _build_part_kernels(segment.layout, window.is_training)
+    day_types, kernels = _build_part_kernels(segment.layout, window.is_training, min_age_days)
     day_types, kernels = day_types[segment.parts], kernels[segment.parts]
     sums, weights = (
         (kernels @ grid).reshape(len(grid), BLEND_SIZE, -1) for grid in window.day_grids
@@ -90,7 +121,7 @@ def compute_baseline_terms(
 
 def compute_anomalies(series: LoadSeries, expected_loads: Floats) -> Floats:
     """Return the load minus the baseline. A gap repeats the anomaly before it."""
-    anomalies = series.typical_loads - expected_loads[:, : -series.horizon]
+    anomalies = series.typical_loads - expected_loads
     series.fill_gaps(anomalies)
     return anomalies
 
@@ -125,19 +156,23 @@ def solve_blend(gram: Floats, products: Floats) -> Floats:
 
 
 @lru_cache(maxsize=32)
-def _build_part_kernels(layout: Layout, is_training: bool) -> tuple[NDArray[np.intp], Floats]:
+def _build_part_kernels(
+    layout: Layout, is_training: bool, min_age_days: int
+) -> tuple[NDArray[np.intp], Floats]:
     """Return the day types [part, day] and the weights [part, kernel and day, other day]."""
     calendar = layout.calendar
-    kernels = _build_day_kernels(calendar, is_training)
+    kernels = _build_day_kernels(calendar, is_training, min_age_days)
     horizon = layout.cells.shape[1] - layout.step_count
-    if calendar.slot_count < ORDER + horizon and calendar.day_count > _MIN_DAYS_WITHOUT_NEXT:
-        # The next day would put an origin's targets into the baseline of its oldest lags.
-        kernels *= 1 - np.eye(calendar.day_count, k=1, dtype=np.float32)
+    for day in range(1, -(-horizon // calendar.slot_count) + 1):
+        is_overlapping = day * calendar.slot_count < ORDER + horizon
+        if is_overlapping and calendar.day_count > _MIN_DAYS_WITHOUT_NEXT:
+            # That day would put an origin's targets into the baseline of its oldest lags.
+            kernels *= 1 - np.eye(calendar.day_count, k=day, dtype=np.float32)
     rows = kernels[:, layout.days].swapaxes(0, 1).reshape(len(layout.days), -1, calendar.day_count)
     return calendar.day_types[layout.days], rows
 
 
-def _build_day_kernels(calendar: Calendar, is_training: bool) -> Floats:
+def _build_day_kernels(calendar: Calendar, is_training: bool, min_age_days: int) -> Floats:
     """Return weights [kernel, day, other day]: the same day type, then the blended days.
 
     In training, the following days stand in for those before the window's start. Every training
@@ -145,8 +180,8 @@ def _build_day_kernels(calendar: Calendar, is_training: bool) -> Floats:
     """
     days = np.arange(calendar.day_count)
     offsets = days[:, None] - days
-    ages = np.where(offsets > 0, offsets, days)
-    is_usable = offsets != 0 if is_training else offsets > 0
+    ages = np.where(offsets >= min_age_days, offsets + 1 - min_age_days, days)
+    is_usable = (offsets >= min_age_days) | (offsets < 0) & is_training
     is_same_type = calendar.day_types[:, None] == calendar.day_types
     any_day = is_usable * np.exp(-ages / _MEMORY_DAYS)
     same_weekday = any_day * (calendar.weekdays[:, None] == calendar.weekdays)

@@ -6,12 +6,13 @@ from functools import cached_property, lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.learning.public_holidays import find_holidays
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.time_zones import get_offset_seconds, load_zone
 
 # Weekday of 1970-01-01, with Monday as 0.
 _EPOCH_WEEKDAY = 3
-_SATURDAY = 5
+_SATURDAY, _SUNDAY = 5, 6
 # Working days and weekend days.
 DAY_TYPE_COUNT = 2
 
@@ -30,16 +31,24 @@ class Calendar:
     cell_index: slice | NDArray[np.int64]
     # Cosine and sine of the time of day with periods of 24 and of 12 hours, [4, step].
     harmonics: NDArray[np.float32]
+    # Indexes of the grid's days that are public holidays.
+    holidays: list[int]
 
-    @property
+    @cached_property
     def weekdays(self) -> NDArray[np.int64]:
-        """Weekday of each day of the grid, with Monday as 0."""
-        return (self.first_weekday + np.arange(self.day_count)) % 7
+        """Weekday of each day of the grid, with Monday as 0. A public holiday is a Sunday."""
+        weekdays = (self.first_weekday + np.arange(self.day_count)) % 7
+        weekdays[self.holidays] = _SUNDAY
+        return weekdays
 
     @cached_property
     def day_types(self) -> NDArray[np.intp]:
         """0 for each working day of the grid, and 1 for each other day."""
         return (self.weekdays >= _SATURDAY).astype(np.intp)
+
+    @cached_property
+    def step_day_types(self) -> NDArray[np.int8]:
+        return self.day_types.astype(np.int8)[self.cells // self.slot_count]
 
     def fold_series(self, series: NDArray[np.float32], padding: float = 0) -> NDArray[np.float32]:
         """Convert [device, step] to [device, day, slot]. Cells without a step are `padding`."""
@@ -55,10 +64,6 @@ class Calendar:
         """Convert [..., day, slot] to [..., step]."""
         return grid.reshape(*grid.shape[:-2], -1)[..., self.cell_index]
 
-    def unfold_profiles(self, profiles: NDArray[np.float32]) -> NDArray[np.float32]:
-        """Convert [..., day type, slot] to [..., step]."""
-        return self.unfold_grid(profiles.take(self.day_types, axis=-2))
-
 
 def count_slots(step_seconds: int) -> int:
     """Return the number of steps in a day, rounded up."""
@@ -66,7 +71,9 @@ def count_slots(step_seconds: int) -> int:
 
 
 @lru_cache(maxsize=32)
-def build_calendar(first_step: int, step_count: int, step_seconds: int, time_zone: str) -> Calendar:
+def build_calendar(
+    first_step: int, step_count: int, step_seconds: int, time_zone: str, holidays: str = ""
+) -> Calendar:
     seconds = (first_step + np.arange(step_count, dtype=np.int64)) * step_seconds
     slot_count = count_slots(step_seconds)
     cells = (seconds + _compute_utc_offsets(seconds, time_zone)) * slot_count // DAY_SECONDS
@@ -74,15 +81,17 @@ def build_calendar(first_step: int, step_count: int, step_seconds: int, time_zon
     cells -= first_day * slot_count
     is_consecutive = bool((np.diff(cells) == 1).all())
     angles = (cells % slot_count * (2 * np.pi / slot_count)).astype(np.float32)
+    # The grid includes the cell after the last step.
+    day_count = (int(cells.max()) + 1) // slot_count + 1
     return Calendar(
         first_step=first_step,
         slot_count=slot_count,
-        # The grid includes the cell after the last step.
-        day_count=(int(cells.max()) + 1) // slot_count + 1,
+        day_count=day_count,
         first_weekday=(first_day + _EPOCH_WEEKDAY) % 7,
         cells=cells,
         cell_index=slice(int(cells[0]), int(cells[-1]) + 1) if is_consecutive else cells,
         harmonics=np.array([f(k * angles) for k in (1, 2) for f in (np.cos, np.sin)], np.float32),
+        holidays=find_holidays(holidays, first_day, day_count) if holidays else [],
     )
 
 

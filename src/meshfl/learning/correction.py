@@ -5,6 +5,7 @@ to zero if it does not help. Another minimizes the squared error and gives the m
 with any model, never leave the device and are no part of a version.
 """
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +18,6 @@ from meshfl.learning.arrays import (
     build_record,
     compute_moving_mean,
     stack_lags,
-    stack_shifts,
 )
 from meshfl.learning.features import group_blocks, select_leads
 from meshfl.learning.segment import select_tail
@@ -55,13 +55,12 @@ class CorrectionInputs:
         self._terms = terms = baseline.compute_baseline_terms(segment)
         loads, slot_count = segment.series.loads, window.calendar.slot_count
         self._origins = origins = slice(loads.shape[1] - origin_count, loads.shape[1])
-        deviations = terms.deviations[:, baseline.SIMILAR_DAY_TERMS, origins.start :]
-        seasonal = np.concatenate([terms.mean[:, None, origins.start :], deviations], axis=1)
-        self._seasonal = stack_shifts(seasonal, window.horizon + 1)
+        # [device, mean or deviation of similar days, lead from 0, origin]
+        self._seasonal = terms.stack_leads(partial(_select_seasonal_terms, origins.start), window)
         all_lags = stack_lags(loads, 9)
         lags = all_lags[:, :, origins]
         self._loads = lags[:, :1]
-        anomalies = self._loads - seasonal[:, :1, :origin_count]
+        anomalies = self._loads - self._seasonal[:, :1, 0]
         changes = np.abs(loads - all_lags[:, 1])
         self.volatility = compute_moving_mean(changes, slot_count)[:, None, origins]
         day_mean = compute_moving_mean(loads, slot_count)[:, origins]
@@ -83,7 +82,7 @@ class CorrectionInputs:
                 anomalies,
                 np.abs(anomalies),
                 anomalies * phase,
-                deviations[:, :, :origin_count],
+                self._seasonal[:, 1:, 0],
                 0.1 * phase.repeat(len(loads), axis=0),
                 day_anomaly[:, None],
                 self.volatility,
@@ -109,17 +108,23 @@ class CorrectionInputs:
         weights = np.ones_like(series.loads)
         gram, products, _ = baseline.compute_blend_statistics(series, self._terms, weights)
         blend = baseline.solve_blend(gram, products)
-        anomalies = baseline.compute_anomalies(series, self._terms.apply_blend(blend))
+        anomalies = baseline.compute_anomalies(
+            series, self._terms.apply_blend(blend)[:, : -series.horizon]
+        )
         tapered = anomalies * series.observed * autoregression.compute_taper(weights)
         autocovariances = autoregression.compute_autocovariances(tapered, series.horizon)
         return blend, autoregression.solve_filters(autocovariances)
 
     def apply_autoregression(self, blend: Floats, filters: Floats) -> Floats:
-        expected_loads = self._terms.apply_blend(blend)
-        anomalies = baseline.compute_anomalies(self._series, expected_loads)
+        expected_loads = self._terms.stack_blend(blend, self.window)
+        anomalies = baseline.compute_anomalies(self._series, expected_loads[:, 0])
         lags = stack_lags(anomalies, autoregression.ORDER)[:, :, self._origins].copy()
-        leads = stack_shifts(expected_loads[:, self._origins.start + 1 :], self._series.horizon)
-        return leads + filters.astype(np.float32) @ lags
+        return expected_loads[:, 1:, self._origins] + filters.astype(np.float32) @ lags
+
+
+def _select_seasonal_terms(first_step: int, terms: baseline.BaselineTerms) -> Floats:
+    deviations = terms.deviations[:, baseline.SIMILAR_DAY_TERMS, first_step:]
+    return np.concatenate([terms.mean[:, None, first_step:], deviations], axis=1)
 
 
 def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
@@ -153,6 +158,9 @@ def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
         weighted_days = history_days * (1 + GAIN_WEIGHT * gain)
         groups.append((np.concatenate([mean_weights, median_weights]), *interval, weighted_days))
     weights, spreads, quantiles, effective_days = map(np.array, zip(*groups, strict=True))
+    for group in np.flatnonzero(~quantiles[1:].any(axis=(1, 2))):
+        # These leads are longer than the history.
+        quantiles[group + 1] = quantiles[group]
     return build_record(
         **own_model,
         history_days=effective_days.mean(dtype=np.float32),
@@ -180,6 +188,20 @@ def apply_correction(
                 spreads, quantiles, inputs.volatility, inputs.window, [block]
             )
     return LoadDistribution(*results)
+
+
+def blend_forecasts(
+    corrections: Records, inputs: CorrectionInputs, forecasts: Floats, model_days: float | None
+) -> LoadDistribution:
+    """Correct a model's `forecasts`. `model_days` is its equivalent_history_days."""
+    if model_days is None:
+        return apply_correction(corrections, inputs, forecasts)
+    own = apply_correction(corrections, inputs, None)
+    model_shares = model_days / (model_days + corrections["history_days"][:, None, None])
+    offsets = model_shares * (forecasts - own.median)
+    # The model forecasts a median, so it counts less toward the mean.
+    mean = own.mean + model_shares * offsets
+    return LoadDistribution(mean, *(quantile + offsets for quantile in own[1:]))
 
 
 def _fit_median(

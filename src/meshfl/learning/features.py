@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, Scalar, stack_lags, stack_shifts
+from meshfl.learning.arrays import Floats, Scalar, stack_lags
 from meshfl.learning.segment import Segment
 
 # Leads are forecast in blocks of this size. The leads of a block share one feature vector.
@@ -45,7 +45,7 @@ def select_leads(values: NDArray[Scalar], blocks: list[slice]) -> NDArray[Scalar
 class FeatureBuilder:
     """Combines two forecasts with the recent state of the load.
 
-    `baseline` covers the segment's steps and `horizon` more. `anomalies` is the load minus the
+    `baseline` is [device, lead from 0, origin]. `anomalies` is the load minus the
     baseline, and `anomaly_forecasts` is [device, horizon, origin].
     """
 
@@ -54,13 +54,13 @@ class FeatureBuilder:
     ) -> None:
         device_count, step_count = segment.series.loads.shape
         self._forecasts = [
-            (baseline[:, :step_count], stack_shifts(baseline, segment.series.horizon + 1)[:, 1:]),
+            (baseline[:, 0], baseline[:, 1:]),
             (anomalies, anomaly_forecasts),
         ]
         shape = (device_count, count_features(segment.series.horizon), step_count)
         self._features = np.empty(shape, np.float32)
         state = self._features[:, -STATE_FEATURE_COUNT:]
-        _write_state_features(state, segment, baseline[:, :step_count], anomalies)
+        _write_state_features(state, segment, baseline[:, 0], anomalies)
 
     def build_features(self, blocks: list[slice]) -> Floats:
         """Return [device, feature, origin] for select_leads(blocks), valid until the next call.

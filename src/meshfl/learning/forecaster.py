@@ -127,14 +127,13 @@ def _predict_distribution(
     if forecaster is None:
         return correction.apply_correction(corrections, inputs, None)
     forecasts = forecaster.predict_scaled_loads(window, origin_count)
-    model_days = forecaster.model.equivalent_history_days
-    if model_days is None:
-        return correction.apply_correction(corrections, inputs, forecasts)
-    own = correction.apply_correction(corrections, inputs, None)
-    model_shares = model_days / (model_days + corrections["history_days"][:, None, None])
-    offsets = model_shares * (forecasts - own.median)
-    # The model forecasts a median, so it counts less toward the mean.
-    return LoadDistribution(own.mean + model_shares * offsets, *(q + offsets for q in own[1:]))
+    model = forecaster.model
+    loads = correction.blend_forecasts(
+        corrections, inputs, forecasts, model.equivalent_history_days
+    )
+    return loads._replace(
+        median=model.refine_medians(forecaster.parameters, window, loads, forecasts)
+    )
 
 
 def convert_to_kilowatts(forecasts: Floats, window: LoadWindow, batch: SeriesBatch) -> Floats:

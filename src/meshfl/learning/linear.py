@@ -1,4 +1,4 @@
-"""The default model: four linear stages, each solved in closed form from summed statistics.
+"""Four linear stages, each solved in closed form from summed statistics.
 
 1. The cluster's profile of a working day and of a weekend day (baseline.py).
 2. The blend of other days and adjacent slots in the baseline.
@@ -121,14 +121,8 @@ class LinearModel(ForecastModel):
         self, parameters: Parameters, mean_update: Floats, device_count: float
     ) -> Parameters:
         output = parameters["output"].astype(np.float32)
-        group_count, lead_count, feature_count = output.shape
-        sizes = [
-            regression.count_statistics(BLEND_SIZE, 1),
-            autoregression.ORDER + self.settings.horizon,
-            *[regression.count_statistics(feature_count, lead_count)] * group_count,
-        ]
-        profile_size = baseline.count_profile_statistics(self._slot_count)
-        if len(mean_update) - sum(sizes) not in (0, profile_size):
+        sizes = self._list_stage_sizes(parameters)
+        if len(mean_update) not in self.list_update_sizes(parameters):
             raise ValueError(f"update has {len(mean_update)} values, which fits no linear update")
         blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
 
@@ -152,6 +146,19 @@ class LinearModel(ForecastModel):
             moments[0] = max(np.abs(loads).max() / 127, 1e-9)
             quantized_profile = loads / moments[0]
         return {"profile": quantized_profile, "moments": moments, "output": output}
+
+    def list_update_sizes(self, parameters: Parameters) -> tuple[int, int]:
+        """Return the number of values in an update without a profile, and in one with it."""
+        size = sum(self._list_stage_sizes(parameters))
+        return size, size + baseline.count_profile_statistics(self._slot_count)
+
+    def _list_stage_sizes(self, parameters: Parameters) -> list[int]:
+        group_count, lead_count, feature_count = parameters["output"].shape
+        return [
+            regression.count_statistics(BLEND_SIZE, 1),
+            autoregression.ORDER + self.settings.horizon,
+            *[regression.count_statistics(feature_count, lead_count)] * group_count,
+        ]
 
     def blend_parameters(self, own: Parameters, donor: Parameters, fraction: float) -> Parameters:
         """Blend the output layer only: the profile and the dynamics are what defines a cluster."""
@@ -196,8 +203,8 @@ def _run_stages(
         )
         if is_initial:
             blend = baseline.solve_blend(gram, products)
-    expected_loads = terms.apply_blend(blend)
-    anomalies = baseline.compute_anomalies(series, expected_loads)
+    expected_loads = terms.stack_blend(blend, segment.window)
+    anomalies = baseline.compute_anomalies(series, expected_loads[:, 0])
     if secret_weights is not None:
         tapered = anomalies * series.observed * autoregression.compute_taper(secret_weights)
         own = autoregression.compute_autocovariances(tapered, series.horizon)

@@ -1,11 +1,12 @@
 """A small perceptron with a linear skip path, trained by local steps and federated averaging."""
 
 from collections.abc import Iterator
+from operator import attrgetter
 
 import numpy as np
 
 from meshfl.learning import network
-from meshfl.learning.arrays import Floats, compute_moving_mean, stack_lags, stack_shifts
+from meshfl.learning.arrays import Floats, compute_moving_mean, stack_lags
 from meshfl.learning.baseline import compute_baseline_terms
 from meshfl.learning.codec import Parameters
 from meshfl.learning.model import ForecastModel, flatten_parameters
@@ -74,9 +75,8 @@ class MlpModel(ForecastModel):
 
     def _build_inputs(self, window: LoadWindow) -> tuple[Floats, Floats, Floats]:
         """Return the inputs, the baseline at each lead and the unit, all [device, :, origin]."""
-        baselines = stack_shifts(
-            compute_baseline_terms(select_whole_window(window)).mean, window.horizon + 1
-        )
+        terms = compute_baseline_terms(select_whole_window(window))
+        baselines = terms.stack_leads(attrgetter("mean"), window)
         anomalies = window.loads - baselines[:, 0]
         window.fill_gaps(anomalies)
         units = compute_moving_mean(np.abs(anomalies), window.calendar.slot_count)[:, None] + 1e-3

@@ -4,24 +4,28 @@ from importlib import import_module
 from inspect import isabstract
 
 from meshfl.errors import InputError
+from meshfl.learning.baseline import MAX_HORIZON_DAYS
 from meshfl.learning.model import ForecastModel
+from meshfl.learning.public_holidays import load_holidays
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import DAY_SECONDS
 
 BUILT_IN_MODELS = {
-    "linear": "meshfl.learning.linear:LinearModel",
+    "linear": "meshfl.learning.refined:RefinedLinearModel",
     "mlp": "meshfl.learning.mlp:MlpModel",
 }
 
 
 def load_model(settings: FleetSettings) -> ForecastModel:
-    """Return the model that `settings` names. Raise InputError if it or the horizon is invalid."""
-    max_horizon = DAY_SECONDS // settings.step_seconds
+    """Return the model that `settings` names. Raise InputError if a setting of it is invalid."""
+    max_horizon = MAX_HORIZON_DAYS * DAY_SECONDS // settings.step_seconds
     if settings.horizon > max_horizon:
         raise InputError(
-            f"--horizon {settings.horizon} is more than a day ahead: at a step of "
+            f"--horizon {settings.horizon} is more than 48 hours ahead: at a step of "
             f"{settings.step_seconds} seconds, use at most {max_horizon}"
         )
+    if settings.holidays:
+        load_holidays(settings.holidays)
     return _import_model_class(settings.model)(settings)
 
 

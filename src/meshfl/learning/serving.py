@@ -166,7 +166,8 @@ class ForecastService:
         return band, pipeline.fit_correction(self._settings, history, band, forecaster)
 
     def _build_batch(self, values: Floats, first_step: int) -> SeriesBatch:
-        return SeriesBatch(values, first_step, self._buffer.step_seconds, self._buffer.time_zone)
+        timing = first_step, self._buffer.step_seconds, self._buffer.time_zone
+        return SeriesBatch(values, *timing, self._settings.holidays)
 
     def _list_forecasts(
         self, loads: LoadDistribution, end_step: int, source: Literal["cluster", "local"]

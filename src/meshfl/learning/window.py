@@ -27,8 +27,9 @@ MAX_PLAUSIBLE_LOAD_KW = 1e8
 MAX_SCALED_LOAD = 40.0
 # The scale of a device whose loads are all zero.
 MIN_SCALE_KW = 1e-9
-# Secret weights differ from 1 by up to this much.
-SECRET_WEIGHT_RANGE = np.float32(0.7)
+# Secret weights differ from 1 by up to this much. The widest range without negative weights hides
+# the most, and costs no accuracy (journal/reconstruction.md).
+SECRET_WEIGHT_RANGE = np.float32(1.0)
 # One block of origins in every _VALIDATION_PERIOD is kept for validation. The period is coprime
 # to the lengths of a day and a week, so that the blocks cover all times of day.
 _VALIDATION_BLOCK_STEPS = 4
@@ -82,9 +83,11 @@ class LoadWindow(LoadSeries):
         """`typical_loads` and `observed` as [device, day, slot], both 0 at gaps."""
         calendar, is_usable = self.calendar, self.observed
         if not isinstance(calendar.cell_index, slice):
-            # When clocks move forward, a slot can recur in fewer than `horizon` steps.
-            spans = calendar.cells[self.horizon - 1 : -1] - calendar.cells[: -self.horizon]
-            is_usable = is_usable * (spans < calendar.slot_count)
+            # When clocks move forward, a slot can recur within the leads that rely on it.
+            for day in range(1, -(-self.horizon // calendar.slot_count) + 1):
+                lead = min(self.horizon, day * calendar.slot_count)
+                spans = calendar.cells[lead - 1 : -1] - calendar.cells[:-lead]
+                is_usable = is_usable * (spans[: self.loads.shape[1]] < day * calendar.slot_count)
         loads, observed = calendar.fold_series(self.typical_loads), calendar.fold_series(is_usable)
         loads *= observed
         return loads, observed
@@ -152,7 +155,9 @@ def build_window(
 
 def build_batch_calendar(batch: SeriesBatch, horizon: int) -> Calendar:
     step_count = batch.values.shape[1] + horizon
-    return build_calendar(batch.first_step, step_count, batch.step_seconds, batch.time_zone)
+    return build_calendar(
+        batch.first_step, step_count, batch.step_seconds, batch.time_zone, batch.holidays
+    )
 
 
 def _remove_spikes(loads: Floats, step_count: int | None, reading_counts: Floats) -> Floats:
@@ -196,7 +201,9 @@ def slice_batch(batch: SeriesBatch, rows: slice, start: int, stop: int) -> Serie
     """Return the columns from `start` (at least 0) to `stop` of some rows, without a copy."""
     start = max(start, 0)
     values = batch.values[rows, start:stop]
-    return SeriesBatch(values, batch.first_step + start, batch.step_seconds, batch.time_zone)
+    return SeriesBatch(
+        values, batch.first_step + start, batch.step_seconds, batch.time_zone, batch.holidays
+    )
 
 
 def split_devices(device_count: int, step_count: int) -> list[slice]:

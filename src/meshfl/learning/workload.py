@@ -1,6 +1,7 @@
 """Runs a model on the readings of one node: updates, validation scores and forecasts."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 from itertools import compress
 from typing import TypeVar
 
@@ -115,7 +116,8 @@ class ForecastWorkload:
     ) -> list[_Result | None]:
         """Apply `compute` to training windows. Devices with too little history get None."""
         results: dict[int, _Result] = {}
-        for members, batch in self._buffer.get_batches(devices):
+        for members, readings in self._buffer.get_batches(devices):
+            batch = replace(readings, holidays=self._settings.holidays)
             for rows, window in split_training_windows(batch, self._settings.horizon, member_count):
                 is_eligible = has_enough_history(window)
                 if is_eligible.any():

@@ -27,6 +27,8 @@ class SeriesBatch:
     first_step: int
     step_seconds: int
     time_zone: str
+    # As in FleetSettings.
+    holidays: str = ""
 
 
 class Series(NamedTuple):

@@ -135,7 +135,9 @@ def load_batches(
         for key in np.unique(loaded_keys):
             members = np.flatnonzero(loaded_keys == key)
             for positions in np.split(members, range(batch_size, len(members), batch_size)):
-                series = replace(loaded, values=loaded.values[positions])
+                series = replace(
+                    loaded, values=loaded.values[positions], holidays=settings.holidays
+                )
                 batch_rows = [rows[first + position] for position in positions]
                 device_ids = [fleet.device_ids[row] for row in batch_rows]
                 yield HeldOutBatch(

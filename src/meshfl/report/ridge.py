@@ -90,6 +90,8 @@ def _build_lag_features(window: LoadWindow) -> Floats:
     day_ago = _shift_loads(window, slot_count, np.zeros((), np.float32))
     week_ago = _shift_loads(window, 7 * slot_count, day_ago)
     seasonal = [stack_shifts(series, window.horizon + 1) for series in (day_ago, week_ago)]
+    # For a lead of over a day, the load of a day earlier lies after the origin.
+    seasonal[0] = seasonal[0][:, : slot_count + 1]
     features = np.concatenate([stack_lags(window.loads, LAG_COUNT), *seasonal], axis=1)
     features[:, 1:] -= window.loads[:, None]
     return features

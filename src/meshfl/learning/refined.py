@@ -1,0 +1,139 @@
+"""The default model: the linear stages, and a residual layer after the device's correction.
+
+The layer trains by Newton steps on summed statistics. A contribution replays the device's serving
+path, which costs about 30 ordinary updates. So only a few rounds train the layer, and in each only
+a sample of a large cluster contributes.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.learning import correction, regression, residual
+from meshfl.learning.arrays import Floats, stack_shifts
+from meshfl.learning.codec import RESIDUAL_TENSOR, Parameters
+from meshfl.learning.correction import CorrectionInputs, LoadDistribution
+from meshfl.learning.linear import LinearModel
+from meshfl.learning.window import (
+    SECRET_WEIGHT_RANGE,
+    LoadWindow,
+    build_window,
+    draw_private_noise,
+    slice_batch,
+)
+from meshfl.readings.series import SeriesBatch
+
+# The layer waits for the linear stages, which settle in a cluster's first three rounds.
+FIRST_ROUNDS = range(4, 7)
+# Later it trains in rounds 9, 25, 41 and so on, halfway between those that carry a profile.
+INTERVAL_ROUNDS = 16
+_PHASE = 9
+# The expected number of contributors in a large cluster.
+CONTRIBUTOR_COUNT = 128
+# A contribution covers this many runs of consecutive origins, at secret positions.
+RUN_COUNT = 3
+_RUN_STEPS = 96
+# Bound on one device's statistics for a range of leads.
+MAX_LAYER_NORM = 4.0
+# Ridge penalty, relative to the curvature. The features of one set are strongly correlated.
+LAYER_PENALTY = 0.01
+# A cluster of this many devices takes half a step, to average the noise of its few origins.
+HALF_STEP_DEVICE_COUNT = 4
+
+
+class RefinedLinearModel(LinearModel):
+    def create_parameters(self) -> Parameters:
+        shape = len(residual.split_leads(self.settings.horizon)), residual.FEATURE_COUNT
+        return {**super().create_parameters(), RESIDUAL_TENSOR: np.zeros(shape, np.float16)}
+
+    def refine_medians(
+        self, parameters: Parameters, window: LoadWindow, loads: LoadDistribution, forecasts: Floats
+    ) -> Floats:
+        weights = parameters[RESIDUAL_TENSOR].astype(np.float32)
+        if not weights.any():
+            return loads.median
+        return residual.apply_layer(weights, window, loads, forecasts)
+
+    def compute_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int
+    ) -> Floats:
+        """Train the linear stages only, which is all that an uncorrected forecast uses."""
+        return super().compute_minibatch_updates(parameters, window, round_number, 1)
+
+    def compute_minibatch_updates(
+        self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
+    ) -> Floats:
+        updates = super().compute_minibatch_updates(parameters, window, round_number, member_count)
+        if round_number not in FIRST_ROUNDS and round_number % INTERVAL_ROUNDS != _PHASE:
+            return updates
+        statistics = np.zeros((len(updates), _count_statistics(parameters)), np.float32)
+        secrets = np.column_stack([window.loads, np.full(len(updates), round_number, np.float32)])
+        # Three bytes give a uniform number below 1.
+        draws = (draw_private_noise(secrets, 3) + 1) * 127.5 @ 256.0 ** np.arange(-3, 0)
+        for row in np.flatnonzero(draws * member_count < CONTRIBUTOR_COUNT).tolist():
+            noise = draw_private_noise(secrets[row, None], 3 + RUN_COUNT * (1 + _RUN_STEPS))[0, 3:]
+            (steps,) = window.observed[row, : -window.horizon].nonzero()
+            # At least a quarter of the history precedes a run.
+            if len(stops := steps[len(steps) // 4 + _RUN_STEPS :]):
+                stops = stops[((noise[:RUN_COUNT] + 1) / 2 * (len(stops) - 1)).astype(np.intp)]
+                features, errors, shares = self._replay_runs(parameters, window, row, stops)
+                shares *= 1 + SECRET_WEIGHT_RANGE * noise[RUN_COUNT:]
+                statistics[row] = _compute_statistics(parameters, features, errors, shares)
+        return np.concatenate([updates, statistics], axis=1)
+
+    def apply_update(
+        self, parameters: Parameters, mean_update: Floats, device_count: float
+    ) -> Parameters:
+        weights = parameters[RESIDUAL_TENSOR].astype(np.float32)
+        linear_size = len(mean_update) - _count_statistics(parameters)
+        if linear_size in self.list_update_sizes(parameters):
+            mean_update, layers = mean_update[:linear_size], mean_update[linear_size:]
+            size = regression.RELAXATION * device_count / (device_count + HALF_STEP_DEVICE_COUNT)
+            for lead_weights, layer in zip(weights, layers.reshape(len(weights), -1), strict=True):
+                lead_weights += size * _solve_layer_step(layer * device_count, lead_weights)
+        stages = super().apply_update(parameters, mean_update, device_count)
+        return {**stages, RESIDUAL_TENSOR: weights}
+
+    def _replay_runs(
+        self, parameters: Parameters, window: LoadWindow, row: int, stops: NDArray[np.intp]
+    ) -> list[Floats]:
+        """Return the features, the errors in units and their weights, as [..., horizon, origin]."""
+        settings, horizon = self.settings, window.horizon
+        values = np.where(window.observed[row], window.typical_loads[row, None], np.nan)
+        timing = window.calendar.first_step, settings.step_seconds, settings.time_zone
+        batch = SeriesBatch(values, *timing, settings.holidays)
+        fit = correction.fit_correction(build_window(batch, horizon, is_training=True), None)
+        runs = []
+        for stop in stops.tolist():
+            past = build_window(slice_batch(batch, slice(1), 0, stop), horizon, is_training=False)
+            forecasts = self.predict_newest_loads(parameters, past, _RUN_STEPS)
+            inputs = CorrectionInputs(past, _RUN_STEPS)
+            loads = correction.blend_forecasts(fit, inputs, forecasts, self.equivalent_history_days)
+            targets = stack_shifts(values[:, stop - _RUN_STEPS + 1 : stop + horizon], horizon)
+            units = residual.compute_units(loads)
+            errors = np.nan_to_num((targets / past.scales - loads.median) / units)
+            shares = units * (targets == targets) * past.observed[:, None, -_RUN_STEPS:]
+            runs.append((residual.build_features(past, loads, forecasts)[0], errors[0], shares[0]))
+        return [np.concatenate(arrays, axis=-1) for arrays in zip(*runs, strict=True)]
+
+
+def _count_statistics(parameters: Parameters) -> int:
+    return len(parameters[RESIDUAL_TENSOR]) * regression.count_statistics(residual.FEATURE_COUNT, 1)
+
+
+def _solve_layer_step(statistics: Floats, weights: Floats) -> Floats:
+    curvature, descent = regression.unpack_statistics(statistics, len(weights))
+    descent = descent - LAYER_PENALTY * curvature.diagonal() * weights
+    return np.asarray(regression.solve_step(curvature, descent, LAYER_PENALTY)[0])
+
+
+def _compute_statistics(
+    parameters: Parameters, features: Floats, errors: Floats, shares: Floats
+) -> Floats:
+    parts = []
+    lead_ranges = residual.split_leads(len(errors))
+    for leads, weights in zip(lead_ranges, parameters[RESIDUAL_TENSOR], strict=True):
+        inputs = features[:, leads].reshape(1, len(features), -1)
+        remaining = errors[leads].ravel() - weights[None].astype(np.float32) @ inputs
+        sums = regression.compute_newton_statistics(inputs, remaining, shares[leads].reshape(1, -1))
+        parts.append(regression.clip_rows(regression.pack_statistics(*sums), MAX_LAYER_NORM)[0])
+    return np.concatenate(parts)

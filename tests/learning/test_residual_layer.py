@@ -1,0 +1,90 @@
+import numpy as np
+import pytest
+
+from meshfl.learning import refined
+from meshfl.learning.codec import decode_update, encode_model
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.series import SeriesBatch
+from meshfl.report.batch_evaluation import load_forecaster
+from meshfl.report.served_replay import replay_served_loads
+from tests.learning.support import (
+    START_SECONDS,
+    create_buffer,
+    create_workload,
+    generate_loads,
+    train_model,
+)
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def generate_appliance_loads(device_count, days):
+    """Add a fixed two-hour program, which starts at random times, to each load."""
+    random, loads = np.random.default_rng(0), generate_loads(device_count, days=days)
+    for load in loads:
+        program = load.mean() * random.choice([0.5, 2, 4], 8)
+        load += np.convolve(random.random(len(load)) < 0.03, program)[: len(load)]
+    return loads
+
+
+def replay_loads(loads, origins, model, horizon=4, time_zone="UTC"):
+    settings = FleetSettings(fleet_id="test", horizon=horizon, time_zone=time_zone)
+    series = SeriesBatch(loads, START_SECONDS // 900, 900, time_zone)
+    return replay_served_loads(settings, series, origins, load_forecaster(settings, "c1", model))
+
+
+def test_the_layer_lowers_the_held_out_error_of_repeating_programs():
+    loads = generate_appliance_loads(8, 25)
+    workload = create_workload(create_buffer(loads[:, :2000]))
+    parameters = workload.aggregation.decode_model(train_model(workload, range(8), 6))
+    errors = []
+    for factor in (0, 1):
+        model = encode_model({**parameters, "residual": factor * parameters["residual"]})
+        medians = replay_loads(loads, range(2000, 2390), model).median
+        errors.append(np.abs(medians[:, 0] - loads[:, 2001:2391]).mean())
+    assert errors[1] < 0.85 * errors[0]
+
+
+@pytest.mark.parametrize("horizon", [4, 192])
+def test_a_replayed_forecast_uses_no_later_reading(horizon):
+    loads = generate_appliance_loads(3, 15)
+    model = train_model(create_workload(create_buffer(loads), horizon=horizon), range(3), 4)
+    # Clocks move forward on the 14th day.
+    origins, altered = range(1150, 1240), loads.copy()
+    altered[:, 1200:] *= 0.6
+    forecasts = [
+        np.array(replay_loads(values, origins, model, horizon, "Europe/Zurich"))[..., :50]
+        for values in (loads, altered)
+    ]
+    np.testing.assert_array_equal(*forecasts)
+
+
+def test_the_replay_equals_what_a_node_serves_right_after_a_fit():
+    loads = generate_appliance_loads(3, 29)
+    workload = create_workload(create_buffer(loads))
+    model, step_count = train_model(workload, range(3), 4), loads.shape[1]
+    served = workload.compute_forecast(0, model)
+    replayed = np.array(replay_loads(loads, range(step_count - 1, step_count), model))[:, 0, :, 0]
+    expected = [served.load_kw, served.median_kw, served.lower_kw, served.upper_kw]
+    np.testing.assert_allclose(replayed, expected, rtol=1e-5)
+
+
+def test_only_a_sample_of_a_large_cluster_contributes_and_only_in_some_rounds():
+    workload = create_workload(create_buffer(generate_loads(120, days=5)))
+    model = train_model(workload, range(8))
+    sizes = [len(workload.compute_updates([0], model, number)[0]) for number in range(2, 17)]
+    assert [number for number, size in enumerate(sizes, 2) if size > sizes[0]] == [4, 5, 6, 9]
+    member_count = 8 * refined.CONTRIBUTOR_COUNT
+    updates = workload.compute_updates(range(120), model, 4, member_count)
+    assert 7 <= sum(decode_update(update)[sizes[0] // 4 :].any() for update in updates) <= 25
+    assert updates == [workload.compute_updates([i], model, 4, member_count)[0] for i in range(120)]
+
+
+def test_a_model_without_the_layer_serves_and_trains_on():
+    workload = create_workload(create_buffer(generate_loads(4)))
+    aggregation, model = workload.aggregation, train_model(workload, range(4), 2)
+    parameters = aggregation.decode_model(model)
+    released = encode_model({name: parameters[name] for name in ("profile", "moments", "output")})
+    assert workload.compute_forecast(0, released) == workload.compute_forecast(0, model)
+    total = aggregation.merge_updates(workload.compute_updates(range(4), released, 105))
+    assert aggregation.decode_model(aggregation.build_candidate(released, total))["residual"].any()
