@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec import json
 
-from meshfl.admin.life_cycle import renew_certificates, revoke_device
+from meshfl.admin.life_cycle import renew_certificates, revoke_devices
 from meshfl.admin.registry import open_operator_state
 from meshfl.client.node import NodeError
 from meshfl.client.schema import Reading
@@ -100,7 +100,7 @@ def test_running_node_loads_a_renewed_certificate_and_refuses_foreign_changes(cr
     fleet.wait_for_new_version(0, 1)
 
     with open_operator_state(other_fleet.state) as other_state:
-        revoke_device(other_state, fleet.get_device_id(0))
+        revoke_devices(other_state, [fleet.get_device_id(0)])
     with pytest.raises(NodeError, match="not from this fleet's authority"):
         client.send_request("POST", "/v1/changes", json.encode(other_state.registry.changes))
     assert len(client.list_devices()) == 2

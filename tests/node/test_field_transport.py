@@ -8,10 +8,10 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from meshfl.admin.life_cycle import enroll_device, replace_device
+from meshfl.admin.life_cycle import NewDevice, enroll_devices, replace_device
 from meshfl.admin.registry import open_operator_state
 from meshfl.node.addresses import parse_address
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport import change_exchange, dtls_carrier, field
@@ -286,7 +286,7 @@ def test_incompatible_and_misaddressed_peers_are_named(fleet, caplog, monkeypatc
 def test_changes_spread_over_lossy_sessions_and_reach_a_node_that_was_down(fleet):
     with open_operator_state(fleet.state) as state:
         for device_id in ("a", "b" * 5000, "c"):
-            enroll_device(state, device_id, [get_device(fleet, 2).device_id])
+            enroll_devices(state, [NewDevice(device_id, [get_device(fleet, 2).device_id])])
     changes = state.registry.changes
 
     async def run_scenario():
@@ -306,7 +306,7 @@ def test_changes_spread_over_lossy_sessions_and_reach_a_node_that_was_down(fleet
 @with_both_carriers
 def test_enrolled_node_brings_its_own_enrollment(fleet, carrier):
     with open_operator_state(fleet.state) as state:
-        enroll_device(state, "new", [get_device(fleet, 0).device_id])
+        enroll_devices(state, [NewDevice("new", [get_device(fleet, 0).device_id])])
 
     async def run_scenario():
         neighbor, enrolled = Endpoint(fleet, 0, carrier), Endpoint(fleet, 3, carrier)

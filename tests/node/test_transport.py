@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from meshfl.admin.life_cycle import replace_device
 from meshfl.admin.registry import open_operator_state
 from meshfl.node.addresses import open_listener, parse_address
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import read_config, read_provisioning
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport.connection import FRAMING_VERSION, HEADER, FrameKind, encode_frame

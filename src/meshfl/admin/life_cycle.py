@@ -1,17 +1,30 @@
-"""The operator's changes to a fleet: enrollment, replacement, revocation and renewal.
+"""The operator's changes to a fleet: enrollment, replacement, revocation, links and renewal.
 
 Each function saves its signed changes in the registry. meshfl.admin.publishing sends them.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
+import numpy as np
 from msgspec import Raw, msgpack
 from msgspec.structs import replace
 
+from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph, find_separated_devices
+from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.placement import format_node_name
-from meshfl.admin.registry import NodeRecord, OperatorState, issue_certificate, write_node_directory
+from meshfl.admin.registry import (
+    NodeRecord,
+    OperatorState,
+    Registry,
+    issue_certificate,
+)
 from meshfl.admin.sites import Site, plan_sites
+from meshfl.client.status import format_names
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
@@ -19,56 +32,87 @@ from meshfl.node.changes import (
     CertificateRevocation,
     Change,
     DeviceReset,
-    DeviceRevocation,
-    Enrollment,
+    EnrollmentBatch,
+    LinkChange,
+    RevocationBatch,
     sign_change,
 )
 from meshfl.node.config import NodeEntry, Provisioning
-from meshfl.node.files import sync_trees, write_file
+from meshfl.node.files import write_file
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
+# In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 40,000 enrollments.
+MAX_CHANGE_BYTES = 6_000_000
 
-def enroll_device(
-    state: OperatorState,
-    device_id: str,
-    neighbor_ids: Sequence[str],
-    *,
-    node_name: str | None = None,
-    address: str | None = None,
-    api_port: int | None = None,
-) -> NodeEntry:
-    """Add a device to the node `node_name`, or else to a new node. Return the node's entry."""
-    registry, index = state.registry, len(state.registry.device_ids)
-    if not device_id or device_id in registry.device_ids:
-        raise InputError(
-            f"the device identifier {device_id!r} is empty or in use; "
-            "for new hardware under an existing identifier, use `meshfl device replace`"
+
+class NewDevice(NamedTuple):
+    device_id: str
+    neighbor_ids: Sequence[str]
+    # An existing node; or else the mesh address of a new one, which a local fleet may omit.
+    node_name: str | None = None
+    address: str | None = None
+
+
+class FleetIndex:
+    """Finds the devices and nodes of a registry that are not revoked."""
+
+    def __init__(self, registry: Registry) -> None:
+        self.devices = {name: index for index, name in enumerate(registry.device_ids) if name}
+        self.nodes = {r.entry.name: r for r in registry.nodes if r.entry.device_count}
+        self.hosts = {
+            index: record
+            for record in self.nodes.values()
+            for index in (*range(*record.initial_devices), *record.enrolled_devices)
+        }
+
+    def find_device(self, device_id: str) -> int:
+        if device_id not in self.devices:
+            raise InputError(f"the fleet has no device {device_id!r}, or it is revoked")
+        return self.devices[device_id]
+
+    def find_node(self, name: str) -> NodeRecord:
+        if name not in self.nodes:
+            raise InputError(
+                f"the fleet has no node {name!r}; {files.NODE_LIST_FILE} lists the names"
+            )
+        return self.nodes[name]
+
+
+def enroll_devices(
+    state: OperatorState, devices: Sequence[NewDevice], api_port: int | None = None
+) -> list[NodeEntry]:
+    """Add devices, which may be each other's neighbors. Return the entry of each one's node."""
+    registry, fleet = state.registry, FleetIndex(state.registry)
+    specs = _build_specs(fleet, devices, len(registry.device_ids))
+    new_addresses = [device.address for device in devices if device.node_name is None]
+    if any(d.node_name and d.address for d in devices) or (api_port and not new_addresses):
+        raise InputError("an address and an API port describe a new node; omit them or the node")
+    new_records = [_add_node(state, site) for site in _plan_sites(state, new_addresses, api_port)]
+    unused_records = iter(new_records)
+    for device, spec in zip(devices, specs, strict=True):
+        name = device.node_name
+        record = fleet.hosts[spec.index] = (
+            fleet.find_node(name) if name is not None else next(unused_records)
         )
-    if index >= MAX_DEVICE_COUNT:
-        raise InputError(f"the fleet has used all {MAX_DEVICE_COUNT} device indexes")
-    neighbors = tuple(sorted({_find_device(state, neighbor_id) for neighbor_id in neighbor_ids}))
-    if not neighbors:
-        raise InputError("name at least one mesh neighbor with --neighbors")
-    if node_name is None:
-        record = _add_node(state, _plan_site(state, address, api_port))
-    elif address is None and api_port is None:
-        record = _find_active_node(state, node_name)
-    else:
-        raise InputError("--address and --api-port describe a new node; omit them or --node")
-    record.enrolled_devices.append(index)
-    registry.device_ids.append(device_id)
-    entries = [_find_host(state, device).entry for device in (index, *neighbors)]
-    addresses = {entry.name: entry.mesh_address for entry in entries}
-    spec = DeviceSpec(index, device_id, neighbors, election_rank=index)
+        record.enrolled_devices.append(spec.index)
+        _adjust_device_count(record, 1)
+        registry.device_ids.append(device.device_id)
+    hosts = {i: fleet.hosts[i].entry for spec in specs for i in (spec.index, *spec.neighbors)}
+    addresses = {entry.name: entry.mesh_address for entry in hosts.values()}
     ranges = registry.get_initial_devices(addresses)
     _issue_change(
-        state, lambda number: Enrollment(number, spec, record.config.name, addresses, ranges)
+        state,
+        partial(
+            EnrollmentBatch,
+            specs=specs,
+            device_nodes={index: entry.name for index, entry in hosts.items()},
+            addresses=addresses,
+            initial_devices={name: bounds for name, bounds in ranges.items() if range(*bounds)},
+        ),
     )
-    _adjust_device_count(record, 1)
-    if node_name is None:
-        _write_node(state, record, record.config.name)
+    _write_nodes(state, new_records)
     state.save_registry()
-    return record.entry
+    return [hosts[spec.index] for spec in specs]
 
 
 def replace_device(
@@ -84,8 +128,9 @@ def replace_device(
     Return the entry of the new node directory, or None for a device that shares its node and is
     reset there.
     """
-    index = _find_device(state, device_id)
-    record = _find_host(state, index)
+    fleet = FleetIndex(state.registry)
+    index = fleet.find_device(device_id)
+    record = fleet.hosts[index]
     entry = record.entry
     is_moved = address is not None or api_port is not None
     if entry.device_count > 1 and not whole_node:
@@ -95,7 +140,7 @@ def replace_device(
         state.save_registry()
         return None
     if is_moved:
-        _move_node(record, _plan_site(state, address or entry.mesh_address, api_port, entry))
+        _move_node(record, *_plan_sites(state, [address or entry.mesh_address], api_port, entry))
     record.serial = state.registry.allocate_serial()
     mesh_address = record.entry.mesh_address
     new_address = None if mesh_address == entry.mesh_address else mesh_address
@@ -103,24 +148,69 @@ def replace_device(
         state,
         lambda number: CertificateRevocation(number, entry.name, record.serial, True, new_address),
     )
-    _write_node(state, record, f"{entry.name}.{record.serial}")
+    config_path = state.state_directory / f"{entry.name}.{record.serial}" / files.CONFIG_FILE
+    record.entry = replace(record.entry, config=str(config_path))
+    _write_nodes(state, [record])
     state.save_registry()
     return record.entry
 
 
-def revoke_device(state: OperatorState, device_id: str) -> NodeEntry:
-    """Exclude a device for good, and with its node's last device that node's certificates."""
-    index = _find_device(state, device_id)
-    state.registry.device_ids[index] = None
-    _issue_change(state, lambda number: DeviceRevocation(number, index))
-    entry = _adjust_device_count(_find_host(state, index), -1)
-    if entry.device_count == 0:
-        serial = state.registry.allocate_serial()
-        _issue_change(
-            state, lambda number: CertificateRevocation(number, entry.name, serial, False)
-        )
+def revoke_devices(
+    state: OperatorState, device_ids: Sequence[str], *, force: bool = False
+) -> list[NodeEntry]:
+    """Exclude devices for good, and with a node's last device its certificates.
+
+    Return the entries of their nodes. Without `force`, refuse to cut other devices off.
+    """
+    fleet = FleetIndex(state.registry)
+    indexes = sorted(set(map(fleet.find_device, device_ids)))
+    if not force:
+        graph = build_mesh_graph(state.registry)
+        _check_connectivity(state.registry, graph, graph, indexes)
+    entries = {}
+    for index in indexes:
+        state.registry.device_ids[index] = None
+        entry = _adjust_device_count(fleet.hosts[index], -1)
+        entries[entry.name] = entry
+    names = [entry.name for entry in entries.values() if entry.device_count == 0]
+    serial = state.registry.allocate_serial()
+    _issue_change(state, lambda number: RevocationBatch(number, indexes, names, serial))
     state.save_registry()
-    return entry
+    return list(entries.values())
+
+
+def change_link(
+    state: OperatorState, device_ids: tuple[str, str], *, is_added: bool, force: bool = False
+) -> None:
+    """Add or remove a mesh link. Without `force`, refuse to cut devices off."""
+    fleet, graph = FleetIndex(state.registry), build_mesh_graph(state.registry)
+    first, second = sorted(map(fleet.find_device, device_ids))
+    is_link = (graph.links == (first, second)).all(axis=1)
+    if first == second:
+        raise InputError(f"a link needs two different devices, but both are {device_ids[0]!r}")
+    if is_link.any() == is_added:
+        raise InputError(
+            f"{device_ids[0]!r} and {device_ids[1]!r} are {'already' if is_added else 'not'} linked"
+        )
+    remainder = MeshGraph(graph.device_nodes, graph.links[~is_link])
+    if not (is_added or force):
+        _check_connectivity(state.registry, graph, remainder, [])
+    node_pairs = np.sort(graph.device_nodes[remainder.links])
+    is_parallel = (node_pairs == np.sort(graph.device_nodes[[first, second]])).all(axis=1)
+    entries = fleet.hosts[first].entry, fleet.hosts[second].entry
+    addresses = {entry.name: entry.mesh_address for entry in entries}
+    _issue_change(
+        state,
+        partial(
+            LinkChange,
+            devices=(first, second),
+            is_added=is_added,
+            are_peers=is_added or bool(is_parallel.any()),
+            addresses=addresses,
+            initial_devices=state.registry.get_initial_devices(addresses),
+        ),
+    )
+    state.save_registry()
 
 
 def renew_certificates(
@@ -128,7 +218,7 @@ def renew_certificates(
 ) -> list[Path]:
     """Certify the present keys of the named nodes, or of all, again. Return the new files."""
     names = node_names or [entry.name for entry in state.entries]
-    records = [_find_active_node(state, name) for name in names]
+    records = list(map(FleetIndex(state.registry).find_node, names))
     for record in records:
         record.serial = state.registry.allocate_serial()
     # A certificate whose serial number is not saved could escape a later revocation.
@@ -145,25 +235,52 @@ def renew_certificates(
 
 def _issue_change(state: OperatorState, build_change: Callable[[int], Change]) -> None:
     changes = state.registry.changes
-    changes.append(sign_change(build_change(len(changes)), state.authority.sign_payload))
+    signed_change = sign_change(build_change(len(changes)), state.authority.sign_payload)
+    if len(signed_change) > MAX_CHANGE_BYTES:
+        raise InputError(
+            f"the change has {len(signed_change):,} bytes, and the limit is {MAX_CHANGE_BYTES:,}; "
+            "split the file"
+        )
+    changes.append(signed_change)
 
 
-def _find_device(state: OperatorState, device_id: str) -> int:
-    try:
-        return state.registry.device_ids.index(device_id)
-    except ValueError:
-        raise InputError(f"the fleet has no device {device_id!r}, or it is revoked") from None
+def _build_specs(
+    fleet: FleetIndex, devices: Sequence[NewDevice], first_index: int
+) -> list[DeviceSpec]:
+    """Add the devices to `fleet.devices`. Each spec names its neighbors of lower index."""
+    if first_index + len(devices) > MAX_DEVICE_COUNT:
+        raise InputError(f"the fleet has used all {MAX_DEVICE_COUNT} device indexes")
+    for index, (device_id, *_) in enumerate(devices, first_index):
+        if not device_id or fleet.devices.setdefault(device_id, index) != index:
+            raise InputError(
+                f"the device identifier {device_id!r} is empty or in use; "
+                "for new hardware under an existing identifier, use `meshfl device replace`"
+            )
+    neighbors: dict[int, set[int]] = defaultdict(set)
+    for index, device in enumerate(devices, first_index):
+        for neighbor in set(map(fleet.find_device, device.neighbor_ids)) - {index}:
+            neighbors[index].add(neighbor)
+            neighbors[neighbor].add(index)
+    specs = []
+    for index, device in enumerate(devices, first_index):
+        if not neighbors[index]:
+            raise InputError(f"name at least one mesh neighbor of {device.device_id!r}")
+        earlier = tuple(sorted(neighbor for neighbor in neighbors[index] if neighbor < index))
+        specs.append(DeviceSpec(index, device.device_id, earlier, election_rank=index))
+    return specs
 
 
-def _find_host(state: OperatorState, index: int) -> NodeRecord:
-    return next(record for record in state.registry.nodes if record.hosts_device(index))
-
-
-def _find_active_node(state: OperatorState, name: str) -> NodeRecord:
-    for record in state.registry.nodes:
-        if record.entry.name == name and record.entry.device_count:
-            return record
-    raise InputError(f"the fleet has no node {name!r}; {files.NODE_LIST_FILE} lists the names")
+def _check_connectivity(
+    registry: Registry, before: MeshGraph, after: MeshGraph, removed_devices: list[int]
+) -> None:
+    is_removed = np.isin(np.arange(len(registry.device_ids)), removed_devices)
+    components = before.label_components(), after.label_components(is_removed)
+    if indexes := np.flatnonzero(find_separated_devices(*components, is_removed)).tolist():
+        names = format_names([repr(registry.device_ids[index]) for index in indexes])
+        raise InputError(
+            f"this would leave {names} without a route to the rest of the mesh, so nothing was "
+            "changed; add a route with `meshfl link add`, or pass --force to ignore this warning"
+        )
 
 
 def _adjust_device_count(record: NodeRecord, change: int) -> NodeEntry:
@@ -171,26 +288,35 @@ def _adjust_device_count(record: NodeRecord, change: int) -> NodeEntry:
     return record.entry
 
 
-def _plan_site(
+def _plan_sites(
     state: OperatorState,
-    address: str | None,
+    addresses: Sequence[str | None],
     api_port: int | None,
     replaced_entry: NodeEntry | None = None,
-) -> Site:
-    others = [record for record in state.registry.nodes if record.entry != replaced_entry]
-    addresses = [parse_address(record.entry.mesh_address) for record in others]
-    if address is None and not all(other.is_loopback for other in addresses):
-        raise InputError("give the new node's mesh address with --address, or a node with --node")
-    remote_api = state.registry.nodes[0].entry.api_url.startswith("https:")
-    hosts = None if address is None else [address]
-    (site,) = plan_sites(None if hosts else 1, hosts, api_port, remote_api)
-    domain = 1 + max(record.config.failure_domain for record in state.registry.nodes)
-    for record, other in zip(others, addresses, strict=True):
-        if other == site.mesh_address and record.entry.device_count:
-            raise InputError(f"{other} is the mesh address of {record.entry.name}; choose another")
-        if hosts and other.host == site.mesh_address.host:
-            domain = record.config.failure_domain
-    return site._replace(failure_domain=domain)
+) -> list[Site]:
+    """A node on the host of an earlier one shares its failure domain."""
+    if not addresses:
+        return []
+    nodes = state.registry.nodes
+    others = [record for record in nodes if record.entry != replaced_entry]
+    hosts = [address for address in addresses if address is not None]
+    if len(hosts) < len(addresses) and (
+        hosts or not all(parse_address(r.entry.mesh_address).is_loopback for r in others)
+    ):
+        raise InputError(
+            "give each new node's mesh address (--address), or an existing node (--node)"
+        )
+    remote_api = nodes[0].entry.api_url.startswith("https:")
+    sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
+    owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
+    domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}
+    new_domains = count(1 + max(record.config.failure_domain for record in nodes))
+    for number, site in enumerate(sites):
+        if (address := str(site.mesh_address)) in owners:
+            raise InputError(f"{address} is the mesh address of {owners[address]}; choose another")
+        host = address.rpartition(":")[0] if hosts else address
+        sites[number] = site._replace(failure_domain=domains.setdefault(host, next(new_domains)))
+    return sites
 
 
 def _move_node(record: NodeRecord, site: Site) -> None:
@@ -208,7 +334,9 @@ def _add_node(state: OperatorState, site: Site) -> NodeRecord:
     name = format_node_name(len(nodes))
     record = NodeRecord(
         config=replace(nodes[0].config, name=name, peers={}),
-        entry=NodeEntry(name, "", "", "", device_count=0),
+        entry=NodeEntry(
+            name, str(state.state_directory / name / files.CONFIG_FILE), "", "", device_count=0
+        ),
         initial_devices=(0, 0),
         initial_specs=Raw(msgpack.encode([])),
         serial=state.registry.allocate_serial(),
@@ -218,17 +346,18 @@ def _add_node(state: OperatorState, site: Site) -> NodeRecord:
     return record
 
 
-def _write_node(state: OperatorState, record: NodeRecord, directory_name: str) -> None:
-    """Write the directory of a node that joins the running fleet with a blank disk."""
-    directory = state.state_directory / directory_name
-    record.entry = replace(record.entry, config=str(directory / files.CONFIG_FILE))
-    provisioning = Provisioning(
-        initial_device_count=None,
-        specs=msgpack.decode(record.initial_specs, type=list[DeviceSpec]),
-        changes=state.registry.changes,
-    )
-    peers = state.registry.build_change_log().get_peers(record.config.name, record.config.peers)
-    record.config = replace(record.config, peers=peers)
-    provisioning = replace(provisioning, peer_devices=state.registry.get_initial_devices(peers))
-    write_node_directory(state.authority, directory, record, provisioning)
-    sync_trees([directory])
+def _write_nodes(state: OperatorState, records: Sequence[NodeRecord]) -> None:
+    """Write the directories of nodes that join the running fleet with a blank disk."""
+    if not records:
+        return
+    change_log, nodes = state.registry.build_change_log(), []
+    for record in records:
+        peers = change_log.get_peers(record.config.name, record.config.peers)
+        record.config = replace(record.config, peers=peers)
+        provisioning = Provisioning(
+            initial_device_count=None,
+            specs=msgpack.decode(record.initial_specs, type=list[DeviceSpec]),
+            peer_devices=state.registry.get_initial_devices(peers),
+        )
+        nodes.append((record, provisioning))
+    write_node_directories(state, nodes, len(nodes))

@@ -34,15 +34,15 @@ class MeshGraph:
 def build_mesh_graph(registry: Registry) -> MeshGraph:
     device_nodes = np.full(len(registry.device_ids), -1)
     decoder = msgpack.Decoder(list[DeviceSpec])
-    specs = [change.spec for change in registry.build_change_log().enrollments]
+    change_log = registry.build_change_log()
+    specs = []
     for node, record in enumerate(registry.nodes):
-        device_nodes[slice(*record.initial_devices)] = node
-        for index in record.enrolled_devices:
-            device_nodes[index] = node
-        specs += decoder.decode(record.initial_specs)
-    device_nodes[[device_id is None for device_id in registry.device_ids]] = -1
-    links = _list_links(specs)
-    return MeshGraph(device_nodes, links[(device_nodes[links] >= 0).all(axis=1)])
+        for spec in change_log.apply_to_specs(
+            record.config.name, decoder.decode(record.initial_specs)
+        ):
+            device_nodes[spec.index] = node
+            specs.append(spec)
+    return MeshGraph(device_nodes, _list_links(specs))
 
 
 def find_separated_devices(before: Integers, after: Integers, is_removed: Mask) -> Mask:
@@ -57,7 +57,6 @@ def find_separated_devices(before: Integers, after: Integers, is_removed: Mask) 
 
 
 def _list_links(specs: Sequence[DeviceSpec]) -> Integers:
-    """The later of two neighbors always names the earlier one."""
     neighbors = np.fromiter(chain.from_iterable(spec.neighbors for spec in specs), np.int32)
     owners = np.repeat([spec.index for spec in specs], [len(spec.neighbors) for spec in specs])
     links: Integers = np.column_stack([neighbors, owners.astype(np.int32)])[neighbors < owners]

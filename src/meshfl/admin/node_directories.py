@@ -1,4 +1,4 @@
-"""Writes the node directories of a new fleet, on all cores if there are many."""
+"""Writes node directories, on all cores if there are many."""
 
 import os
 from collections.abc import Callable, Iterable, Iterator
@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from meshfl.admin.authority import decode_authority, encode_private_key
 from meshfl.admin.registry import NodeRecord, OperatorState, write_node_directory
-from meshfl.node.config import DATA_DIRECTORY, Provisioning
+from meshfl.node.config import CHANGES_FILE, DATA_DIRECTORY, Provisioning
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
 from meshfl.node.storage.data_directory import STATE_FILE, Identity, encode_first_state
 from meshfl.protocol.records import build_epoch
@@ -25,41 +25,63 @@ def write_node_directories(
     state: OperatorState,
     nodes: Iterable[tuple[NodeRecord, Provisioning]],
     node_count: int,
-    report_progress: Callable[[int, int], None],
-) -> list[bytes]:
-    """Return the public key of each of `nodes`, which is consumed while the workers write."""
+    report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
+) -> None:
+    """Write and sync them, and set each record's public key. Workers start before `nodes` ends."""
+    records: list[NodeRecord] = []
     authority_pems = encode_private_key(state.authority.key), state.authority.encode_certificate()
     worker_count = min(cpu_count(), max(node_count // NODES_PER_TASK, 1))
     results = Parallel(worker_count, return_as="generator", batch_size=1)(
-        delayed(_run_task)(state.state_directory, authority_pems, task)
-        for task in _encode_tasks(iter(nodes))
+        delayed(_run_task)(authority_pems, task) for task in _encode_tasks(iter(nodes), records)
     )
     public_keys: list[bytes] = []
     for keys in results:
         public_keys += keys
         report_progress(len(public_keys), node_count)
+    for record, public_key in zip(records, public_keys, strict=True):
+        record.public_key = public_key
+    if state.registry.changes:
+        _write_changes(records, msgpack.encode(state.registry.changes))
     if node_count > NODES_PER_TASK:
         # One call replaces nine of fsync per node, but also waits for other programs' writes.
         os.sync()
     else:
-        sync_trees(state.state_directory / entry.name for entry in state.entries)
-    return public_keys
+        sync_trees(map(_get_directory, records))
 
 
-def _encode_tasks(nodes: Iterator[tuple[NodeRecord, Provisioning]]) -> Iterator[bytes]:
+def _get_directory(record: NodeRecord) -> Path:
+    return Path(record.entry.config).parent
+
+
+def _write_changes(records: list[NodeRecord], content: bytes) -> None:
+    paths = [_get_directory(record) / CHANGES_FILE for record in records]
+    source_path = paths[0]
+    for path in paths:
+        path.unlink(missing_ok=True)
+        try:
+            path.hardlink_to(source_path)
+        except OSError:
+            # This is the first file, or the file system allows no further link.
+            create_file(source_path := path, content)
+
+
+def _encode_tasks(
+    nodes: Iterator[tuple[NodeRecord, Provisioning]], records: list[NodeRecord]
+) -> Iterator[bytes]:
     while task := list(islice(nodes, NODES_PER_TASK)):
+        records.extend(record for record, _ in task)
         yield msgpack.encode(task)
 
 
-def _run_task(
-    state_directory: Path, authority_pems: tuple[bytes, bytes], task: bytes
-) -> list[bytes]:
+def _run_task(authority_pems: tuple[bytes, bytes], task: bytes) -> list[bytes]:
     authority = decode_authority(*authority_pems)
     nodes = msgpack.decode(task, type=Task)
     epoch = build_epoch(0, range(nodes[0][1].initial_device_count or 0))
     for record, provisioning in nodes:
-        directory = state_directory / record.config.name
+        directory = _get_directory(record)
         write_node_directory(authority, directory, record, provisioning)
+        if provisioning.initial_device_count is None:
+            continue
         identity = Identity(record.config.settings.fleet_id, record.config.name)
         content = encode_first_state(identity, range(*record.initial_devices), epoch)
         (directory / DATA_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)

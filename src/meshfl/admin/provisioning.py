@@ -60,9 +60,7 @@ def provision_fleet(
     try:
         state = _create_operator_state(state_directory, settings.fleet_id, placement)
         nodes = _register_nodes(state, fleet.path, settings, placement, sites, transport)
-        public_keys = write_node_directories(state, nodes, len(sites), report_progress)
-        for record, public_key in zip(state.registry.nodes, public_keys, strict=True):
-            record.public_key = public_key
+        write_node_directories(state, nodes, len(sites), report_progress)
         state.save_registry()
     except BaseException:
         for path in _list_state_paths(state_directory):

@@ -1,8 +1,10 @@
 """Sends the operator's signed changes to running nodes."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
+from itertools import accumulate
 
 from msgspec import json
 
@@ -12,7 +14,8 @@ from meshfl.client.schema import ChangeReceipt
 from meshfl.node import config as files
 
 PUBLISH_NODE_COUNT = 16
-PUBLISH_BATCH_SIZE = 500
+# A node verifies about this much of small changes within the request's timeout.
+PUBLISH_BATCH_BYTES = 100_000
 
 
 def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]:
@@ -20,10 +23,11 @@ def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]
     urls = urls or [entry.api_url for entry in state.entries]
     token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
     ca_file = state.state_directory / files.CA_CERTIFICATE_FILE
-    clients = [NodeClient(url, token, ca_file) for url in urls]
     with ThreadPoolExecutor(PUBLISH_NODE_COUNT) as executor:
-        for start in range(0, len(clients), PUBLISH_NODE_COUNT):
-            group = clients[start : start + PUBLISH_NODE_COUNT]
+        for start in range(0, len(urls), PUBLISH_NODE_COUNT):
+            group = [
+                NodeClient(url, token, ca_file) for url in urls[start : start + PUBLISH_NODE_COUNT]
+            ]
             results = executor.map(lambda node: _send_changes(node, state.registry.changes), group)
             if reached := [node.url for node, sent in zip(group, results, strict=True) if sent]:
                 return reached
@@ -37,8 +41,11 @@ def _send_changes(client: NodeClient, changes: list[bytes]) -> bool:
 
     try:
         # The newest change is usually the only one that the node lacks.
-        for start in range(post_batch(changes[-1:]), len(changes), PUBLISH_BATCH_SIZE):
-            post_batch(changes[start : start + PUBLISH_BATCH_SIZE])
+        start, offsets = post_batch(changes[-1:]), [0, *accumulate(map(len, changes))]
+        while start < len(changes):
+            stop = max(bisect_right(offsets, offsets[start] + PUBLISH_BATCH_BYTES) - 1, start + 1)
+            post_batch(changes[start:stop])
+            start = stop
     except NodeError as error:
         if error.status == HTTPStatus.BAD_REQUEST:
             raise

@@ -21,7 +21,7 @@ from meshfl.admin.tokens import generate_token
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_fixed_settings
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, decode_file
 from meshfl.node.files import (
     PRIVATE_FILE_MODE,
@@ -45,9 +45,6 @@ class NodeRecord(Struct, kw_only=True):
     enrolled_devices: list[int] = []
     public_key: bytes = b""
     serial: int = 0
-
-    def hosts_device(self, index: int) -> bool:
-        return index in range(*self.initial_devices) or index in self.enrolled_devices
 
 
 class Registry(Struct, kw_only=True):

@@ -1,28 +1,24 @@
 """`meshfl device`."""
 
 import shlex
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
-if TYPE_CHECKING:
-    from meshfl.admin.registry import OperatorState
+from meshfl.cli.operator_options import (
+    ForceOption,
+    StateOption,
+    UrlOption,
+    change_fleet,
+    publish_and_report,
+)
+from meshfl.errors import InputError
 
 app = typer.Typer(no_args_is_help=True, help="Change the provisioned devices of a running fleet.")
 
 DeviceArgument = Annotated[str, typer.Argument(metavar="DEVICE_ID")]
-StateOption = Annotated[
-    Path, typer.Option("--state", metavar="DIR", help="State directory with the operator's keys.")
-]
-UrlOption = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--url", metavar="URL", help="API of a running node. Default: those in nodes.json."
-    ),
-]
+OptionalDeviceArgument = Annotated[str | None, typer.Argument(metavar="[DEVICE_ID]")]
 AddressOption = Annotated[
     str | None, typer.Option("--address", metavar="HOST:PORT", help="The new node's mesh address.")
 ]
@@ -34,32 +30,45 @@ ApiPortOption = Annotated[
 
 @app.command("enroll")
 def run_enroll(
-    device_id: DeviceArgument,
     state: StateOption,
+    device_id: OptionalDeviceArgument = None,
     neighbors: Annotated[
-        list[str],
+        list[str] | None,
         typer.Option(metavar="ID,...", help="Devices in radio range. May be repeated."),
-    ],
+    ] = None,
     node: Annotated[
         str | None,
         typer.Option(metavar="NAME", help="Existing node to host it. Default: a new node."),
     ] = None,
     address: AddressOption = None,
+    path: Annotated[
+        Path | None,
+        typer.Option(
+            "--from",
+            metavar="FILE",
+            help="Table of many devices: device_id, neighbors, and optionally node or address.",
+        ),
+    ] = None,
     api_port: ApiPortOption = None,
     urls: UrlOption = None,
 ) -> None:
-    """Add a device. Its neighbors need no new configuration."""
-    from meshfl.admin.life_cycle import enroll_device
+    """Add devices in one signed change. Their neighbors need no new configuration."""
+    from meshfl.admin.device_files import read_new_devices, split_identifiers
+    from meshfl.admin.life_cycle import NewDevice, enroll_devices
 
-    with _change_fleet(state, urls) as operator:
-        neighbor_ids = [
-            part
-            for value in neighbors
-            for part in ([value] if value in operator.registry.device_ids else value.split(","))
-        ]
-        entry = enroll_device(
-            operator, device_id, neighbor_ids, node_name=node, address=address, api_port=api_port
+    if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
+        raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
+    with change_fleet(state, urls) as operator:
+        known_ids = operator.registry.device_ids
+        if path:
+            entries = enroll_devices(operator, read_new_devices(path, known_ids), api_port)
+            print(f"Enrolled {len(entries):,} devices on {len(set(entries)):,} nodes.")
+            print(f"New nodes are at the end of {state / 'nodes.json'}, in the order of the file.")
+            return
+        device = NewDevice(
+            device_id or "", split_identifiers(neighbors or (), known_ids), node, address
         )
+        [entry] = enroll_devices(operator, [device], api_port)
         print(f"Enrolled {device_id} on {entry.name} ({entry.api_url}).")
         if node is None:
             print(f"Start it with: meshfl node {shlex.quote(entry.config)}")
@@ -82,7 +91,7 @@ def run_replace(
     """
     from meshfl.admin.life_cycle import replace_device
 
-    with _change_fleet(state, urls) as operator:
+    with change_fleet(state, urls) as operator:
         entry = replace_device(
             operator, device_id, whole_node=whole_node, address=address, api_port=api_port
         )
@@ -94,13 +103,29 @@ def run_replace(
 
 
 @app.command("revoke")
-def run_revoke(device_id: DeviceArgument, state: StateOption, urls: UrlOption = None) -> None:
-    """Exclude a device for good. A node's certificate is revoked with its last device."""
-    from meshfl.admin.life_cycle import revoke_device
+def run_revoke(
+    state: StateOption,
+    device_id: OptionalDeviceArgument = None,
+    path: Annotated[
+        Path | None, typer.Option("--from", metavar="FILE", help="Table with a column device_id.")
+    ] = None,
+    force: ForceOption = False,
+    urls: UrlOption = None,
+) -> None:
+    """Exclude devices for good. A node's certificate is revoked with its last device."""
+    from meshfl.admin.device_files import read_device_ids
+    from meshfl.admin.life_cycle import revoke_devices
 
-    with _change_fleet(state, urls) as operator:
-        entry = revoke_device(operator, device_id)
-        print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
+    if (device_id is None) == (path is None):
+        raise InputError("give either DEVICE_ID or --from FILE")
+    device_ids = read_device_ids(path) if path else [device_id or ""]
+    with change_fleet(state, urls) as operator:
+        entries = revoke_devices(operator, device_ids, force=force)
+        if path:
+            print(f"Revoked {len(set(device_ids)):,} devices on {len(entries):,} nodes.")
+        else:
+            [entry] = entries
+            print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
 
 
 @app.command("publish")
@@ -109,7 +134,7 @@ def run_publish(state: StateOption, urls: UrlOption = None) -> None:
     from meshfl.admin.registry import open_operator_state
 
     with open_operator_state(state) as operator:
-        raise typer.Exit(0 if _publish_changes(operator, urls) else 1)
+        raise typer.Exit(0 if publish_and_report(operator, urls) else 1)
 
 
 @app.command("renew")
@@ -131,28 +156,3 @@ def run_renew(
     with open_operator_state(state) as operator:
         print(*renew_certificates(operator, nodes or (), days or DEFAULT_VALIDITY_DAYS), sep="\n")
     print("Copy each file into its node's directory. A running node loads it within seconds.")
-
-
-@contextmanager
-def _change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorState"]:
-    from meshfl.admin.registry import open_operator_state
-
-    with open_operator_state(state) as operator:
-        yield operator
-    _publish_changes(operator, urls)
-
-
-def _publish_changes(operator: "OperatorState", urls: list[str] | None) -> bool:
-    from meshfl.admin.publishing import publish_changes
-
-    reached_urls = publish_changes(operator, urls or ())
-    if reached_urls:
-        print(f"Published to {len(reached_urls)} nodes, which pass it on through the mesh.")
-    else:
-        state = shlex.quote(str(operator.state_directory))
-        typer.echo(
-            "warning: no running node was reached, so the fleet does not know the change yet; "
-            f"run: meshfl device publish --state {state} [--url URL]",
-            err=True,
-        )
-    return bool(reached_urls)

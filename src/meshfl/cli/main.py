@@ -28,6 +28,7 @@ COMMAND_NAMES = (
     "verify",
     "audit",
     "device",
+    "link",
     "backup",
     "recover",
     "upgrade",

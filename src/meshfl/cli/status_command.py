@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
-from meshfl.client.schema import FleetInfo
+from meshfl.client.schema import FleetHealth, FleetInfo
 from meshfl.client.status import FleetStatus, NodeStatus, format_names
 from meshfl.errors import MeshflError
 
@@ -32,6 +32,8 @@ def run_status(
         print_clusters(status, status.fleet)
         print_waiting(status)
         print_nodes(status)
+        if status.fleet.health:
+            print_health(status.fleet.health)
 
 
 def format_counts(state_counts: Mapping[str, int]) -> str:
@@ -98,4 +100,31 @@ def print_nodes(status: FleetStatus) -> None:
             )
             for node in nodes
         ],
+    )
+
+
+def print_health(health: FleetHealth) -> None:
+    counts = *health.state_counts.items(), ("absent", health.absent_count)
+    states = format_counts({state: count for state, count in counts if count})
+    print(f"\nWhole fleet, {health.age_seconds:,.0f} s ago: {states}")
+    print(
+        f"Problems: {health.lagging_count:,} lagging, {health.stale_count:,} stale, "
+        f"{health.failing_disk_count:,} with a failing disk"
+    )
+    options.print_table(
+        ("Worst device", "State", "Rounds behind", "Stale", "Disk"),
+        [
+            (
+                d.device_id,
+                d.state,
+                d.lag_rounds,
+                "yes" if d.stale else "no",
+                "failing" if d.failing_disk else "ok",
+            )
+            for d in health.worst_devices
+        ],
+    )
+    options.print_table(
+        ("Busiest relay", "kB per round"),
+        [(r.device_id, f"{r.bytes_per_round / 1000:,.1f}") for r in health.busiest_relays],
     )

@@ -1,6 +1,6 @@
 """`meshfl upgrade`."""
 
-from meshfl.cli.device_command import StateOption
+from meshfl.cli.operator_options import StateOption
 from meshfl.node.config import CONFIG_FILE, METRICS_TOKEN_FILE, WRITE_TOKEN_FILE
 
 

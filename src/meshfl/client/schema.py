@@ -101,6 +101,40 @@ class ClusterInfo(Struct, frozen=True):
     validation_loss: float | None
 
 
+class ProblemDevice(Struct, frozen=True):
+    """A device that does not train, lags its cluster, is stale, or has a failing disk."""
+
+    device_id: str
+    state: State
+    lag_rounds: int
+    stale: bool
+    failing_disk: bool
+
+
+class Relay(Struct, frozen=True):
+    """A device that forwards others' messages."""
+
+    device_id: str
+    bytes_per_round: int
+
+
+class FleetHealth(Struct, frozen=True):
+    """Device counts of the whole fleet, merged over the mesh in the round after `epoch`.
+
+    `absent_count` is the number of voters less the devices that answered.
+    """
+
+    epoch: int
+    age_seconds: float
+    state_counts: dict[State, int]
+    absent_count: int
+    lagging_count: int
+    stale_count: int
+    failing_disk_count: int
+    worst_devices: list[ProblemDevice]
+    busiest_relays: list[Relay]
+
+
 class FleetInfo(Struct, frozen=True):
     """The newest epoch known to a node. `epoch` is -1 on a blank data directory."""
 
@@ -110,6 +144,7 @@ class FleetInfo(Struct, frozen=True):
     roster_size: int
     clusters: list[ClusterInfo]
     cut_certificates: list[dict[str, Any]]
+    health: FleetHealth | None = None
 
 
 class DeviceGroup(Struct, frozen=True):

@@ -9,6 +9,8 @@ from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import DeviceGroup, FleetInfo, NodeSummary
 
 MAX_NAME_COUNT = 3
+# Churn of 5% an hour keeps about 1% of the devices out of each round.
+ABSENT_ALARM_FRACTION = 0.05
 
 
 class NodeStatus(Struct, frozen=True):
@@ -98,9 +100,19 @@ def list_alarms(status: FleetStatus) -> list[str]:
         if cause := node.disk_problem or (node.error and f"unavailable: {node.error}"):
             node_names[cause].append(node.name)
     for entry in status.waiting:
-        if entry.state == "paused":
+        if entry.state == "paused" and entry.reason not in node_names:
             node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
-    return [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
+    alarms = [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
+    if status.fleet and (health := status.fleet.health):
+        if health.failing_disk_count:
+            names = [device.device_id for device in health.worst_devices if device.failing_disk]
+            alarms.append(
+                f"whole fleet: the disk of {health.failing_disk_count:,} devices is failing, "
+                f"such as {', '.join(names[:MAX_NAME_COUNT])}"
+            )
+        if health.absent_count > ABSENT_ALARM_FRACTION * status.fleet.roster_size:
+            alarms.append(f"whole fleet: {health.absent_count:,} devices missed the last round")
+    return alarms
 
 
 def format_names(names: Sequence[str]) -> str:

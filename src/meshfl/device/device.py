@@ -230,6 +230,8 @@ class Device:
     def _handle_propose(self, source: int, request: Propose) -> None:
         if self.tree.admit_wave(source, request.header):
             self.stall_reasons = request.stall_reasons
+            if request.health is not None:
+                self.port.record_health(request.health, request.header.head_epoch)
             if request.witness_filter is not None and not self.replica.is_confirmed:
                 self._apply_witness_filter(int.from_bytes(request.witness_filter))
             task = ProposeTask(

@@ -31,6 +31,7 @@ from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, CollectAnswer, VoteAnswer
 from meshfl.protocol.effects import Port
+from meshfl.protocol.health import Health
 from meshfl.protocol.mesh_messages import CensusPlan, WaveHeader
 from meshfl.protocol.round_messages import Census, Collect, Propose, Request
 from meshfl.protocol.votes import EpochOptions, Votes
@@ -40,6 +41,11 @@ from meshfl.rounds.selection import Selections
 # A root whose disk is slow or failing at the end of this many epochs in a row hands its role to
 # another machine. After one, a single slow fsync would cost a new tree.
 STEP_DOWN_EPOCH_COUNT = 2
+
+# Every round gathers the fleet's health, unless rounds are closer together than the sum of these
+# times. That bounds its share of the time of nodes that host thousands of devices.
+MIN_HEALTH_INTERVAL_SECONDS = 2.0
+HEALTH_SECONDS_PER_VOTER = 0.001
 
 # Receives the core's output, its tally and the wave's answer.
 _AnswerHandler = Callable[[Ready, Tally, Answer], None]
@@ -83,6 +89,9 @@ class EpochDriver:
         inherited_seconds = replica.options.write_timeout_milliseconds / 1000
         self._write_timeout = WriteTimeout(round_interval_seconds, inherited_seconds)
         self._failing_epoch_count = 0
+        self._round_interval_seconds = round_interval_seconds
+        self._health: Health | None = None
+        self._health_time = port.get_time()
 
     def start(self) -> None:
         self.runner.schedule_step(0, self._pacer.start_next_wave)
@@ -131,13 +140,21 @@ class EpochDriver:
             needs_edges=any(entry.conductance_permille is None for entry in head.record.clusters),
             substitutes=self._validation.prepare_substitutes(),
             options=options,
+            needs_health=self._is_health_due(len(head.roster)),
         )
         self._run_wave(ready, request, self._handle_collect)
+
+    def _is_health_due(self, voter_count: int) -> bool:
+        age_seconds = max(self._port.get_time() - self._health_time, self._round_interval_seconds)
+        return age_seconds >= MIN_HEALTH_INTERVAL_SECONDS + HEALTH_SECONDS_PER_VOTER * voter_count
 
     def _handle_collect(self, ready: Ready, tally: Tally, answer: Answer) -> None:
         if not self._pacer.add_tally(tally):
             return
         assert isinstance(answer, CollectAnswer)
+        self._health = answer.health
+        if answer.health is not None:
+            self._health_time = self._port.get_time()
         has_unconfirmed = answer.votes is not None and answer.votes.nonces
         self._witness_filter = (answer.witness_filter or b"") if has_unconfirmed else None
         head, number = self._replica.head, ready.next_number
@@ -169,7 +186,9 @@ class EpochDriver:
         self._port.record(describe_proposal(ready.proposed, self._replica.head))
         header = self._build_header(WaveKind.PROPOSE)
         stall_reasons = self._validation.take_stall_reasons()
-        request = Propose(header, accept.ballot, accept.bundle, stall_reasons, self._witness_filter)
+        request = Propose(
+            header, accept.ballot, accept.bundle, stall_reasons, self._witness_filter, self._health
+        )
         self._run_wave(ready, request, partial(self._handle_propose, accept, selections))
 
     def _handle_propose(

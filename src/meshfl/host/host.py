@@ -17,6 +17,7 @@ from meshfl.device.device import Device
 from meshfl.device.reporting import build_status
 from meshfl.host.field_router import FieldRouter
 from meshfl.host.group_commit import GroupCommit, Write, group_devices
+from meshfl.host.health import HostHealth
 from meshfl.host.jobs import Callback, JobQueue
 from meshfl.host.packet_exchange import FieldLinkOptions, LinkModel
 from meshfl.host.port import CaptureCallback, DevicePort, HostQueues
@@ -85,6 +86,7 @@ class Host:
         )
         self._jobs = JobQueue(workload)
         self._recorder = Recorder(record)
+        self.health = HostHealth(self.get_status)
         self._queues = HostQueues(
             self._router,
             self._storage,
@@ -92,6 +94,7 @@ class Host:
             self._recorder,
             capture,
             field_links is not None,
+            self.health,
         )
         self._queues.revoked_devices.update(revoked_devices)
         self._devices: dict[int, Device] = {}
@@ -248,6 +251,10 @@ class Host:
     def add_link(self, local: int, neighbor: int, now: float) -> None:
         self._queues.now = now
         self._router.add_link(local, neighbor)
+
+    def remove_link(self, local: int, neighbor: int, now: float) -> None:
+        self._queues.now = now
+        self._router.remove_link(local, neighbor)
 
     def remove_device(self, index: int, now: float) -> None:
         """Apply the revocation of a device of any node."""

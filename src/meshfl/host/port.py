@@ -8,11 +8,14 @@ from functools import partial
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.host.group_commit import GroupCommit
+from meshfl.host.health import HealthReport, HostHealth
 from meshfl.host.jobs import JobQueue
 from meshfl.host.recorder import Recorder
 from meshfl.host.router import ENVELOPE_BYTES, Router, Routes
 from meshfl.protocol.frames import encode_message
+from meshfl.protocol.health import Health
 from meshfl.protocol.messages import Message
+from meshfl.protocol.records import Epoch
 
 # Receives the source, the target and the encoding of a message.
 CaptureCallback = Callable[[int, int, bytes], None]
@@ -28,6 +31,7 @@ class HostQueues:
     recorder: Recorder
     capture: CaptureCallback | None
     has_field_links: bool
+    health: HostHealth
     now: float = 0.0
     # A heap by due time, then by order of creation.
     timers: list[tuple[float, int, "DevicePort", Callable[[], None]]] = field(default_factory=list)
@@ -112,6 +116,15 @@ class DevicePort:
     def get_silence_seconds(self, neighbor: int) -> float:
         links = self._queues.router.packets.change_links(self.index)
         return self._queues.now - links.get_receive_time(neighbor)
+
+    def assess_health(self, head: Epoch, is_relay: bool) -> Health:
+        spec = self._queues.router.specs[self.index]
+        return self._queues.health.assess_device(
+            spec, head, self.sent_bytes, is_relay, self.is_storage_failing()
+        )
+
+    def record_health(self, health: Health, epoch_number: int) -> None:
+        self._queues.health.newest_report = HealthReport(health, epoch_number, self._queues.now)
 
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         queues = self._queues

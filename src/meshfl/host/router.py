@@ -105,10 +105,15 @@ class Router(ABC):
         elif neighbors := self._boundary.pop(index, ()):
             self._removed.append(index)
         for local in neighbors:
-            self._drop_link(local, index)
-            if other := self.specs.get(local):
-                kept = tuple(neighbor for neighbor in other.neighbors if neighbor != index)
-                self.specs[local] = replace(other, neighbors=kept)
+            self.remove_link(local, index)
+
+    def remove_link(self, local: int, neighbor: int) -> None:
+        self._drop_link(local, neighbor)
+        if spec := self.specs.get(local):
+            kept = tuple(other for other in spec.neighbors if other != neighbor)
+            self.specs[local] = replace(spec, neighbors=kept)
+        if local in self._boundary.get(neighbor, ()):
+            self._boundary[neighbor].remove(local)
 
     def has_link_up(self, name: str) -> bool:
         """Return whether any link to a device of the peer `name` is up."""

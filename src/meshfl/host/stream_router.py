@@ -54,7 +54,10 @@ class StreamRouter(Router):
     def add_link(self, local: int, neighbor: int) -> None:
         super().add_link(local, neighbor)
         if neighbor not in self._routes.get(local, (neighbor,)):
-            self._send_to_peer((local, neighbor, LinkUp()))
+            if neighbor in self._routes:
+                self._raise_link(local, neighbor, self.inbox)
+            else:
+                self._send_to_peer((local, neighbor, LinkUp()))
 
     def connect_peer(self, name: str, devices: Container[int]) -> None:
         peer = self._peers.setdefault(name, Peer(devices))

@@ -37,8 +37,7 @@ class DeviceReplacer:
                 number = index * len(placement.rows) + int(placement.rows[site])
                 node_name = format_node_name(placement.get_nodes([site])[0])
                 # Enrolling first keeps a node with one device from being revoked with it.
-                life_cycle.enroll_device(
-                    state, format_device_id(number), neighbor_ids, node_name=node_name
-                )
-                life_cycle.revoke_device(state, retired_id)
+                device = life_cycle.NewDevice(format_device_id(number), neighbor_ids, node_name)
+                life_cycle.enroll_devices(state, [device])
+                life_cycle.revoke_devices(state, [retired_id], force=True)
             publish_changes(state)

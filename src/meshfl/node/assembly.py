@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Container
 from pathlib import Path
 
@@ -11,19 +12,23 @@ from msgspec.structs import replace
 from meshfl.checker.capture import CaptureWriter
 from meshfl.errors import InputError, ProtocolError
 from meshfl.host.host import Host
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
     CHANGE_KEY_PREFIX,
-    ChangeLog,
     DeviceReset,
     DeviceRevocation,
     Enrollment,
+    LinkChange,
+    SingleChange,
     build_change_key,
+    split_change,
 )
 from meshfl.node.config import NodeConfig, read_provisioning
 from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
+from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.data_directory import Stores
@@ -56,7 +61,7 @@ class Node:
         self.state_writer = StoreWriter(stores.state, self.request_stop)
         self.readings_writer = StoreWriter(stores.readings, self.request_stop)
         self.credentials = Credentials(options.config_path.parent)
-        self.changes = ChangeLog(self.credentials.verify_signature)
+        self.changes = ChangeLog(self.credentials.verify_signature, config.name)
         self._unstored_changes: dict[bytes, bytes] = {}
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
@@ -73,6 +78,7 @@ class Node:
         flush_functions = [recorder.flush for recorder in self._recorders]
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
         if self.forecasting:
+            self.host.health.is_stale = self._is_stale
             self.driver.is_pacing = self.forecasting.workload.is_pacing
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
@@ -141,15 +147,8 @@ class Node:
         self.transport.broadcast_change(signed_change)
         self.transport.apply_access_rules()
         now = self.driver.get_time()
-        match change:
-            case Enrollment() if change.spec.index not in self.changes.revoked_devices:
-                self._apply_enrollment(change, now)
-            case DeviceReset() if change.index in self.host.specs:
-                self.host.stop_device(change.index, now)
-                self.host.start_device(change.index, now, wipe=True)
-            case DeviceRevocation():
-                self.host.remove_device(change.index, now)
-                self.device_indexes = {s.device_id: s.index for s in self.host.specs.values()}
+        for single_change in split_change(change):
+            self._apply_change(single_change, now)
         self.driver.schedule_slice()
         if error := self._find_own_revocation():
             self.request_stop(error)
@@ -166,6 +165,11 @@ class Node:
         result = self.state_writer.submit_batch(batch)
         result.add_done_callback(forget_stored)
         return result
+
+    def _is_stale(self, index: int, status: DeviceStatus) -> bool:
+        assert self.forecasting is not None
+        sensor = self.forecasting.workload.get_sensor_status(index)
+        return bool(find_stale_causes(status, sensor, self.config.settings, time.time()))
 
     def _find_own_revocation(self) -> RevokedError | None:
         if not self.changes.is_revoked(self.credentials.certificate):
@@ -232,6 +236,23 @@ class Node:
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
         )
+
+    def _apply_change(self, change: SingleChange, now: float) -> None:
+        match change:
+            case Enrollment() if change.spec.index not in self.changes.revoked_devices:
+                self._apply_enrollment(change, now)
+            case DeviceReset() if change.index in self.host.specs:
+                self.host.stop_device(change.index, now)
+                self.host.start_device(change.index, now, wipe=True)
+            case DeviceRevocation():
+                if spec := self.host.specs.get(change.index):
+                    del self.device_indexes[spec.device_id]
+                self.host.remove_device(change.index, now)
+            case LinkChange():
+                change_link = self.host.add_link if change.is_added else self.host.remove_link
+                for local, neighbor in (change.devices, change.devices[::-1]):
+                    if local in self.host.specs:
+                        change_link(local, neighbor, now)
 
     def _apply_enrollment(self, change: Enrollment, now: float) -> None:
         neighbors = tuple(sorted(set(change.spec.neighbors) - self.changes.revoked_devices))

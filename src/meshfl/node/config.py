@@ -25,6 +25,8 @@ CA_CERTIFICATE_FILE = "ca.crt"
 # In a node directory.
 CONFIG_FILE = "node.toml"
 PROVISIONING_FILE = "devices.msgpack"
+# Provisioning.changes, in a file that the nodes of one enrollment share by hard links.
+CHANGES_FILE = "changes.msgpack"
 CERTIFICATE_FILE = "node.crt"
 KEY_FILE = "node.key"
 WRITE_TOKEN_FILE = "write.token"
@@ -138,7 +140,11 @@ def write_config(path: Path | str, config: NodeConfig) -> None:
 
 def read_provisioning(config_path: Path | str) -> Provisioning:
     path = Path(config_path).with_name(PROVISIONING_FILE)
-    return decode_file(path, msgspec.msgpack.Decoder(Provisioning).decode)
+    provisioning = decode_file(path, msgspec.msgpack.Decoder(Provisioning).decode)
+    if not (path := path.with_name(CHANGES_FILE)).exists():
+        return provisioning
+    changes = decode_file(path, msgspec.msgpack.Decoder(list[bytes]).decode)
+    return msgspec.structs.replace(provisioning, changes=changes)
 
 
 def is_provisioned(state_directory: Path) -> bool:

@@ -1,5 +1,6 @@
 """The contents of replies: one type of answer per wave, merged at every hop."""
 
+from meshfl.protocol.health import Health
 from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
 
@@ -72,6 +73,7 @@ class CollectAnswer(WireStruct, frozen=True, tag=2):
     survey: Survey | None = None
     # The witnesses of the versions that these devices witness; see protocol.witness_filter.
     witness_filter: bytes | None = None
+    health: Health | None = None
 
 
 class ValidationAnswer(WireStruct, frozen=True, tag=3):

@@ -7,6 +7,7 @@ from msgspec import Struct
 from pyroaring import AbstractBitMap
 
 from meshfl.protocol.answers import SavedHeads
+from meshfl.protocol.health import Health
 from meshfl.protocol.history import Event
 from meshfl.protocol.messages import Message
 from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Ballot, Epoch, Model
@@ -91,5 +92,11 @@ class Port(Protocol):
 
     def compute(self, job: Job, callback: Callable[[Any], None], operand: bytes = b"") -> None:
         """Queue a computation on the device's readings, replacing its queued job of that type."""
+
+    def assess_health(self, head: Epoch, is_relay: bool) -> Health:
+        """Return the health of this device alone."""
+
+    def record_health(self, health: Health, epoch_number: int) -> None:
+        """Make the fleet's health available to local clients."""
 
     def record(self, event: Event) -> None: ...

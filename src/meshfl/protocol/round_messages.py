@@ -3,6 +3,7 @@
 from enum import IntEnum
 
 from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.health import Health
 from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.records import Ballot, Bundle
 from meshfl.protocol.votes import EpochOptions
@@ -34,6 +35,7 @@ class Collect(WireStruct, frozen=True, tag=5):
     # model that it has instead, or -1 and no hash. These clusters' sums include the base model.
     substitutes: dict[ClusterIndex, tuple[int, bytes]]
     options: EpochOptions = EpochOptions()
+    needs_health: bool = False
 
 
 class ValidationScope(IntEnum):
@@ -71,6 +73,8 @@ class Propose(WireStruct, frozen=True, tag=7):
     stall_reasons: dict[ClusterIndex, str]
     # The witnesses of all saved versions, if unconfirmed devices voted in the collect wave.
     witness_filter: bytes | None
+    # That of all devices that answered the collect wave, if it asked.
+    health: Health | None = None
 
 
 class Certification(WireStruct, frozen=True, tag=41):

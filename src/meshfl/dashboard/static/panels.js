@@ -191,8 +191,34 @@ function renderNodes({ nodes }) {
   renderTable("nodes", ["Node", "Epoch", "Devices", "Problem"], rows, "");
 }
 
+function renderHealth({ fleet }) {
+  const health = fleet?.health;
+  if (!health) return setContent("health", "The next round will gather the fleet's health.");
+  setContent("health-age", `merged over the mesh ${health.age_seconds.toFixed(0)} s before the update`);
+  const counts = Object.entries({ ...health.state_counts, absent: health.absent_count });
+  setContent(
+    "health",
+    createStateCounts(Object.fromEntries(counts.filter(([, count]) => count))),
+    `; ${formatCount(health.lagging_count)} lagging, ${formatCount(health.stale_count)} stale, `,
+    `${formatCount(health.failing_disk_count)} with a failing disk`,
+  );
+  const rows = health.worst_devices.map((device) => [
+    device.device_id,
+    device.state,
+    device.lag_rounds,
+    device.stale ? "yes" : "no",
+    markProblem(device.failing_disk ? "failing" : "ok", device.failing_disk),
+  ]);
+  renderTable("worst-devices", ["Worst device", "State", "Rounds behind", "Stale", "Disk"], rows, "");
+  const relays = health.busiest_relays.map(
+    (relay) => `${relay.device_id} (${formatBytes(relay.bytes_per_round)})`,
+  );
+  setContent("relays", relays.length ? `Busiest relays, per round: ${relays.join(", ")}` : "");
+}
+
 export function renderPanels(snapshot) {
   renderOverview(snapshot);
+  renderHealth(snapshot);
   renderClusters(snapshot);
   renderWaiting(snapshot.status);
   renderBridges(snapshot);

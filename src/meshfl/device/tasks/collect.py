@@ -13,6 +13,7 @@ from meshfl.clustering.survey import Surveyor, merge_surveys
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERED, ANSWERING_STATES, TRANSITIONS
 from meshfl.device.tasks.voting import MIN_VOTE_BATCH, VotingTask
 from meshfl.protocol.answers import Answer, ClusterSum, CollectAnswer, Survey
+from meshfl.protocol.health import Health, merge_health
 from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT, NO_DEVICE
@@ -36,6 +37,7 @@ class CollectTask(VotingTask[Collect], kw_only=True):
     own_vote: Votes | None = None
     domains: tuple[int, ...] = ()
     surveys: tuple[Survey, ...] = ()
+    health_parts: tuple[Health, ...] = ()
     witness_filter: int = 0
     is_handed_over: bool = False
 
@@ -54,6 +56,8 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             self.domains = tuple(dict.fromkeys(self.domains + answer.domains))[:MAX_DOMAIN_COUNT]
         if answer.survey is not None:
             self.surveys += (answer.survey,)
+        if answer.health is not None:
+            self.health_parts += (answer.health,)
         if answer.witness_filter is not None:
             child_filter = int.from_bytes(answer.witness_filter[:FILTER_BYTES])
             self.witness_filter |= child_filter
@@ -81,8 +85,9 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             self.domains,
             merge_surveys(self.surveys) if self.surveys else None,
             witness_filter.to_bytes(FILTER_BYTES) if witness_filter else None,
+            merge_health(self.health_parts) if self.health_parts else None,
         )
-        self.own_vote, self.surveys = None, ()
+        self.own_vote, self.surveys, self.health_parts = None, (), ()
         return *map(CollectAnswer, zip(sums[:early_count])), last
 
     def _is_pipelined(self) -> bool:
@@ -119,6 +124,8 @@ class CollectTask(VotingTask[Collect], kw_only=True):
         vote = self.own_vote = replica.vote if self.state in ANSWERING_STATES else None
         self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
         head = replica.head
+        if request.needs_health:
+            self.health_parts += (self.port.assess_health(head, bool(self.waves.children)),)
         if vote is None or vote.voters is None or head.hash != request.header.head_hash:
             return
         if self.platform.failure_domain not in self.domains:

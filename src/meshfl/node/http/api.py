@@ -149,8 +149,7 @@ class NodeApi:
             self._token_checker.authorize_request(request)
 
     async def _get_fleet(self, request: web.Request) -> web.Response:
-        fleet_id = self._node.config.settings.fleet_id
-        return build_json(views.build_fleet_info(self._host.newest_epoch, fleet_id))
+        return build_json(views.build_fleet_info(self._node))
 
     async def _get_summary(self, request: web.Request) -> web.Response:
         query = parse_query(request, SummaryQuery)

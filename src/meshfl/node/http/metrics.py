@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from meshfl.client.schema import NodeSummary
 from meshfl.node.assembly import Node
 from meshfl.node.http.staleness import StaleCause, find_stale_causes
+from meshfl.node.http.views import build_fleet_health
 from meshfl.protocol.status import State
 
 
@@ -24,6 +25,23 @@ class NodeCollector(Collector):
         yield from self._collect_gauges()
         yield from self._collect_labeled_gauges()
         yield from self._collect_staleness()
+        yield from self._collect_fleet_health()
+
+    def _collect_fleet_health(self) -> Iterator[Metric]:
+        if (health := build_fleet_health(self._node)) is None:
+            return
+        states: dict[str, int] = dict(health.state_counts.items(), absent=health.absent_count)
+        yield _build_gauge("fleet_devices", "The whole fleet's devices by state.", "state", states)
+        problems = {
+            "lagging": health.lagging_count,
+            "stale": health.stale_count,
+            "failing_disk": health.failing_disk_count,
+        }
+        yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
+        relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)
+        yield GaugeMetricFamily("meshfl_fleet_busiest_relay_bytes", "Sent per round.", relay_bytes)
+        description = "Time since these figures arrived."
+        yield GaugeMetricFamily("meshfl_fleet_health_age_seconds", description, health.age_seconds)
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters

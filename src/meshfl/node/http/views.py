@@ -16,7 +16,8 @@ from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.export import build_saved_version, describe_version
 from meshfl.node.storage.store import SqliteStore, StorePage
-from meshfl.protocol.records import Epoch, Version
+from meshfl.protocol.health import COUNT_NAMES, STATES
+from meshfl.protocol.records import Version
 from meshfl.protocol.settings import DeviceSpec
 
 # Each page takes about a millisecond.
@@ -107,7 +108,32 @@ async def iterate_version_pages(
         await gate.wait_for_turn()
 
 
-def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:
+def build_fleet_health(node: Node) -> schema.FleetHealth | None:
+    if node.host.health.newest_report is None:
+        return None
+    health, epoch_number, arrival_time = node.host.health.newest_report
+    counts = dict(zip(COUNT_NAMES, health.counts, strict=True))
+    state_counts = {state: counts[state] for state in STATES}
+    return schema.FleetHealth(
+        epoch=epoch_number,
+        age_seconds=round(max(node.driver.get_time() - arrival_time, 0), 1),
+        state_counts=state_counts,
+        absent_count=max(len(node.host.newest_epoch.roster) - sum(state_counts.values()), 0),
+        lagging_count=counts["lagging"],
+        stale_count=counts["stale"],
+        failing_disk_count=counts["failing_disk"],
+        worst_devices=[
+            schema.ProblemDevice(
+                p.device_id, STATES[p.state_index], p.lag_rounds, p.is_stale, p.has_failing_disk
+            )
+            for p in health.worst
+        ],
+        busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
+    )
+
+
+def build_fleet_info(node: Node) -> schema.FleetInfo:
+    epoch = node.host.newest_epoch
     clusters = [
         schema.ClusterInfo(
             **describe_version(entry.head),
@@ -119,10 +145,11 @@ def build_fleet_info(epoch: Epoch, fleet_id: str) -> schema.FleetInfo:
     ]
     certificates = decode_partition(epoch.partition).certificates if epoch.partition else ()
     return schema.FleetInfo(
-        fleet_id=fleet_id,
+        fleet_id=node.config.settings.fleet_id,
         epoch=epoch.number,
         epoch_hash=epoch.hash.hex(),
         roster_size=len(epoch.roster),
         clusters=clusters,
         cut_certificates=msgspec.to_builtins(list(certificates)),
+        health=build_fleet_health(node),
     )

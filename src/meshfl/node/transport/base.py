@@ -9,7 +9,7 @@ from typing import Protocol
 
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 

@@ -27,7 +27,7 @@ from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_shared_settings
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, TransportName
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport.base import LinkListener, Transport

@@ -4,7 +4,7 @@ import socket
 
 from meshfl.errors import InputError
 from meshfl.node.addresses import open_listener, parse_address
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, Provisioning, TransportName
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport.base import LinkListener, Transport

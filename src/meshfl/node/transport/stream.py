@@ -28,7 +28,7 @@ from msgspec import Meta, MsgspecError, Struct, msgpack
 from meshfl.errors import ProtocolError
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_shared_settings
-from meshfl.node.changes import ChangeLog
+from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.base import LinkListener, Transport

@@ -1,0 +1,131 @@
+"""The devices, links, peers and access rules that follow from the signed changes."""
+
+from collections import defaultdict
+from collections.abc import Callable, Container, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from meshfl.errors import ProtocolError
+from meshfl.node.changes import (
+    CertificateRevocation,
+    Change,
+    DeviceRevocation,
+    Enrollment,
+    LinkChange,
+    SingleChange,
+    open_change,
+    split_change,
+)
+from meshfl.node.credentials import NodeCertificate
+from meshfl.protocol.settings import DeviceSpec
+
+
+@dataclass(frozen=True, slots=True)
+class DeviceGrant:
+    """The device indexes that a node may speak for."""
+
+    initial: range
+    enrolled: frozenset[int]
+    revoked: Container[object]
+
+    def __contains__(self, index: object) -> bool:
+        return (index in self.initial or index in self.enrolled) and index not in self.revoked
+
+
+class ChangeLog:
+    """The verified changes that are known to a node, or to the operator."""
+
+    def __init__(
+        self, verify_signature: Callable[[bytes, bytes], None], node: str | None = None
+    ) -> None:
+        """With `node`, it keeps the links and peers of that node only."""
+        self._verify_signature, self._node = verify_signature, node
+        self._minimum_serials: dict[str, int] = {}
+        # None for a node without a successor.
+        self._new_addresses: dict[str, str | None] = {}
+        self._enrolled_devices: dict[str, list[int]] = defaultdict(list)
+        self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
+        self.signed_changes: list[bytes] = []
+        self.revoked_devices: set[int] = set()
+        self.initial_devices: dict[str, tuple[int, int]] = {}
+
+    def add_change(self, signed_change: bytes) -> Change | None:
+        """Verify and record a change. Return None unless it is the next in sequence."""
+        change = open_change(signed_change, self._verify_signature)
+        for known in self.signed_changes[change.sequence : change.sequence + 1]:
+            if known != signed_change and change != open_change(known, self._verify_signature):
+                raise ProtocolError(
+                    f"another change has the sequence number {change.sequence}; "
+                    "issue changes from the newest copy of the operator directory"
+                )
+        if change.sequence != len(self.signed_changes):
+            return None
+        self.signed_changes.append(signed_change)
+        for single_change in split_change(change):
+            self._record_change(single_change)
+        return change
+
+    def is_revoked(self, certificate: NodeCertificate) -> bool:
+        return certificate.serial < self._minimum_serials.get(certificate.name, 0)
+
+    def get_devices(self, node: str, initial_devices: range) -> Container[int]:
+        enrolled = frozenset(self._enrolled_devices.get(node, ()))
+        if enrolled or not self.revoked_devices.isdisjoint(initial_devices):
+            return DeviceGrant(initial_devices, enrolled, self.revoked_devices)
+        return initial_devices
+
+    def get_peers(self, node: str, configured_peers: Mapping[str, str]) -> dict[str, str]:
+        """Return the address of each node that `node` must dial."""
+        peers = dict(configured_peers)
+        for change in self._link_changes.get(node, ()):
+            if isinstance(change, Enrollment) and change.node != node:
+                peers.setdefault(change.node, change.addresses[change.node])
+            elif isinstance(change, Enrollment) or change.are_peers:
+                peers = change.addresses | peers
+            else:
+                peers = {name: peers[name] for name in peers if name not in change.addresses}
+        return {
+            name: address
+            for name in peers
+            if name != node and (address := self._new_addresses.get(name, peers[name]))
+        }
+
+    def apply_to_specs(self, node: str, initial_specs: list[DeviceSpec]) -> list[DeviceSpec]:
+        """Return the devices that `node` hosts now, with their present neighbors."""
+        specs = {spec.index: spec for spec in initial_specs}
+        # By device and neighbor, whether their link was last added or removed.
+        link_states: dict[int, dict[int, bool]] = defaultdict(dict)
+        for change in self._link_changes.get(node, ()):
+            if isinstance(change, LinkChange):
+                (index, *neighbors), is_added = change.devices, change.is_added
+            else:
+                index, neighbors, is_added = change.spec.index, list(change.spec.neighbors), True
+                if change.node == node:
+                    specs[index] = change.spec
+            for neighbor in neighbors:
+                link_states[index][neighbor] = link_states[neighbor][index] = is_added
+        revoked = self.revoked_devices
+        for index, spec in specs.items():
+            if index in link_states or not revoked.isdisjoint(spec.neighbors):
+                states = dict.fromkeys(spec.neighbors, True) | link_states[index]
+                linked = {neighbor for neighbor, is_linked in states.items() if is_linked}
+                specs[index] = replace(spec, neighbors=tuple(sorted(linked - revoked)))
+        return [spec for index, spec in specs.items() if index not in revoked]
+
+    def _record_change(self, change: SingleChange) -> None:
+        match change:
+            case Enrollment() | LinkChange():
+                if isinstance(change, Enrollment):
+                    self._enrolled_devices[change.node].append(change.spec.index)
+                nodes = [node for node in change.addresses if self._node in (None, node)]
+                for node in nodes:
+                    self._link_changes[node].append(change)
+                if nodes:
+                    self.initial_devices |= change.initial_devices
+            case DeviceRevocation():
+                self.revoked_devices.add(change.index)
+            case CertificateRevocation():
+                self._minimum_serials[change.node] = change.minimum_serial
+                if change.new_address or not change.has_successor:
+                    self._new_addresses[change.node] = change.new_address

@@ -1,0 +1,53 @@
+"""The health of a set of devices, in a bounded size.
+
+A collect wave merges it up the tree, and the propose wave brings the total to every device. It
+holds counts and identifiers, never a reading or a forecast, and no protocol decision reads it.
+"""
+
+from collections.abc import Sequence
+from heapq import nlargest
+from typing import Annotated, get_args
+
+from msgspec import Meta
+
+from meshfl.protocol.status import State
+from meshfl.protocol.wire import Count, WireStruct
+
+STATES: tuple[State, ...] = get_args(State)
+COUNT_NAMES = (*STATES, "lagging", "stale", "failing_disk")
+# Each entry costs every device about 15 bytes up and 15 bytes down the tree.
+MAX_WORST_COUNT = 5
+MAX_RELAY_COUNT = 3
+
+
+class DeviceProblem(WireStruct, frozen=True, order=True):
+    """The fields are in order of severity."""
+
+    has_failing_disk: bool
+    lag_rounds: Count
+    # The state is not "training".
+    is_idle: bool
+    is_stale: bool
+    state_index: Annotated[int, Meta(ge=0, lt=len(STATES))]
+    device_id: str
+
+
+class Health(WireStruct, frozen=True):
+    # In the order of COUNT_NAMES.
+    counts: Annotated[
+        tuple[Count, ...], Meta(min_length=len(COUNT_NAMES), max_length=len(COUNT_NAMES))
+    ]
+    worst: Annotated[tuple[DeviceProblem, ...], Meta(max_length=MAX_WORST_COUNT)]
+    # The bytes that each sent per epoch since its previous report, and its identifier.
+    relays: Annotated[tuple[tuple[Count, str], ...], Meta(max_length=MAX_RELAY_COUNT)]
+
+
+def merge_health(parts: Sequence[Health]) -> Health:
+    """`parts` describe disjoint sets of devices."""
+    if len(parts) == 1:
+        return parts[0]
+    return Health(
+        tuple(map(sum, zip(*[part.counts for part in parts], strict=True))),
+        tuple(nlargest(MAX_WORST_COUNT, [problem for part in parts for problem in part.worst])),
+        tuple(nlargest(MAX_RELAY_COUNT, [relay for part in parts for relay in part.relays])),
+    )
