@@ -9,7 +9,7 @@ import uvloop
 from msgspec.structs import replace
 
 from meshfl.admin.life_cycle import NewDevice, enroll_devices, replace_device
-from meshfl.admin.registry import open_operator_state
+from meshfl.admin.registry import issue_certificate, open_operator_state
 from meshfl.node.addresses import parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
@@ -158,7 +158,9 @@ def test_flights_with_a_long_host_name_are_split(fleet):
     with open_operator_state(fleet.state) as state:
         for node, record in enumerate(state.registry.nodes):
             record.entry = replace(record.entry, mesh_address=".".join(["a" * 60] * 9) + ":1")
-            (fleet.get_directory(node) / "node.crt").write_bytes(state.issue_certificate(record))
+            (fleet.get_directory(node) / "node.crt").write_bytes(
+                issue_certificate(state.authority, record)
+            )
 
     async def run_scenario():
         sender, relay, receiver = await create_relayed_pair(fleet, [1])
@@ -342,7 +344,7 @@ def test_revoked_node_learns_of_it_and_is_heard_again_only_with_a_new_certificat
         await asyncio.sleep(0.3)
         assert {frame for _, frame in first.frames} == {b"valid"}
         assert first.transport.refusal_count <= refusal_count + 2
-        (old_directory / "node.crt").write_bytes(state.issue_certificate(old_record))
+        (old_directory / "node.crt").write_bytes(issue_certificate(state.authority, old_record))
         revoked.credentials.reload_certificate()
         await revoked.deliver_frame(third, b"renewed")
 

@@ -1,0 +1,101 @@
+"""Times the commands at a given size, to find those that grow faster than their input.
+
+python benchmarks/command_times.py run --devices 20000
+python benchmarks/command_times.py operator --devices 400000
+
+`run` uses real nodes on this machine. `operator` provisions one node per device, which takes 45 kB
+of disk each, and starts none.
+"""
+
+import argparse
+import resource
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import chdir
+from pathlib import Path
+
+from meshfl.api import connect_fleet, open_fleet
+from meshfl.launcher.local_fleet import LocalFleet
+from meshfl.node.addresses import allocate_ports
+
+
+def get_child_cpu_seconds() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def time_command(arguments: str) -> None:
+    start_time, start_cpu_seconds = time.monotonic(), get_child_cpu_seconds()
+    command = [sys.executable, "-m", "meshfl", *arguments.split()]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode:
+        sys.exit(f"{arguments}: {result.stdout}{result.stderr}")
+    cpu_seconds = get_child_cpu_seconds() - start_cpu_seconds
+    seconds = time.monotonic() - start_time
+    print(f"{seconds:7.1f} s {cpu_seconds:7.1f} s CPU  {arguments}", flush=True)
+
+
+def time_run_commands(device_count: int, node_count: int) -> None:
+    time_command(f"generate fleet --devices {device_count} --tag-samples")
+    time_command(f"up fleet --state state --nodes {node_count} --rounds 2 --capture state/capture")
+    with LocalFleet(open_fleet("fleet"), Path("state")) as nodes:
+        while not all(node.is_ready() for node in connect_fleet("state").nodes):
+            time.sleep(1)
+            nodes.poll_nodes()
+        for command in ("status", "forecast d0000007", "export --all --output models"):
+            time_command(f"{command} --state state")
+        for name in ("first.parquet", "second.csv"):
+            time_command(f"forecast --all --output {name} --state state")
+        time_command("backup state/node-0/node.toml --output backup")
+    time_command("collect state/node-0/node.toml --history state/node-0/history.jsonl -o 0.xz")
+    time_command("verify state")
+    time_command("report fleet state --html report.html")
+    time_command("audit --state state")
+    time_command("recover --state state")
+
+
+def format_address(number: int) -> str:
+    """Return an address of the range that is reserved for documentation. None is ever dialed."""
+    return f"[2001:db8::{number >> 16:x}:{number & 0xFFFF:x}]:7600"
+
+
+def time_operator_commands(device_count: int) -> None:
+    time_command(f"generate fleet --devices {device_count}")
+    Path("hosts").write_text("\n".join(map(format_address, range(device_count))))
+    time_command("init fleet --state state --hosts @hosts --api-port 7700 --remote-api")
+    time_changes(device_count)
+
+
+def time_changes(device_count: int) -> None:
+    rows = ["device_id,neighbors,address"]
+    for number in range(device_count // 100):
+        neighbor_ids = " ".join(f"d{number + offset:07}" for offset in range(10))
+        rows.append(f"new-{number},{neighbor_ids},{format_address(device_count + number)}")
+    Path("new.csv").write_text("\n".join(rows))
+    options = f"--state state --url http://127.0.0.1:{allocate_ports(1)[0]}"
+    for command in (
+        "device enroll --from new.csv --api-port 7700",
+        "link add new-0 new-1",
+        "device revoke --from new.csv",
+        "device replace d0000007",
+    ):
+        time_command(f"{command} {options}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("commands", choices=["run", "operator"])
+    parser.add_argument("--devices", type=int, default=20_000)
+    parser.add_argument("--nodes", type=int, default=3)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory, chdir(directory):
+        if arguments.commands == "run":
+            time_run_commands(arguments.devices, arguments.nodes)
+        else:
+            time_operator_commands(arguments.devices)
+
+
+if __name__ == "__main__":
+    main()
