@@ -42,7 +42,7 @@ def build_mesh_graph(registry: Registry) -> MeshGraph:
         ):
             device_nodes[spec.index] = node
             specs.append(spec)
-    return MeshGraph(device_nodes, _list_links(specs))
+    return MeshGraph(device_nodes, list_links(specs))
 
 
 def find_separated_devices(before: Integers, after: Integers, is_removed: Mask) -> Mask:
@@ -56,7 +56,7 @@ def find_separated_devices(before: Integers, after: Integers, is_removed: Mask) 
     return is_separated
 
 
-def _list_links(specs: Sequence[DeviceSpec]) -> Integers:
+def list_links(specs: Sequence[DeviceSpec]) -> Integers:
     neighbors = np.fromiter(chain.from_iterable(spec.neighbors for spec in specs), np.int32)
     owners = np.repeat([spec.index for spec in specs], [len(spec.neighbors) for spec in specs])
     links: Integers = np.column_stack([neighbors, owners.astype(np.int32)])[neighbors < owners]
