@@ -272,6 +272,12 @@ class Host:
         self._queues.now = now
         self._router.connect_peer(peer, remote_devices)
 
+    def has_link_up(self, peer: str) -> bool:
+        return self._router.has_link_up(peer)
+
+    def get_link_failure_count(self) -> int:
+        return self._packets.link_failure_count
+
     def disconnect_peer(self, peer: str, now: float) -> None:
         self._queues.now = now
         self._router.disconnect_peer(peer)

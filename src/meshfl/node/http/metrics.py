@@ -45,6 +45,7 @@ class NodeCollector(Collector):
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters
+        link_failure_count = node.transport.link_failure_count + node.host.get_link_failure_count()
         reading_count = node.forecasting.reading_writer.accepted_count if node.forecasting else 0
         for name, description, value in (
             ("messages_sent", "Messages that devices sent.", host.messages_sent),
@@ -55,7 +56,7 @@ class NodeCollector(Collector):
             ("write_failures", "Failed commits of protocol state.", host.write_failures),
             ("commit_seconds", "Time in those commits.", node.state_writer.commit_seconds),
             ("busy_seconds", "Time spent on the protocol and training.", node.driver.busy_seconds),
-            ("link_failures", "Links that went down.", node.transport.link_failure_count),
+            ("link_failures", "Links that went down.", link_failure_count),
             ("refused_connections", "Peer connections refused.", node.transport.refusal_count),
             ("posted_readings", "Readings that were acknowledged.", reading_count),
         ):
@@ -80,6 +81,10 @@ class NodeCollector(Collector):
             state_counts[group.state] += group.device_count
         yield _build_gauge("devices", "Devices by state.", "state", state_counts)
         link_states = self._node.transport.get_link_states()
+        if self._node.transport.field_links:
+            # A session outlives its peer; only the link layer notices the silence.
+            has_link_up = self._node.host.has_link_up
+            link_states = {name: is_up and has_link_up(name) for name, is_up in link_states.items()}
         yield _build_gauge("peer_up", "1 if the link works both ways.", "peer", link_states)
         clusters = self._node.host.newest_epoch.record.clusters
         cluster_ids = [entry.head.cluster_id for entry in clusters]
