@@ -33,7 +33,7 @@ SHORT_QUEUE_BYTES = 256
 MIN_PROBE_TIMEOUT_COUNT = 4
 MAX_PROBE_TIMEOUT_COUNT = 128
 # Both are this much longer for a neighbor never heard, where each probe starts a handshake.
-UNHEARD_PROBE_FACTOR = 8
+UNHEARD_PROBE_FACTOR = 3
 
 _INCARNATION_MODULUS = (1 << 32) - 1
 

@@ -43,7 +43,7 @@ CHECK_IN_GRACE_SECONDS = 6.0
 # A subtree of this many devices replies only to a parent heard within FRESH_SECONDS. At 5% churn an
 # hour, each second loses 0.15% of the updates on a path of 110 relays; each probe costs 0.3 kB.
 MIN_PROBING_DEVICE_COUNT = 12
-FRESH_SECONDS = 2.0
+FRESH_SECONDS = 1.0
 
 
 def compute_pending_interval(height: int) -> float:
@@ -52,7 +52,6 @@ def compute_pending_interval(height: int) -> float:
 
 class LinkMonitor:
     __slots__ = (
-        "_heard_time",
         "_intervals",
         "_is_probing",
         "_on_check_in",
@@ -79,12 +78,11 @@ class LinkMonitor:
         # For each neighbor whose link has stalled, the wave that stopped waiting for it, or 0.
         self._stalled: dict[int, int] = {}
         self._outbox: tuple[Reply, ...] = ()
-        self._heard_time = -math.inf
         self._is_probing = False
 
     def start_wave(self, pause_seconds: float) -> None:
         """A request has arrived, and the next one is due `pause_seconds` later."""
-        self._outbox, self._heard_time = (), self._port.get_time()
+        self._outbox = ()
         self._pause_count += 1
         delay_seconds = pause_seconds - CHECK_IN_LEAD_SECONDS
         self._watches_parent = self._watches_children = delay_seconds <= 0
@@ -93,7 +91,7 @@ class LinkMonitor:
 
     def confirm_parent(self) -> None:
         """The parent, which may be a new one, has just been heard."""
-        self._heard_time, self._is_probing = self._port.get_time(), False
+        self._is_probing = False
         replies, self._outbox = self._outbox, ()
         for reply in replies:
             self._port.send(self._waves.parent, reply)
@@ -122,11 +120,12 @@ class LinkMonitor:
         elif self._stalled.pop(neighbor, None) == waves.wave_id and neighbor in waves.children:
             waves.wait_for(neighbor)
 
+    def is_major(self, device_count: int) -> bool:
+        return device_count >= MAJOR_SHARE * self.roster_size
+
     def get_hold_seconds(self, device_count: int) -> float:
         """Return how long a wave waits for the orphans of a silent child."""
-        return (
-            MAJOR_HOLD_SECONDS if device_count >= MAJOR_SHARE * self.roster_size else HOLD_SECONDS
-        )
+        return MAJOR_HOLD_SECONDS if self.is_major(device_count) else HOLD_SECONDS
 
     def remove_link(self, neighbor: int) -> None:
         self._stalled.pop(neighbor, None)
@@ -162,13 +161,13 @@ class LinkMonitor:
                 self._port.watch_link(neighbor, intervals.get(neighbor))
 
     def _compute_poll_interval(self, device_count: int) -> float:
-        if device_count >= MAJOR_SHARE * self.roster_size:
+        if self.is_major(device_count):
             return MIN_POLL_SECONDS
         return max(MIN_POLL_SECONDS, self.poll_seconds / math.sqrt(device_count or 1))
 
     def _probe_parent(self, max_silence_seconds: float) -> bool:
         """Probe the parent unless it was heard within `max_silence_seconds`; return whether so."""
-        if self._port.get_time() <= self._heard_time + max_silence_seconds:
+        if self._port.get_silence_seconds(self._waves.parent) <= max_silence_seconds:
             return False
         if not self._is_probing:
             self._is_probing = True

@@ -10,6 +10,7 @@ An orphan defers only requests from lower levels than its own, so orphans never 
 in a cycle.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -38,6 +39,9 @@ class _Search:
     request: PathRequest
     # Increases whenever the search's timer becomes obsolete.
     step: int = 0
+    # The level and index of a candidate whose path is broken. It is the last resort, or orphans
+    # would gather below one of them that may have no other link.
+    fallback: tuple[float, int] = (math.inf, NO_DEVICE)
     awaited: set[int] = field(default_factory=set)
 
 
@@ -57,11 +61,15 @@ class Repair:
         # By level limit, the neighbors whose requests wait for the parent's reply.
         self._deferred: dict[float, list[int]] = {}
 
-    def search_parent(self, candidates: list[int], load: int = 0) -> None:
+    def search_parent(self, candidates: list[int], load: int = 0, parallel_count: int = 1) -> None:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.level, load)
         self._search = _Search(candidates[::-1], request)
-        self._ask_next_candidate(self._search)
+        for _ in range(parallel_count):
+            self._ask_next_candidate(self._search)
+
+    def is_replacing_parent(self) -> bool:
+        return self._search is not None and not self._search.request.load
 
     def end_search(self) -> None:
         self._search = None
@@ -69,14 +77,15 @@ class Repair:
     def leave_tree(self) -> None:
         self._search = None
         for limit in list(self._deferred):
-            self._answer_deferred(limit)
+            self._answer_deferred(limit, is_broken=True)
 
     def handle_request(self, source: int, request: PathRequest) -> None:
         waves, limit = self._waves, request.level_limit
         if request.load and not can_carry(waves.children, request.load):
             self._port.send(source, PathReply(self._tree_id, limit, limit))
         elif waves.level <= limit or waves.parent == NO_DEVICE:
-            self._port.send(source, PathReply(self._tree_id, limit, waves.level))
+            is_broken = self.is_replacing_parent()
+            self._port.send(source, PathReply(self._tree_id, limit, waves.level, is_broken))
         elif limit in self._deferred:
             self._deferred[limit].append(source)
         else:
@@ -89,17 +98,16 @@ class Repair:
             level = reply.level + GAP_SHARE * (limit - reply.level)
             if reply.level < level < waves.level:
                 waves.level = level
-            self._answer_deferred(limit)
+            self._answer_deferred(limit, reply.is_broken)
         search = self._search
         if search is None or source not in search.awaited or limit != search.request.level_limit:
             return
-        if reply.level < waves.level:
-            self._search = None
-            self._on_finished(source)
-            for deferred_limit in self._deferred:
-                self._port.send(source, PathRequest(self._tree_id, deferred_limit))
-        else:
-            self.remove_candidate(source)
+        if reply.level < waves.level and not reply.is_broken:
+            self._finish_search(source)
+            return
+        self.remove_candidate(source)
+        if not search.request.load:
+            search.fallback = min(search.fallback, (reply.level, source))
 
     def add_candidate(self, neighbor: int) -> None:
         if self._search is not None and self._waves.parent == ORPHANED:
@@ -110,6 +118,8 @@ class Repair:
         search = self._search
         if search is None:
             return
+        if neighbor == search.fallback[1]:
+            search.fallback = math.inf, NO_DEVICE
         if neighbor in search.candidates:
             search.candidates.remove(neighbor)
         if neighbor in search.awaited:
@@ -135,9 +145,16 @@ class Repair:
         if search.candidates:
             self._ask_next_candidate(search)
         else:
-            self._search = None
-            self._on_finished(None)
+            level, fallback = search.fallback
+            self._finish_search(fallback if level < self._waves.level else None)
 
-    def _answer_deferred(self, limit: float) -> None:
-        reply = PathReply(self._tree_id, limit, self._waves.level)
+    def _finish_search(self, parent: int | None) -> None:
+        self._search = None
+        self._on_finished(parent)
+        if parent is not None:
+            for limit in self._deferred:
+                self._port.send(parent, PathRequest(self._tree_id, limit))
+
+    def _answer_deferred(self, limit: float, is_broken: bool) -> None:
+        reply = PathReply(self._tree_id, limit, self._waves.level, is_broken)
         self._port.multicast(self._deferred.pop(limit), reply)

@@ -49,6 +49,8 @@ TREE_TIMEOUT_SECONDS = 900.0
 # slower way through a tree of their own, and more relays stay overloaded.
 MAX_FIELD_REPAIR_CANDIDATES = 8
 MAX_FIELD_MOVE_CANDIDATES = 3
+# A relay for much of the fleet, most of whose neighbors are descendants, asks this many at a time.
+MAJOR_PARALLEL_COUNT = 3
 MAX_FORMER_TREES = 16
 # A tree of this size returns to a former tree only after a request has reached that one's root. A
 # needless merge costs each device about 1 kB; the request costs 0.6 kB per hop.
@@ -378,8 +380,13 @@ class Tree:
             self._replace_parent(former_parent)
 
     def _replace_parent(self, parent: int) -> None:
-        candidates = self._list_candidates((parent,), MAX_FIELD_REPAIR_CANDIDATES)
-        self._get_repair().search_parent(candidates)
+        repair, monitor = self._get_repair(), self._monitor
+        if repair.is_replacing_parent():
+            return
+        is_major = monitor is not None and monitor.is_major(self._waves.measure_subtree()[0])
+        parallel_count = MAJOR_PARALLEL_COUNT if is_major else 1
+        candidates = self._list_candidates((parent,), parallel_count * MAX_FIELD_REPAIR_CANDIDATES)
+        repair.search_parent(candidates, parallel_count=parallel_count)
 
     def _return_to_uplink(self) -> None:
         """Undo earlier repairs, so that the tree does not deepen over time."""
@@ -393,7 +400,8 @@ class Tree:
 
     def _search_better_parent(self, candidates: list[int]) -> None:
         load = compute_load(self._waves.measure_subtree()[2])
-        self._get_repair().search_parent(candidates, load)
+        if not self._get_repair().is_replacing_parent():
+            self._get_repair().search_parent(candidates, load)
 
     def _list_candidates(self, excluded: tuple[int, ...], max_field_count: int) -> list[int]:
         index, waves = self._port.index, self._waves

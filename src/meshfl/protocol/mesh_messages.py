@@ -55,6 +55,8 @@ class PathReply(WireStruct, frozen=True, tag=21):
     level_limit: Level
     # The sender's level. At or above `level_limit`, it is a refusal.
     level: Level
+    # A device on the path is looking for a parent itself.
+    is_broken: bool = False
 
 
 class RootTransfer(WireStruct, frozen=True, tag=22):

@@ -1,0 +1,124 @@
+"""Construction, election, repair and merging of the tree."""
+
+from itertools import product
+
+import pytest
+from pyroaring import BitMap
+
+from meshfl.admin.placement import Placement
+from meshfl.faults.actions import SetCuts
+from meshfl.mesh.pacing import choose_absent_ranges
+from meshfl.protocol.history import WaveEnd
+from meshfl.protocol.mesh_messages import MAX_ABSENT_RANGES
+from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import (
+    list_roots,
+    list_sent_bytes,
+    plan_fleet,
+    run_to_round,
+    set_running,
+    wait_until,
+    wait_until_served,
+)
+
+HINTS = {
+    "absent": lambda spec: None,
+    "empty": lambda spec: (),
+    "cyclic": lambda spec: spec.neighbors[::-1][:2],
+}
+
+
+def count_waves(simulation, start_time):
+    return sum(isinstance(e.event, WaveEnd) and e.time > start_time for e in simulation.entries)
+
+
+@pytest.mark.parametrize("mean_degree", [3, 20, 100])
+def test_a_fleet_opens_only_the_sessions_of_its_tree(mean_degree):
+    with Simulation(plan_fleet(200, mean_degree=mean_degree)) as simulation:
+        run_to_round(simulation, 3)
+    assert 199 <= sum(outcome.handshake_count for outcome in simulation.outcomes.values()) <= 210
+
+
+def test_a_line_of_poles_needs_no_repeated_wave():
+    links = [(row, row + 1) for row in range(599)]
+    with Simulation(plan_fleet(600, 60, links=links)) as simulation:
+        run_to_round(simulation, 1)
+    assert count_waves(simulation, 0) <= 8
+
+
+@pytest.mark.parametrize(("hint", "profile"), list(product(HINTS, ("lan", "wisun-150"))))
+def test_one_tree_forms_whatever_the_uplinks(monkeypatch, hint, profile):
+    build_specs = Placement.build_specs
+
+    def replace_uplinks(placement, node):
+        return [
+            DeviceSpec(s.index, s.device_id, s.neighbors, s.election_rank, HINTS[hint](s))
+            for s in build_specs(placement, node)
+        ]
+
+    monkeypatch.setattr(Placement, "build_specs", replace_uplinks)
+    with Simulation(plan_fleet(80, profile=profile, mean_degree=6)) as simulation:
+        wait_until_served(simulation, 1, 2000 if hint == "cyclic" else 120)
+        assert len(list_roots(simulation)) == 1
+
+
+@pytest.mark.parametrize("device_count", [5, 100])
+def test_a_root_that_dies_between_rounds_is_replaced_at_the_check_in(device_count):
+    with Simulation(plan_fleet(device_count)) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        set_running(simulation, *list_roots(simulation), False)
+        wait_until_served(simulation, 4, 900)
+        assert len(list_roots(simulation)) == 1
+
+
+def test_an_orphaned_line_rejoins_from_its_far_end():
+    links = [(row, (row + 1) % 60) for row in range(60)]
+    with Simulation(plan_fleet(60, links=links)) as simulation:
+        run_to_round(simulation, 3)
+        [root] = list_roots(simulation)
+        set_running(simulation, simulation.plan.placement.get_neighbors(root)[0], False)
+        wait_until_served(simulation, 4, 1000)
+        assert list_roots(simulation) == [root]
+
+
+def test_a_silent_cut_pauses_the_minority_quietly_and_its_heal_merges_the_trees():
+    with Simulation(plan_fleet(100)) as simulation:
+        run_to_round(simulation, 3)
+        root_node = int(simulation.plan.placement.device_nodes[list_roots(simulation)[0]])
+        others = set(range(5)) - {root_node}
+        pairs = frozenset((*product([root_node], others), *product(others, [root_node])))
+        simulation.apply_action(SetCuts(pairs))
+        simulation.run_for(2000)
+        states = [status.state for status in simulation.get_statuses().values()]
+        assert (states.count("paused"), states.count("training")) == (20, 80)
+        assert len(list_roots(simulation)) == 2
+        simulation.apply_action(SetCuts(frozenset()))
+        wait_until_served(simulation, 5, 600)
+        wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 10)
+
+
+def test_a_fleet_without_a_quorum_backs_off_and_resumes_when_devices_return():
+    links = [(row, row + step) for step in (1, 2) for row in range(100 - step)]
+    with Simulation(plan_fleet(100, links=links)) as simulation:
+        run_to_round(simulation, 3)
+        stopped = [*range(30), *range(70, 100)]
+        for index in stopped:
+            set_running(simulation, index, False)
+        simulation.run_for(4 * 3600)
+        start_time, byte_count = simulation.time, sum(list_sent_bytes(simulation).values())
+        simulation.run_for(3600)
+        assert count_waves(simulation, start_time) <= 4 * len(list_roots(simulation))
+        assert sum(list_sent_bytes(simulation).values()) - byte_count < 40 * 4 * 3000
+        for index in stopped:
+            set_running(simulation, index, True)
+        wait_until_served(simulation, 4, 120)
+
+
+def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
+    assert choose_absent_ranges(BitMap([0, 1, 5]), 1) == (2, 5, 6, MAX_DEVICE_COUNT)
+    present = BitMap([*range(0, 200, 2), 1000])
+    choices = [choose_absent_ranges(present, sequence) for sequence in range(100)]
+    assert all(199 in bounds[::2] and len(bounds) <= 2 * MAX_ABSENT_RANGES for bounds in choices)
+    assert {start for bounds in choices for start in bounds[::2]} == {*range(1, 200, 2), 1001}
