@@ -17,6 +17,7 @@ from random import Random
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
+from scipy.spatial import KDTree
 from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
@@ -38,6 +39,7 @@ from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.synthetic.generator import SCENARIOS, generate_fleet
 
+MAX_GENERATED_DEGREE = 100
 WARM_UP_TIMEOUT_SECONDS = 20_000
 # A measured interval begins this long before its round, so that it includes the check-in.
 INTERVAL_LEAD_SECONDS = 60
@@ -77,9 +79,14 @@ def create_fleet(arguments, directory):
         arguments.devices,
         seed=arguments.seed,
         scenario=arguments.scenario,
-        mean_degree=arguments.degree,
+        mean_degree=min(arguments.degree, MAX_GENERATED_DEGREE),
     )
-    if arguments.line_reach:
+    if arguments.degree > MAX_GENERATED_DEGREE:
+        tree = KDTree(fleet.positions)
+        radius = tree.query(fleet.positions, [int(arguments.degree) + 1])[0].mean()
+        links = tree.query_pairs(radius, output_type="ndarray")
+        write_topology(directory, fleet.device_ids, fleet.positions, links)
+    elif arguments.line_reach:
         rows = np.arange(arguments.devices)
         steps = range(1, arguments.line_reach + 1)
         links = np.concatenate([np.column_stack([rows[:-step], rows[step:]]) for step in steps])
@@ -222,7 +229,7 @@ class RadioRun:
                 update_counts[event.cluster_id] = event.update_count
             elif isinstance(event, history.Decide) and (times := serve_times.pop(event.epoch, 0)):
                 round_start = min(self._list_round_starts(start_time), default=start_time)
-                seconds = np.percentile(times, 99, method="lower") - round_start
+                seconds = times[len(times) * 99 // 100] - round_start
                 share = sum(update_counts.values()) / self._connected_counts[event.epoch]
                 text = f"{len(update_counts)} models in {seconds:.1f} s, {share:.1%} of the updates"
                 rounds.append((seconds, text))

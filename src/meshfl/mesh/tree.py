@@ -14,13 +14,13 @@ Messages that cross can close a loop. It contains a device whose level is not ab
 or that is led back into a worse tree that it has left; that device drops its parent.
 """
 
-from bisect import bisect
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable
 from functools import partial
 from typing import Protocol
 
 from meshfl.mesh.load import compute_load
 from meshfl.mesh.monitor import LinkMonitor
+from meshfl.mesh.neighbors import Neighbors, is_absent
 from meshfl.mesh.repair import Repair
 from meshfl.mesh.waves import ORPHANED, Waves
 from meshfl.protocol.effects import Port
@@ -78,11 +78,11 @@ class Tree:
         "_is_new",
         "_listener",
         "_monitor",
+        "_neighbors",
         "_nonce",
         "_overloaded_parents",
         "_port",
         "_repair",
-        "_spec",
         "_verified_neighbor",
         "_waves",
         "links",
@@ -103,10 +103,9 @@ class Tree:
         self._port = port
         self._waves = waves
         self._listener = listener
-        self._spec = spec
+        self._neighbors = Neighbors(spec, waves)
         self._nonce = boot_nonce
-        # The neighbors whose link is up. The values are unused; a dict is smaller than a set.
-        self.links: dict[int, None] = {}
+        self.links = self._neighbors.links
         self.tree_id = NO_TREE
         # 0 unless the tree has a quorum.
         self.term = self._highest_term = 0
@@ -124,7 +123,7 @@ class Tree:
         )
 
     def start(self, neighbors: Iterable[int]) -> None:
-        self.links = dict.fromkeys(neighbors)
+        self.links.update(dict.fromkeys(neighbors))
         self._port.call_later(TREE_TIMEOUT_SECONDS, partial(self._end_start, True))
         self._join_uplink()
 
@@ -180,7 +179,7 @@ class Tree:
             self._send_beacon(neighbor)
             if self._repair is not None:
                 self._repair.add_candidate(neighbor)
-        elif self._waves.parent == ORPHANED and neighbor in self._list_uplinks():
+        elif self._waves.parent == ORPHANED and neighbor in self._neighbors.list_uplinks():
             self._set_parent(neighbor)
 
     def handle_link_down(self, neighbor: int) -> None:
@@ -259,7 +258,7 @@ class Tree:
         if source == self._waves.parent and source not in self._overloaded_parents:
             self._overloaded_parents += (source,)
             self._search_better_parent(
-                self._list_candidates(self._overloaded_parents, MAX_FIELD_MOVE_CANDIDATES)
+                self._neighbors.list_candidates(self._overloaded_parents, MAX_FIELD_MOVE_CANDIDATES)
             )
 
     def handle_flush(self, source: int, flush: Flush) -> None:
@@ -296,21 +295,12 @@ class Tree:
         if self._is_new and plan.wake_stride and not (index + waves.sequence) % plan.wake_stride:
             waves.wake_root()
         # A device that is listed itself has joined since, probably along with its neighbors.
-        if not bounds or bisect(bounds, index) % 2:
-            return
-        absent = [
-            link
-            for link in self.links
-            if bisect(bounds, link) % 2 and link != waves.parent and link not in waves.children
-        ]
-        draw = hash((index, waves.sequence))
-        if absent:
-            targets = [absent[draw % len(absent)]] if waves.has_field_links else absent
-            self._port.multicast(targets, self._build_beacon())
-        elif down := [
-            n for n in self._spec.neighbors if n not in self.links and bisect(bounds, n) % 2
-        ]:
-            self._port.probe_link(down[draw % len(down)])
+        if bounds and not is_absent(bounds, index):
+            draw = hash((index, waves.sequence))
+            if targets := self._neighbors.choose_absent(bounds, draw):
+                self._port.multicast(targets, self._build_beacon())
+            else:
+                self._port.probe_link(self._neighbors.choose_absent_down(bounds, draw))
 
     def _is_better(self, beacon: Beacon) -> bool:
         own_key = self.term, -self.root_rank, self.tree_id
@@ -344,25 +334,17 @@ class Tree:
             self._send_beacon(child)
             waves.remove_child(child)
 
-    def _list_uplinks(self) -> Sequence[int]:
-        spec = self._spec
-        if spec.uplinks is None:
-            return sorted(neighbor for neighbor in spec.neighbors if neighbor < spec.index)
-        return spec.uplinks
-
     def _join_next_uplink(self, previous: int) -> bool:
-        """Join the first uplink after `previous` whose link is up; return whether there is one."""
-        uplinks = self._list_uplinks()
-        for uplink in uplinks[uplinks.index(previous) + 1 if previous in uplinks else 0 :]:
-            if uplink in self.links:
-                self._set_parent(uplink)
-                return True
-        return False
+        """Return whether there is one."""
+        uplink = self._neighbors.find_next_uplink(previous)
+        if uplink is not None:
+            self._set_parent(uplink)
+        return uplink is not None
 
     def _join_uplink(self, previous: int = NO_DEVICE) -> None:
         if self._join_next_uplink(previous):
             return
-        may_connect = self._list_uplinks() and not self._waves.has_field_links
+        may_connect = self._neighbors.list_uplinks() and not self._waves.has_field_links
         delay_seconds = UPLINK_TIMEOUT_SECONDS if may_connect else 0
         self._port.call_later(delay_seconds, partial(self._end_start, False))
 
@@ -385,34 +367,20 @@ class Tree:
             return
         is_major = monitor is not None and monitor.is_major(self._waves.measure_subtree()[0])
         parallel_count = MAJOR_PARALLEL_COUNT if is_major else 1
-        candidates = self._list_candidates((parent,), parallel_count * MAX_FIELD_REPAIR_CANDIDATES)
+        candidates = self._neighbors.list_candidates(
+            (parent,), parallel_count * MAX_FIELD_REPAIR_CANDIDATES
+        )
         repair.search_parent(candidates, parallel_count=parallel_count)
 
     def _return_to_uplink(self) -> None:
         """Undo earlier repairs, so that the tree does not deepen over time."""
-        parent = self._waves.parent
-        for uplink in self._spec.uplinks or ():
-            if parent in (uplink, NO_DEVICE, ORPHANED) or uplink in self._waves.children:
-                return
-            if uplink in self.links and uplink not in self._overloaded_parents:
-                self._search_better_parent([uplink])
-                return
+        if (uplink := self._neighbors.find_better_uplink(self._overloaded_parents)) is not None:
+            self._search_better_parent([uplink])
 
     def _search_better_parent(self, candidates: list[int]) -> None:
         load = compute_load(self._waves.measure_subtree()[2])
         if not self._get_repair().is_replacing_parent():
             self._get_repair().search_parent(candidates, load)
-
-    def _list_candidates(self, excluded: tuple[int, ...], max_field_count: int) -> list[int]:
-        index, waves = self._port.index, self._waves
-        # The hash spreads the children of a lost relay over its neighbors.
-        others = sorted(self.links, key=lambda neighbor: hash((neighbor, index)))
-        candidates = [
-            neighbor
-            for neighbor in dict.fromkeys((*(self._spec.uplinks or ()), *others))
-            if neighbor in self.links and neighbor not in (*excluded, *waves.children)
-        ]
-        return candidates[:max_field_count] if waves.has_field_links else candidates
 
     def _get_repair(self) -> Repair:
         if self._repair is None:
@@ -437,7 +405,7 @@ class Tree:
             waves.reply_if_complete()
 
     def _become_root(self, term: int) -> None:
-        rank = self._spec.election_rank
+        rank = self._neighbors.spec.election_rank
         self._enter_tree(self.draw_nonce(), term, rank, NO_DEVICE, ROOT_LEVEL, is_flood=False)
         self._listener.start_proposing()
 

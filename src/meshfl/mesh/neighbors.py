@@ -1,0 +1,76 @@
+"""Chooses the neighbors that a device contacts, from its hints and the state of its links."""
+
+from bisect import bisect
+from collections.abc import Sequence
+
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.wire import NO_DEVICE
+
+
+def is_absent(absent_bounds: Sequence[int], index: int) -> bool:
+    return bisect(absent_bounds, index) % 2 == 1
+
+
+class Neighbors:
+    __slots__ = ("_waves", "links", "spec")
+
+    def __init__(self, spec: DeviceSpec, waves: Waves) -> None:
+        self.spec = spec
+        self._waves = waves
+        # The neighbors whose link is up. The values are unused; a dict is smaller than a set.
+        self.links: dict[int, None] = {}
+
+    def list_uplinks(self) -> Sequence[int]:
+        spec = self.spec
+        if spec.uplinks is None:
+            return sorted(neighbor for neighbor in spec.neighbors if neighbor < spec.index)
+        return spec.uplinks
+
+    def find_next_uplink(self, previous: int) -> int | None:
+        """Return the first uplink after `previous` whose link is up."""
+        uplinks = self.list_uplinks()
+        for uplink in uplinks[uplinks.index(previous) + 1 if previous in uplinks else 0 :]:
+            if uplink in self.links:
+                return uplink
+        return None
+
+    def find_better_uplink(self, excluded: tuple[int, ...]) -> int | None:
+        """Return a provisioned uplink that precedes the parent and whose link is up."""
+        waves = self._waves
+        for uplink in self.spec.uplinks or ():
+            if waves.parent < 0 or uplink == waves.parent or uplink in waves.children:
+                break
+            if uplink in self.links and uplink not in excluded:
+                return uplink
+        return None
+
+    def list_candidates(self, excluded: tuple[int, ...], max_field_count: int) -> list[int]:
+        """Return the possible parents, best first."""
+        index, waves = self.spec.index, self._waves
+        # The hash spreads the children of a lost relay over its neighbors.
+        others = sorted(self.links, key=lambda neighbor: hash((neighbor, index)))
+        candidates = [
+            neighbor
+            for neighbor in dict.fromkeys((*(self.spec.uplinks or ()), *others))
+            if neighbor in self.links and neighbor not in (*excluded, *waves.children)
+        ]
+        return candidates[:max_field_count] if waves.has_field_links else candidates
+
+    def choose_absent(self, absent_bounds: Sequence[int], draw: int) -> list[int]:
+        """Return the absent neighbors whose link is up; on field links, one of them."""
+        waves = self._waves
+        absent = [
+            link
+            for link in self.links
+            if link != waves.parent
+            and link not in waves.children
+            and is_absent(absent_bounds, link)
+        ]
+        return [absent[draw % len(absent)]] if absent and waves.has_field_links else absent
+
+    def choose_absent_down(self, absent_bounds: Sequence[int], draw: int) -> int:
+        """Return an absent neighbor whose link is down, or NO_DEVICE."""
+        neighbors = self.spec.neighbors
+        down = [n for n in neighbors if n not in self.links and is_absent(absent_bounds, n)]
+        return down[draw % len(down)] if down else NO_DEVICE
