@@ -40,7 +40,7 @@ def time_command(arguments: str) -> None:
 def time_run_commands(device_count: int, node_count: int) -> None:
     time_command(f"generate fleet --devices {device_count} --tag-samples")
     time_command(f"up fleet --state state --nodes {node_count} --rounds 2 --capture state/capture")
-    with LocalFleet(open_fleet("fleet"), Path("state")) as nodes:
+    with LocalFleet(open_fleet("fleet"), Path("state"), ["--round-interval=900"]) as nodes:
         while not all(node.is_ready() for node in connect_fleet("state").nodes):
             time.sleep(1)
             nodes.poll_nodes()

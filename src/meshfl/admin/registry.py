@@ -131,6 +131,7 @@ def read_registry(state_directory: Path) -> Registry:
 @contextmanager
 def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
     """Lock and read the operator's files. The caller saves its changes with `save_registry`."""
+    state_directory = state_directory.absolute()
     directory = state_directory / files.OPERATOR_DIRECTORY
     certificate_pem = decode_file(state_directory / files.CA_CERTIFICATE_FILE, bytes)
     authority = decode_file(
@@ -140,4 +141,4 @@ def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
         registry = read_registry(state_directory)
         for record in registry.nodes:
             record.entry = record.entry.relocate(state_directory)
-        yield OperatorState(state_directory.absolute(), authority, registry)
+        yield OperatorState(state_directory, authority, registry)

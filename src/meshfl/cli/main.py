@@ -1,5 +1,6 @@
 """Command dispatch. Only the invoked command is imported, so that a node starts quickly."""
 
+import gc
 import importlib
 import os
 import sys
@@ -33,6 +34,8 @@ COMMAND_NAMES = (
     "recover",
     "upgrade",
 )
+# With the default of 700, collections take half the time of a change to 400,000 nodes.
+GC_THRESHOLD = 200_000
 
 
 def print_version(is_requested: bool) -> None:
@@ -69,6 +72,7 @@ def main() -> None:
     # Nodes are the unit of parallelism. BLAS reads these variables when NumPy is imported.
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    gc.set_threshold(GC_THRESHOLD)
     invoked = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
     with exit_on_error():
         build_application(invoked or COMMAND_NAMES)(prog_name="meshfl")

@@ -96,8 +96,9 @@ class NodeEntry(Struct, frozen=True):
 
     def relocate(self, state_directory: Path) -> "NodeEntry":
         """Return the entry with `config` under the state directory's present location."""
-        config_path = state_directory.absolute().joinpath(*Path(self.config).parts[-2:])
-        return msgspec.structs.replace(self, config=str(config_path))
+        # Path objects would take 5 s for 400,000 nodes.
+        config_path = "/".join([str(state_directory.absolute()), *self.config.split("/")[-2:]])
+        return msgspec.structs.replace(self, config=config_path)
 
 
 def hash_token(token: str) -> str:
@@ -152,6 +153,7 @@ def is_provisioned(state_directory: Path) -> bool:
 
 
 def read_node_list(state_directory: Path) -> list[NodeEntry]:
+    state_directory = state_directory.absolute()
     decoder = msgspec.json.Decoder(list[NodeEntry])
     entries = decode_file(state_directory / NODE_LIST_FILE, decoder.decode)
     return [entry.relocate(state_directory) for entry in entries]
