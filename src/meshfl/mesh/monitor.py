@@ -13,7 +13,7 @@ from functools import partial
 
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
-from meshfl.protocol.mesh_messages import Probe, Reply
+from meshfl.protocol.mesh_messages import Beacon, Probe, Reply
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 # A parent probes a pending child after this silence, plus PENDING_SECONDS_PER_HOP for each hop of
@@ -22,6 +22,9 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT
 MIN_PENDING_SECONDS = 3.0
 PENDING_SECONDS_PER_HOP = 0.07
 MAX_PENDING_SECONDS = 10.0
+# No interval is shorter than this times the height, which limits a link to 20 probes a round at any
+# depth. A death then delays a wave by at most a quarter of its time.
+MIN_SECONDS_PER_HOP = 0.05
 # Between waves, a child probes its parent every WaveHeader.poll_seconds / sqrt(subtree size). For a
 # fixed number of probes in the fleet, the square root minimizes the mean delay of a device.
 MIN_POLL_SECONDS = 6.0
@@ -43,15 +46,19 @@ CHECK_IN_GRACE_SECONDS = 6.0
 # A subtree of this many devices replies only to a parent heard within FRESH_SECONDS. At 5% churn an
 # hour, each second loses 0.15% of the updates on a path of 110 relays; each probe costs 0.3 kB.
 MIN_PROBING_DEVICE_COUNT = 12
-FRESH_SECONDS = 1.0
+FRESH_SECONDS = 0.3
+# The same for its later replies in a wave, which follow each other at about this interval.
+STREAMING_FRESH_SECONDS = 1.5
 
 
 def compute_pending_interval(height: int) -> float:
-    return min(MIN_PENDING_SECONDS + PENDING_SECONDS_PER_HOP * height, MAX_PENDING_SECONDS)
+    seconds = min(MIN_PENDING_SECONDS + PENDING_SECONDS_PER_HOP * height, MAX_PENDING_SECONDS)
+    return max(seconds, MIN_SECONDS_PER_HOP * height)
 
 
 class LinkMonitor:
     __slots__ = (
+        "_fresh_seconds",
         "_intervals",
         "_is_probing",
         "_on_check_in",
@@ -79,10 +86,11 @@ class LinkMonitor:
         self._stalled: dict[int, int] = {}
         self._outbox: tuple[Reply, ...] = ()
         self._is_probing = False
+        self._fresh_seconds = FRESH_SECONDS
 
     def start_wave(self, pause_seconds: float) -> None:
         """A request has arrived, and the next one is due `pause_seconds` later."""
-        self._outbox = ()
+        self._outbox, self._fresh_seconds = (), FRESH_SECONDS
         self._pause_count += 1
         delay_seconds = pause_seconds - CHECK_IN_LEAD_SECONDS
         self._watches_parent = self._watches_children = delay_seconds <= 0
@@ -99,16 +107,18 @@ class LinkMonitor:
 
     def send_reply(self, reply: Reply) -> None:
         is_valuable = reply.answer is not None and reply.device_count >= MIN_PROBING_DEVICE_COUNT
-        if self._outbox or (is_valuable and self._probe_parent(FRESH_SECONDS)):
+        if self._outbox or (is_valuable and self._probe_parent(self._fresh_seconds)):
             self._outbox += (reply,)
         else:
             self._port.send(self._waves.parent, reply)
+        if is_valuable:
+            self._fresh_seconds = STREAMING_FRESH_SECONDS
 
     def handle_probe(self, source: int, probe: Probe) -> None:
         if probe.is_request:
             self._port.send(source, Probe(is_request=False))
             if self._waves.pending == {source}:
-                self._probe_parent(FRESH_SECONDS / 2)
+                self._probe_parent(self._fresh_seconds / 2)
         elif source == self._waves.parent:
             self.confirm_parent()
 
@@ -123,9 +133,10 @@ class LinkMonitor:
     def is_major(self, device_count: int) -> bool:
         return device_count >= MAJOR_SHARE * self.roster_size
 
-    def get_hold_seconds(self, device_count: int) -> float:
+    def get_hold_seconds(self, subtree: Beacon | Reply) -> float:
         """Return how long a wave waits for the orphans of a silent child."""
-        return MAJOR_HOLD_SECONDS if self.is_major(device_count) else HOLD_SECONDS
+        seconds = MAJOR_HOLD_SECONDS if self.is_major(subtree.device_count) else HOLD_SECONDS
+        return max(seconds, PASSIVE_FACTOR * MIN_SECONDS_PER_HOP * subtree.height)
 
     def remove_link(self, neighbor: int) -> None:
         self._stalled.pop(neighbor, None)
@@ -149,21 +160,22 @@ class LinkMonitor:
                 intervals[child] = compute_pending_interval(subtree.height)
             elif self._watches_children:
                 intervals[child] = PASSIVE_FACTOR * self._compute_poll_interval(
-                    subtree.device_count
+                    subtree.device_count, subtree.height
                 )
         if waves.parent >= 0 and waves.is_open:
             intervals[waves.parent] = PASSIVE_FACTOR * compute_pending_interval(height)
         elif waves.parent >= 0 and (self._watches_parent or self._outbox):
-            intervals[waves.parent] = self._compute_poll_interval(device_count)
+            intervals[waves.parent] = self._compute_poll_interval(device_count, height)
         former_intervals, self._intervals = self._intervals, intervals
         for neighbor in former_intervals | intervals:
             if intervals.get(neighbor) != former_intervals.get(neighbor):
                 self._port.watch_link(neighbor, intervals.get(neighbor))
 
-    def _compute_poll_interval(self, device_count: int) -> float:
+    def _compute_poll_interval(self, device_count: int, height: int) -> float:
+        min_seconds = max(MIN_POLL_SECONDS, MIN_SECONDS_PER_HOP * height)
         if self.is_major(device_count):
-            return MIN_POLL_SECONDS
-        return max(MIN_POLL_SECONDS, self.poll_seconds / math.sqrt(device_count or 1))
+            return min_seconds
+        return max(min_seconds, self.poll_seconds / math.sqrt(device_count or 1))
 
     def _probe_parent(self, max_silence_seconds: float) -> bool:
         """Probe the parent unless it was heard within `max_silence_seconds`; return whether so."""

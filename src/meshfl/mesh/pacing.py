@@ -173,7 +173,8 @@ class Pacer:
             # While devices are still starting, a search would only open needless sessions.
             if growth <= (1 - COMPLETE_SHARE) * self._present_count:
                 self._absent_bounds = choose_absent_ranges(tally.present, self._waves.sequence)
-        self._expects_quorum = shortfall is None or self._waves.sequence == 1
+        has_doubled = 2 * growth >= self._present_count
+        self._expects_quorum = shortfall is None or self._waves.sequence == 1 or has_doubled
         self._notable_count = max(1, missing_count // 2)
         self.retry_later(0.0 if growth >= self._notable_count else limit_seconds)
         return False

@@ -149,11 +149,11 @@ class Repair:
             self._finish_search(fallback if level < self._waves.level else None)
 
     def _finish_search(self, parent: int | None) -> None:
-        self._search = None
+        self._search, former_parent = None, self._waves.parent
         self._on_finished(parent)
-        if parent is not None:
+        if self._waves.parent != former_parent:
             for limit in self._deferred:
-                self._port.send(parent, PathRequest(self._tree_id, limit))
+                self._port.send(self._waves.parent, PathRequest(self._tree_id, limit))
 
     def _answer_deferred(self, limit: float, is_broken: bool) -> None:
         reply = PathReply(self._tree_id, limit, self._waves.level, is_broken)

@@ -1,8 +1,9 @@
 """A self-repairing spanning tree that uses few links besides its own.
 
 A starting device joins its first uplink, without waiting for it to have a tree. A device that has
-no uplink, or that loses its parent and finds no other (see `repair`), becomes the root of a new
-tree and keeps its subtree. Three rules then leave one tree in each connected part of the mesh:
+no uplink becomes a root. One that loses its parent and finds no other (see `repair`) joins its
+largest child, which searches in turn. After a few such reversals, the last device becomes the root
+of a new tree and keeps its subtree. Three rules then leave one tree in each part of the mesh:
 
 1. A device follows its parent into any tree.
 2. A device that hears of a better tree joins the sender and tells its former parent, which does
@@ -51,6 +52,10 @@ MAX_FIELD_REPAIR_CANDIDATES = 8
 MAX_FIELD_MOVE_CANDIDATES = 3
 # A relay for much of the fleet, most of whose neighbors are descendants, asks this many at a time.
 MAJOR_PARALLEL_COUNT = 3
+# Unlike a new tree, a reversal keeps the subtree in the current wave. Each delays the election in a
+# subtree that is really cut off by a few seconds, and costs its candidates' sessions.
+MAX_REVERSAL_COUNT = 3
+MIN_REVERSING_DEVICE_COUNT = 8
 MAX_FORMER_TREES = 16
 # A tree of this size returns to a former tree only after a request has reached that one's root. A
 # needless merge costs each device about 1 kB; the request costs 0.6 kB per hop.
@@ -83,6 +88,8 @@ class Tree:
         "_overloaded_parents",
         "_port",
         "_repair",
+        "_reversal_count",
+        "_reversed_child",
         "_verified_neighbor",
         "_waves",
         "links",
@@ -117,6 +124,7 @@ class Tree:
         self._overloaded_parents: tuple[int, ...] = ()
         self._has_flooded = self._is_new = False
         self._verified_neighbor = NO_DEVICE
+        self._reversal_count, self._reversed_child = 0, NO_DEVICE
         self._repair: Repair | None = None
         self._monitor = waves.monitor = (
             LinkMonitor(port, waves, self._return_to_uplink) if waves.has_field_links else None
@@ -214,7 +222,9 @@ class Tree:
         waves = self._waves
         is_same_tree = beacon.tree_id == self.tree_id
         if source == waves.parent:
-            if self._is_loop(beacon):
+            if beacon.reversal_count and is_same_tree:
+                self._accept_reversal(source, beacon)
+            elif self._is_loop(beacon):
                 self._drop_parent()
             elif not is_same_tree:
                 self._join_tree(source, beacon)
@@ -354,7 +364,7 @@ class Tree:
 
     def _drop_parent(self) -> None:
         former_parent = self._waves.parent
-        self._waves.parent = ORPHANED
+        self._waves.parent, self._reversal_count = ORPHANED, 0
         self._send_beacon(former_parent)
         if self.tree_id == NO_TREE:
             self._join_uplink(former_parent)
@@ -390,14 +400,40 @@ class Tree:
     def _finish_search(self, parent: int | None) -> None:
         if parent is not None:
             self._set_parent(parent)
-        elif self._waves.parent == ORPHANED:
+        elif self._waves.parent == ORPHANED and not self._reverse_link():
             self._become_root(0)
 
-    def _set_parent(self, parent: int) -> None:
+    def _reverse_link(self) -> bool:
+        """Hand the search for a parent to the largest child; return whether that is worthwhile."""
+        waves = self._waves
+        subtrees = [
+            (subtree.device_count, child)
+            for child, subtree in waves.children.items()
+            if child != self._reversed_child or not self._reversal_count
+        ]
+        device_count, child = max(subtrees, default=(0, NO_DEVICE))
+        has_lost_root = waves.level < ROOT_LEVEL + 1.1
+        is_exhausted = self._reversal_count >= MAX_REVERSAL_COUNT
+        if has_lost_root or is_exhausted or device_count < MIN_REVERSING_DEVICE_COUNT:
+            return False
+        del waves.children[child]
+        waves.pending.discard(child)
+        self._set_parent(child, self._reversal_count + 1)
+        return True
+
+    def _accept_reversal(self, former_parent: int, beacon: Beacon) -> None:
+        waves = self._waves
+        waves.parent = ORPHANED
+        waves.level = min(waves.level, beacon.level * (1 - _LEVEL_STEP_PER_INDEX))
+        self._reversal_count, self._reversed_child = beacon.reversal_count, former_parent
+        waves.add_child(former_parent, beacon, beacon.sequence)
+        self._replace_parent(former_parent)
+
+    def _set_parent(self, parent: int, reversal_count: int = 0) -> None:
         """Move within the tree, with the subtree and its part in the current wave."""
         waves = self._waves
         former_parent, waves.parent = waves.parent, parent
-        self._port.multicast((parent, former_parent), self._build_beacon())
+        self._port.multicast((parent, former_parent), self._build_beacon(reversal_count))
         if self._monitor is not None:
             self._monitor.confirm_parent()
         if self.tree_id != NO_TREE:
@@ -453,7 +489,7 @@ class Tree:
     def _send_beacon(self, neighbor: int) -> None:
         self._port.send(neighbor, self._build_beacon())
 
-    def _build_beacon(self, *, is_flood: bool = False) -> Beacon:
+    def _build_beacon(self, reversal_count: int = 0, *, is_flood: bool = False) -> Beacon:
         waves = self._waves
         return Beacon(
             self.tree_id,
@@ -466,4 +502,5 @@ class Tree:
             *waves.measure_subtree(),
             waves.is_open,
             is_flood,
+            reversal_count,
         )

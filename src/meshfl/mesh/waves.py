@@ -68,7 +68,7 @@ class RootListener(Protocol):
 class Monitor(Protocol):
     def send_reply(self, reply: Reply) -> None: ...
 
-    def get_hold_seconds(self, device_count: int) -> float: ...
+    def get_hold_seconds(self, subtree: Beacon | Reply) -> float: ...
 
     def update_watches(self) -> None:
         """The neighbors that the device waits for have changed."""
@@ -258,10 +258,9 @@ class Waves:
 
     def stop_waiting(self, child: int, subtree: Beacon | Reply | None, *, is_lost: bool) -> None:
         self.pending.remove(child)
-        device_count = 0 if subtree is None else subtree.device_count
-        is_awaited = device_count >= self._min_awaited_count
-        if is_awaited and is_lost and self.monitor is not None:
-            self._start_hold(self.monitor.get_hold_seconds(device_count))
+        is_awaited = subtree is not None and subtree.device_count >= self._min_awaited_count
+        if subtree and is_awaited and is_lost and self.monitor is not None:
+            self._start_hold(self.monitor.get_hold_seconds(subtree))
         elif is_awaited and child not in self._moving_children:
             self._start_hold(self.get_repair_seconds())
         elif not self.pending:

@@ -35,6 +35,8 @@ class Beacon(WireStruct, frozen=True, tag=1):
     is_pending: bool
     # The tree is being rebuilt: a receiver that joins it tells all of its neighbors.
     is_flood: bool = False
+    # If not 0, the sender found no parent and joins its child, as the last of this many in a row.
+    reversal_count: Count = 0
 
 
 class ReparentRequest(WireStruct, frozen=True, tag=2):
