@@ -9,8 +9,8 @@ import scipy.sparse as sparse
 from scipy.sparse.csgraph import breadth_first_order
 
 from meshfl.clustering.assignment import assign_cluster
-from meshfl.clustering.coarsening import merge_summaries, summarize_signature
 from meshfl.clustering.partition import plan_partition
+from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.learning.signature import compute_signatures
 from meshfl.readings.buffer import MAX_WINDOW_STEPS
 from meshfl.report.scoring import compute_adjusted_rand_index, compute_group_recalls
@@ -21,6 +21,7 @@ class Tree:
     # Rows in breadth-first order, so order[0] is the root.
     order: list[int]
     parents: list[int]
+    device_ids: list[str]
 
 
 @dataclass
@@ -66,7 +67,7 @@ def build_tree(fleet, root=None):
     if root is None and fleet.positions is not None:
         root = np.abs(fleet.positions - np.median(fleet.positions, axis=0)).sum(axis=1).argmin()
     order, parents = breadth_first_order(build_adjacency(fleet), root or 0)
-    return Tree(order.tolist(), parents.tolist())
+    return Tree(order.tolist(), parents.tolist(), list(map(str, fleet.device_ids)))
 
 
 def iterate_batches(fleet, end_step):
@@ -87,7 +88,8 @@ def run_convergecast(tree, signatures):
     inboxes = defaultdict(list)
     sent_bytes, merge_seconds = np.zeros((2, len(signatures)))
     for row in reversed(tree.order):
-        own = [summarize_signature(signatures[row])] if signatures[row] else []
+        signature, device_id = signatures[row], tree.device_ids[row]
+        own = [summarize_signature(signature, device_id, len(signatures))] if signature else []
         start = time.thread_time()
         summary = merge_summaries(own + inboxes.pop(row, []))
         merge_seconds[row], sent_bytes[row] = time.thread_time() - start, len(summary)

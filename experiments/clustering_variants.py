@@ -7,7 +7,6 @@ journal/stopping-rule.md.
 """
 
 import sys
-import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -23,13 +22,12 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_clusters
-from experiments.random_fleets import draw_fleet
-from meshfl.clustering import grouping
+from benchmarks.cluster_ablation import draw_random_fleet
+from benchmarks.cluster_pipeline import cluster_devices, score_clusters
+from meshfl.clustering import grouping, parameters
 from meshfl.clustering.encoding import decode_signatures
 from meshfl.clustering.spectral import build_graph, find_sweep_cut
 from meshfl.learning.signature import compute_signatures
-from meshfl.synthetic.generator import generate_fleet
 
 # Seeds below this were used for tuning.
 FIRST_SEED = 2000
@@ -63,7 +61,7 @@ def compute_dense_errors(batch):
 def split_by_conductance(threshold, nodes, _previous):
     """The textbook rule: take every sweep cut whose conductance is under `threshold`."""
     graph, labels = build_graph(nodes), np.zeros(len(nodes), np.intp)
-    minimum = max(grouping.MIN_MEMBER_COUNT, grouping.MIN_MEMBER_SHARE * nodes.counts.sum())
+    minimum = max(grouping.MIN_MEMBER_COUNT, parameters.MIN_MEMBER_SHARE * nodes.counts.sum())
     pending = [np.arange(len(nodes))]
     while pending:
         rows = pending.pop()
@@ -83,27 +81,14 @@ FORMS = {
     "scalar error": lambda batch: compute_dense_errors(batch).mean(axis=1, keepdims=True),
 }
 VARIANTS = {
-    "default": ("clustering.grouping.MAX_RADIUS", grouping.MAX_RADIUS),
+    "default": ("clustering.parameters.MAX_RADIUS", parameters.MAX_RADIUS),
     **{
         f"conductance under {threshold}": (
-            "clustering.partition.find_groups",
+            "clustering.landmarks.find_groups",
             partial(split_by_conductance, threshold),
         )
         for threshold in (0.03, 0.1, 0.2, 0.3, 0.4)
     },
-    "no distance condition": ("clustering.separation.MIN_DISTANCE", 1e-9),
-    "no uncertainty discount": ("clustering.separation.UNCERTAINTY_GAINS", 0),
-    "no sketch": ("clustering.separation.MIN_UNCERTAINTY_WEIGHT", 1),
-    "no defect tolerance": ("clustering.separation.DEFECT_TOLERANCES", 0),
-    "no near-neighbor prior": ("clustering.separation.PRIOR_MEMBERS", 0),
-    "no whitening": ("clustering.separation.np.linalg.solve", lambda _, offset: offset),
-    "no supernode spread": ("clustering.separation.BLOCK_RANK", np.inf),
-    "gap ratio 2.1": ("clustering.separation.MIN_GAP_RATIO", 2.1),
-    "gap ratio 2.9": ("clustering.separation.MIN_GAP_RATIO", 2.9),
-    "Ward cost": ("clustering.coarsening.SIZE_EXPONENT", 1),
-    "32 supernodes": ("clustering.coarsening.CONTRACTED_SUPERNODES", 32),
-    "no defect removal": ("learning.standardization._remove_defects", lambda *_: 0),
-    "no weekly shrinkage": ("learning.signature._shrink_effects", lambda effects, *_: effects),
 }
 
 
@@ -119,14 +104,11 @@ def measure_form(compute_points, labels, batch):
 
 def run_fleet(seed):
     threadpool_limits(1)
-    with tempfile.TemporaryDirectory() as directory:
-        mesh = generate_fleet(directory, (200, 700, 2000)[seed % 3], seed=seed)
-        tree, (_, labels, batch) = build_tree(mesh), draw_fleet(seed, mesh.positions)
+    tree, labels, batch = draw_random_fleet(seed)
     signatures, scores = compute_signatures(batch, seed), {}
     for name, (target, value) in VARIANTS.items():
         with patch(f"meshfl.{target}", value):
-            variant = compute_signatures(batch, seed) if "learning" in target else signatures
-            scores[name] = score_clusters(labels, cluster_devices(tree, variant))
+            scores[name] = score_clusters(labels, cluster_devices(tree, signatures))
     forms = FORMS if len(set(labels)) > 1 else {}
     return scores, {name: measure_form(form, labels, batch) for name, form in forms.items()}
 

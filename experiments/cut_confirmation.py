@@ -18,7 +18,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.cluster_pipeline import build_tree, cluster_devices
 from benchmarks.forecast_accuracy import find_grown_rows, list_served, load_workload, train_round
-from meshfl.clustering import grouping
+from meshfl.clustering import parameters
 from meshfl.clustering.encoding import decode_signatures
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.evaluation import evaluate_models
@@ -55,8 +55,8 @@ def report_fleet(fleet):
         return " ".join(f"{gain:.1%}" for gain in sorted(gains))
 
     previous_clusters = None
-    for radius in (np.inf, 1.8, grouping.MAX_RADIUS, 1.4, 1.2):
-        with patch.object(grouping, "MAX_RADIUS", radius):
+    for radius in (np.inf, 1.8, parameters.MAX_RADIUS, 1.4, 1.2):
+        with patch.object(parameters, "MAX_RADIUS", radius):
             clusters = group_rows(cluster_devices(build_tree(fleet), signatures))
         if clusters != previous_clusters:
             errors = measure_errors(previous_clusters := clusters)

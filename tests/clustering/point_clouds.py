@@ -19,8 +19,9 @@ def draw_groups(*counts, seed=0):
     return encode_signatures(np.vstack(groups))
 
 
-def summarize_fleet(signatures, fan_out=3):
-    order = np.random.default_rng(0).permutation(len(signatures))
+def summarize_fleet(signatures, fan_out=3, seed=0):
+    order = np.random.default_rng(seed).permutation(len(signatures))
     parents = np.full(len(order), -1)
     parents[order[1:]] = order[np.arange(len(order) - 1) // fan_out]
-    return run_convergecast(Tree(order.tolist(), parents.tolist()), signatures).summary
+    tree = Tree(order.tolist(), parents.tolist(), list(map(str, range(len(order)))))
+    return run_convergecast(tree, signatures).summary

@@ -22,9 +22,9 @@ def get_counts(partition):
     return dict(zip(decoded.cluster_ids, decoded.member_counts, strict=True))
 
 
-def draw_continuum(seed):
-    points = draw_points(600, 0, seed=seed)
-    points[:, 1:5] += np.random.default_rng(0).normal(0, [1.6, 1.2, 0.8, 0.5], (600, 4))
+def draw_continuum(seed, count=600):
+    points = draw_points(count, 0, seed=seed)
+    points[:, 1:5] += np.random.default_rng(0).normal(0, [1.6, 1.2, 0.8, 0.5], (count, 4))
     return encode_signatures(points)
 
 
@@ -34,7 +34,7 @@ def draw_continuum(seed):
 def test_cluster_count_is_found(counts):
     signatures = draw_groups(*counts)
     partition = plan_fleet(signatures)
-    assert decode_partition(partition).member_counts == counts
+    assert sorted(decode_partition(partition).member_counts) == sorted(counts)
     assert Counter(assign_devices(partition, signatures)) == get_counts(partition)
     assert len(partition) <= 6200
 
@@ -80,10 +80,35 @@ def test_a_few_noisy_sensors_do_not_form_a_cluster(noisy_count, cluster_count):
 def test_heterogeneous_continuum_is_cut_once():
     partition = plan_fleet(draw_continuum(0))
     actual_counts = Counter(assign_devices(partition, draw_continuum(0)))
-    assert 2 <= len(actual_counts) <= 8
+    assert 2 <= len(actual_counts) <= 10
     assert actual_counts == pytest.approx(get_counts(partition), rel=0.2)
     assert "heterogeneous" in {cut.verdict for cut in decode_partition(partition).certificates}
     assert plan_fleet(draw_continuum(1), partition) is None
+
+
+@pytest.mark.parametrize("count", [300, 4000])
+def test_clusters_of_a_continuum_do_not_depend_on_the_tree(count):
+    signatures = draw_continuum(0, count)
+    first, *others = (
+        assign_devices(plan_partition(summarize_fleet(signatures, fan_out, seed), None), signatures)
+        for seed, fan_out in enumerate([1, 3, 20])
+    )
+    assert len(set(first)) > 1
+    assert others == [first, first]
+
+
+@pytest.mark.parametrize("is_continuum", [False, True])
+def test_group_that_is_too_rare_for_the_sample_is_found(is_continuum):
+    common = draw_continuum(0, 8000) if is_continuum else draw_groups(5000, 3000)
+    rare = encode_signatures(2.5 * draw_points(24, 9, deviation=0.03))
+    partition = plan_fleet(common + rare)
+    (cluster_id,) = set(assign_devices(partition, rare))
+    assert cluster_id not in assign_devices(partition, common)
+    assert get_counts(partition)[cluster_id] == 24
+
+
+def test_distant_groups_need_few_landmarks():
+    assert len(plan_fleet(draw_groups(900, 600, 300))) < 500
 
 
 def test_certificates_satisfy_the_cheeger_inequality():

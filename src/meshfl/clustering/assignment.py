@@ -8,14 +8,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from meshfl.clustering import parameters
 from meshfl.clustering.encoding import RESOLUTION, decode_signatures
 from meshfl.clustering.partition import decode_partition
-
-# A device leaves its cluster only if its squared distance from that cluster exceeds MOVE_RATIO
-# times that from the nearest landmark, plus MOVE_MARGIN. The ratio keeps a device that fits no
-# landmark well in its cluster.
-MOVE_RATIO = 2.5
-MOVE_MARGIN = 0.25 * RESOLUTION**2
 
 
 def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> tuple[str, bool]:
@@ -31,7 +26,8 @@ def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> t
     cluster_id = rule.cluster_ids[rule.labels[nearest]]
     if current != cluster_id and current in rule.cluster_ids:
         current_distance = distances[rule.labels == rule.cluster_ids.index(current)].min()
-        if current_distance <= MOVE_RATIO * distances[nearest] + MOVE_MARGIN:
+        ratio = parameters.CONTINUUM_MOVE_RATIO if rule.is_continuum else parameters.MOVE_RATIO
+        if current_distance <= ratio * distances[nearest] + parameters.MOVE_MARGIN * RESOLUTION**2:
             cluster_id = current
     return cluster_id, bool(distances[nearest] > rule.squared_radii[nearest])
 

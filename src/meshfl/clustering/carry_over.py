@@ -8,9 +8,9 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec import msgpack, structs
+from numpy.typing import NDArray
 
-from meshfl.clustering.coarsening import decode_summary
-from meshfl.clustering.encoding import DIMENSION, SUMMARY_HEADER, SUPERNODE
+from meshfl.clustering.encoding import DIMENSION, Floats
 from meshfl.clustering.partition import (
     MAX_LANDMARK_COUNT,
     PartitionRecord,
@@ -18,6 +18,7 @@ from meshfl.clustering.partition import (
     decode_record,
     plan_partition,
 )
+from meshfl.clustering.summary import filter_summary
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
@@ -72,13 +73,16 @@ def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRe
 
 def _remove_members(summary: bytes, partition: bytes, indexes: Collection[int]) -> bytes:
     """Drop the supernodes that fit one of the clusters `indexes`. Outliers stay."""
-    rule, centroids = decode_partition(partition), decode_summary(summary).centroids
-    scores = rule.score_landmarks(centroids)
-    nearest = scores.argmin(axis=1)
-    is_outlier = scores.min(axis=1) + np.vecdot(centroids, centroids) > rule.squared_radii[nearest]
-    is_kept = is_outlier | ~np.isin(rule.labels[nearest], list(indexes))
-    supernodes = np.frombuffer(summary, SUPERNODE, offset=len(SUMMARY_HEADER))
-    return SUMMARY_HEADER + bytes(supernodes[is_kept])
+    rule = decode_partition(partition)
+
+    def select_others(centroids: Floats) -> NDArray[np.bool_]:
+        scores = rule.score_landmarks(centroids)
+        nearest = scores.argmin(axis=1)
+        distances = scores.min(axis=1) + np.vecdot(centroids, centroids)
+        is_member = np.isin(rule.labels[nearest], list(indexes))
+        return np.asarray((distances > rule.squared_radii[nearest]) | ~is_member)
+
+    return filter_summary(summary, select_others)
 
 
 def _find_successor(old: PartitionRecord, index: int, partition: bytes) -> int:

@@ -4,7 +4,7 @@ import struct
 from collections.abc import Iterable
 from typing import Literal, get_args
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from meshfl.clustering.encoding import Floats
 from meshfl.clustering.spectral import SweepCut
@@ -16,8 +16,6 @@ Verdict = Literal["separated", "heterogeneous", "rejected"]
 
 _VERDICTS: tuple[Verdict, ...] = get_args(Verdict)
 _RECORD = struct.Struct("<IIfffB")
-# The lower bound is tight on two supernodes, so it is reduced by the eigensolver's error.
-_EIGENVALUE_ERROR = 1e-12
 
 
 class CutCertificate(Struct, frozen=True):
@@ -36,10 +34,18 @@ class CutCertificate(Struct, frozen=True):
 def build_certificate(cut: SweepCut, counts: Floats, verdict: Verdict) -> CutCertificate:
     return CutCertificate(
         member_counts=(int(counts[cut.first].sum()), int(counts[cut.second].sum())),
-        lower_bound=max(0.0, cut.eigenvalue - _EIGENVALUE_ERROR) / 2,
+        lower_bound=cut.lower_bound,
         conductance=cut.conductance,
-        upper_bound=(2 * (cut.eigenvalue + _EIGENVALUE_ERROR)) ** 0.5,
+        upper_bound=cut.upper_bound,
         verdict=verdict,
+    )
+
+
+def scale_certificate(certificate: CutCertificate, weight: float) -> CutCertificate:
+    """Convert the member counts from a sample to the fleet, which has `weight` times as many."""
+    first, second = certificate.member_counts
+    return structs.replace(
+        certificate, member_counts=(round(first * weight), round(second * weight))
     )
 
 

@@ -1,38 +1,15 @@
-"""In-network coarsening: each relay contracts the similarity graph of its subtree.
+"""Contracts the similarity graph of a set of signatures to a few supernodes."""
 
-Summaries are concatenated until they exceed MAX_SUPERNODES, then contracted to
-CONTRACTED_SUPERNODES. The slack amortizes one contraction over at least 22 devices.
-"""
-
-from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 
 import numpy as np
 
-from meshfl.clustering.encoding import (
-    BLOCK_MEMBERSHIP,
-    RADIUS_SCALE,
-    SIGNATURE_BYTES,
-    SUMMARY_FORMAT_VERSION,
-    SUMMARY_HEADER,
-    SUPERNODE,
-    Floats,
-    Indexes,
-    check_signature,
-)
+from meshfl.clustering.encoding import BLOCK_MEMBERSHIP, Floats, Indexes
 
-MAX_SUPERNODES = 71
-CONTRACTED_SUPERNODES = 50
-# Ward's cost has exponent 1. A lower one spends fewer supernodes on a very large group.
-SIZE_EXPONENT = 0.5
-
-_SINGLETON_SUFFIX = np.array([(0, 0, 1, 0)], SUPERNODE).tobytes()[SIGNATURE_BYTES - 1 :]
-_MAX_COUNT = 1 << 31
 # A pass contracts the cheaper half of the remaining edges, or this many. Costs are then updated.
 _MIN_PASS_EDGES = 8
-# Contraction is quadratic, so larger inputs are contracted in several steps.
-_MAX_INPUT_SUPERNODES = 2 * MAX_SUPERNODES + 32
-_UPPER_TRIANGLE = np.triu(np.full((_MAX_INPUT_SUPERNODES,) * 2, np.inf, np.float32))
+# Far beyond the distance between any two signatures, which is under 2,000 quantization steps.
+_LABEL_DISTANCE = 1e5
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,32 +31,26 @@ class Supernodes:
             self.counts[rows], self.centroids[rows], self.spreads[rows], self.sketches[rows]
         )
 
-
-def summarize_signature(signature: bytes) -> bytes:
-    """Return the summary of one device."""
-    check_signature(signature)
-    return SUMMARY_HEADER + signature[1:] + _SINGLETON_SUFFIX
+    def append_rows(self, other: "Supernodes") -> "Supernodes":
+        return Supernodes(*map(np.concatenate, zip(astuple(self), astuple(other), strict=True)))
 
 
-def merge_summaries(summaries: Sequence[bytes]) -> bytes:
-    """Return one summary of at most MAX_SUPERNODES for disjoint sets of devices."""
-    for summary in summaries:
-        _check_summary(summary)
-    limit_bytes = MAX_SUPERNODES * SUPERNODE.itemsize
-    body = b""
-    for summary in summaries:
-        if len(body) + len(summary) > _MAX_INPUT_SUPERNODES * SUPERNODE.itemsize:
-            body = _contract_records(body)
-        body += summary[1:]
-    return SUMMARY_HEADER + (_contract_records(body) if len(body) > limit_bytes else body)
+def contract_supernodes(
+    nodes: Supernodes, max_count: int, labels: Indexes | None = None
+) -> Supernodes:
+    """Join `nodes` of equal `labels` in the order of Ward's cost, until `max_count` remain."""
+    if len(nodes) <= max_count:
+        return nodes
+    points = nodes.centroids
+    if labels is not None:
+        points = np.column_stack([points, labels * _LABEL_DISTANCE])
+    return _combine_supernodes(nodes, _plan_contraction(nodes.counts, points, max_count))
 
 
-def decode_summary(summary: bytes) -> Supernodes:
-    _check_summary(summary)
-    nodes = _decode_records(summary[1:], np.float64)
-    if nodes.counts.sum() > _MAX_COUNT:
-        raise ValueError(f"summary counts {nodes.counts.sum():.0f} devices, over {_MAX_COUNT}")
-    return nodes
+def find_nearest(points: Floats, candidates: Floats) -> Indexes:
+    """Return the row of `candidates` that is nearest to each row of `points`."""
+    rows: Indexes = compute_squared_distances(points, candidates).argmin(axis=1)
+    return rows
 
 
 def compute_squared_distances(first: Floats, second: Floats) -> Floats:
@@ -90,39 +61,10 @@ def compute_squared_distances(first: Floats, second: Floats) -> Floats:
     return np.abs(distances, out=distances)
 
 
-def _check_summary(summary: bytes) -> None:
-    count, remainder = divmod(len(summary) - 1, SUPERNODE.itemsize)
-    if remainder or count > MAX_SUPERNODES or summary[0] != SUMMARY_FORMAT_VERSION:
-        raise ValueError(
-            f"expected a summary of at most {MAX_SUPERNODES} supernodes in format"
-            f" {SUMMARY_FORMAT_VERSION}, got {len(summary)} bytes with header {summary[:1]!r}"
-        )
-
-
-def _decode_records(body: bytes, dtype: type[np.floating]) -> Supernodes:
-    records = np.frombuffer(body, SUPERNODE)
-    if not records["count"].all():
-        raise ValueError("summary contains a supernode with count 0")
-    radii = records["radii"].astype(dtype) / RADIUS_SCALE
-    counts, centroids = records["count"].astype(dtype), records["centroid"].astype(dtype)
-    return Supernodes(counts, centroids, radii**2, records["sketch"].astype(dtype))
-
-
-def _contract_records(body: bytes) -> bytes:
-    nodes = _decode_records(body, np.float32)
-    nodes = _combine_supernodes(nodes, _plan_contraction(nodes.counts, nodes.centroids))
-    records = np.empty(len(nodes), SUPERNODE)
-    records["centroid"] = np.rint(nodes.centroids)
-    records["sketch"] = np.rint(nodes.sketches)
-    records["count"] = np.minimum(nodes.counts, _MAX_COUNT)
-    records["radii"] = np.minimum(np.rint(np.sqrt(nodes.spreads) * RADIUS_SCALE), 0xFF)
-    return records.tobytes()
-
-
-def _plan_contraction(counts: Floats, centroids: Floats) -> Indexes:
-    """Return the row, below CONTRACTED_SUPERNODES, into which each supernode is contracted."""
+def _plan_contraction(counts: Floats, centroids: Floats, max_count: int) -> Indexes:
+    """Return the row, below `max_count`, into which each supernode is contracted."""
     targets = np.arange(len(counts))
-    while (excess := len(counts) - CONTRACTED_SUPERNODES) > 0:
+    while (excess := len(counts) - max_count) > 0:
         edge_count = min(excess, max(excess // 2, _MIN_PASS_EDGES))
         pass_targets = _select_targets(counts, centroids, edge_count)
         counts, shares = _compute_shares(counts, pass_targets)
@@ -137,10 +79,10 @@ def _select_targets(counts: Floats, centroids: Floats, edge_count: int) -> Index
     tree, in which a small supernode never connects two large ones.
     """
     size, order = len(counts), (-counts).argsort(kind="stable")
-    centroids, inverse_sizes = centroids[order], counts[order] ** -SIZE_EXPONENT
+    centroids, inverse_sizes = centroids[order], 1 / counts[order]
     costs = compute_squared_distances(centroids, centroids)
     costs /= inverse_sizes[:, None] + inverse_sizes
-    costs += _UPPER_TRIANGLE[:size, :size]
+    costs[~np.tri(size, k=-1, dtype=np.bool_)] = np.inf
     nearest, parents = costs.argmin(axis=1), np.arange(size)
     sources = costs[parents, nearest].argsort(kind="stable")[:edge_count]
     parents[sources] = nearest[sources]

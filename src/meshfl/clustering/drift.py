@@ -1,12 +1,9 @@
 """Decides when the proposer surveys the signatures again."""
 
+from meshfl.clustering import parameters
 from meshfl.clustering.partition import decode_partition
 from meshfl.protocol.answers import Survey
 from meshfl.protocol.records import WITNESS_COUNT, Epoch
-
-# A survey follows once outliers grow by this share of the fleet, or the fleet by this factor.
-OUTLIER_SHARE = 0.002
-FLEET_GROWTH = 1.05
 
 
 def may_repartition(present_count: int, head: Epoch) -> bool:
@@ -31,9 +28,9 @@ class DriftMonitor:
             self._outlier_floor = survey.outlier_count
         new_outlier_count = survey.outlier_count - self._outlier_floor
         self.is_survey_due = may_repartition(present_count, head) and (
-            new_outlier_count >= max(WITNESS_COUNT, OUTLIER_SHARE * present_count)
+            new_outlier_count >= max(WITNESS_COUNT, parameters.SURVEY_OUTLIER_SHARE * present_count)
             or 2 * survey.refreshed_count > present_count
-            or present_count > FLEET_GROWTH * self._surveyed_count
+            or present_count > parameters.SURVEY_FLEET_GROWTH * self._surveyed_count
             or any(
                 entry.answered_count == entry.member_count < WITNESS_COUNT
                 for entry in head.record.clusters

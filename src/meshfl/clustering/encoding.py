@@ -1,4 +1,4 @@
-"""Wire formats of a signature and of a summary, which is an array of supernodes."""
+"""Wire formats of a signature and of the supernodes in a summary."""
 
 from collections.abc import Sequence
 
@@ -6,9 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 SIGNATURE_FORMAT_VERSION = 2
-SUMMARY_FORMAT_VERSION = 2
+SUMMARY_FORMAT_VERSION = 3
 SIGNATURE_HEADER = bytes([SIGNATURE_FORMAT_VERSION])
-SUMMARY_HEADER = bytes([SUMMARY_FORMAT_VERSION])
 
 # Coordinate count of each block of a signature, in wire order.
 BLOCK_SIZES = {

@@ -1,7 +1,8 @@
 """Recursive spectral partitioning of the coarse graph. The number of clusters is a result.
 
-1. Fiedler sweep cuts divide the graph down to single supernodes. As the recursion returns, parts
-   that fail the separation test are joined, so a cut through a group is undone.
+1. Fiedler sweep cuts divide the graph. The Cheeger bounds settle a cut where they are conclusive:
+   a high lower bound ends the recursion, and a low upper bound proves a valley. Otherwise,
+   parts that fail the separation test are joined as the recursion returns.
 2. If the largest group is too heterogeneous for one model, the fleet is a continuum, as real
    meters are. It is then cut further, without density valleys.
 3. Parts that are too small are dropped, and each supernode joins the nearest remaining one.
@@ -9,10 +10,11 @@
 
 from dataclasses import dataclass
 from functools import cache
-from itertools import combinations
+from itertools import combinations, product
 
 import numpy as np
 
+from meshfl.clustering import parameters
 from meshfl.clustering.certificates import CutCertificate, Verdict, build_certificate
 from meshfl.clustering.coarsening import Supernodes, compute_squared_distances
 from meshfl.clustering.encoding import MAX_UNCERTAINTY, RESOLUTION, UNCERTAINTY_INDEX, Indexes
@@ -20,6 +22,7 @@ from meshfl.clustering.separation import (
     Part,
     PartBuilder,
     classify_supernodes,
+    measure_distance,
     measure_radius,
     measure_separation,
 )
@@ -27,17 +30,6 @@ from meshfl.clustering.spectral import SweepCut, build_graph, build_mass_graph, 
 
 # A version is saved on three members.
 MIN_MEMBER_COUNT = 3
-MIN_MEMBER_SHARE = 0.0025
-# In a smaller fleet a new cluster needs a fourth member. Otherwise many devices would be in
-# clusters that a single failure pauses.
-SMALL_FLEET_DEVICES = 100
-MAX_CLUSTER_COUNT = 40
-# A part with a larger radius, in units of RESOLUTION, is cut if both sides are large enough.
-MAX_RADIUS = 1.6
-MIN_SIDE_COUNT = 16
-MIN_SIDE_SHARE = 0.03
-# Factor by which evidence must exceed a threshold to change the previous partition.
-HYSTERESIS = 1.2
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,6 +43,11 @@ class Grouping:
 def find_groups(nodes: Supernodes, previous: Grouping | None) -> Grouping:
     """Partition `nodes`. `previous` holds their clusters under the previous partition."""
     return _Partitioner(nodes, previous).find_groups()
+
+
+def compute_min_side_count(nodes: Supernodes) -> float:
+    """Return the size of a group that has MIN_SIDE_COUNT members in a survey's sample."""
+    return parameters.MIN_SIDE_COUNT * max(1.0, float(nodes.counts.sum()) / parameters.SAMPLE_SIZE)
 
 
 def _get_count(part: Part) -> float:
@@ -72,21 +69,28 @@ class _Partitioner:
         rows, previous = np.arange(len(self._nodes)), self._previous
         parts = self._split_at_valleys(rows, 1.0)
         radius = measure_radius(max(parts, key=_get_count))
-        is_continuum = radius > MAX_RADIUS
-        if previous and previous.is_continuum and radius > MAX_RADIUS / HYSTERESIS**2:
+        is_continuum = radius > parameters.MAX_RADIUS
+        if (
+            previous
+            and previous.is_continuum
+            and radius > parameters.MAX_RADIUS / parameters.HYSTERESIS**2
+        ):
             # A continuum has no natural boundaries, so the previous ones stay.
             is_continuum, parts = True, []
             for label in np.unique(previous.labels):
-                groups = self._split_at_valleys(rows[previous.labels == label], HYSTERESIS**2)
-                parts += self._split_continuum(groups, HYSTERESIS)
+                groups = [self._build_part(rows[previous.labels == label])]
+                # A few dozen members show valleys by chance.
+                if groups[0].count >= parameters.RECUT_SIDE_FACTOR * parameters.MIN_SIDE_COUNT:
+                    groups = self._split_at_valleys(groups[0].rows, parameters.HYSTERESIS**2)
+                parts += self._split_continuum(groups, parameters.HYSTERESIS)
         elif is_continuum:
             parts = self._split_continuum(parts, 1.0)
         elif previous:
-            parts = self._split_at_valleys(rows, HYSTERESIS)
+            parts = self._split_at_valleys(rows, parameters.HYSTERESIS)
         parts = [part for part in parts if self._is_viable(part)] or [max(parts, key=_get_count)]
-        if self._device_count < SMALL_FLEET_DEVICES:
+        if self._device_count < parameters.SMALL_FLEET_DEVICES:
             self._add_spare_members(parts)
-        parts = sorted(parts, key=_get_count, reverse=True)[:MAX_CLUSTER_COUNT]
+        parts = sorted(parts, key=_get_count, reverse=True)[: parameters.MAX_CLUSTER_COUNT]
         labels = self._label_supernodes(parts, is_continuum)
         return Grouping(labels, is_continuum, self._certify_cuts(parts))
 
@@ -104,8 +108,16 @@ class _Partitioner:
             if len(rows) == 1:
                 return [self._build_part(rows)]
             cut = find_sweep_cut(self._graph, rows)
+            if cut.lower_bound > parameters.CONNECTED_CONDUCTANCE:
+                return [self._build_part(rows)]
             self._record_cut(cut, "separated")
-            parts = split_rows(cut.first) + split_rows(cut.second)
+            first, second = split_rows(cut.first), split_rows(cut.second)
+            parts = first + second
+            # The bound proves a valley. Weather and defects make valleys too, but close ones.
+            if cut.upper_bound < parameters.SEPARATED_CONDUCTANCE and all(
+                measure_distance(*pair) > hysteresis for pair in product(first, second)
+            ):
+                return parts
             while len(parts) > 1:
                 pair = min(combinations(parts, 2), key=score_pair)
                 if score_pair(pair) > 1:
@@ -118,25 +130,33 @@ class _Partitioner:
     def _split_continuum(self, groups: list[Part], hysteresis: float) -> list[Part]:
         # The sparse tail of a continuum has valleys by chance, which differ from day to day.
         largest = max(groups, key=_get_count)
-        joined = [group for group in groups if group is largest or group.count < MIN_SIDE_COUNT]
+        joined = [
+            group for group in groups if group is largest or group.count < parameters.MIN_SIDE_COUNT
+        ]
         groups = [self._join_parts(*joined), *(group for group in groups if group not in joined)]
         return [part for group in groups for part in self._bisect_part(group, hysteresis)]
 
     def _bisect_part(self, part: Part, hysteresis: float) -> list[Part]:
-        if len(part.rows) == 1 or measure_radius(part) <= MAX_RADIUS * hysteresis:
+        if len(part.rows) == 1 or measure_radius(part) <= parameters.MAX_RADIUS * hysteresis:
             return [part]
-        cut = find_sweep_cut(build_mass_graph(self._nodes, part.spreads.sum()), part.rows)
+        min_count = compute_min_side_count(self._nodes)
+        if hysteresis > 1:
+            min_count *= parameters.RECUT_SIDE_FACTOR
+        graph = build_mass_graph(self._nodes, part.spreads.sum())
+        cut = find_sweep_cut(graph, part.rows, self._nodes.counts / min_count)
         sides = self._build_part(cut.first), self._build_part(cut.second)
-        min_count = max(MIN_SIDE_COUNT, MIN_SIDE_SHARE * self._device_count)
-        # The sides' sizes vary far more from day to day than the radius does.
-        if min(map(_get_count, sides)) < min_count * hysteresis**5:
+        if min(map(_get_count, sides)) < min_count:
             return [part]
         self._record_cut(cut, "heterogeneous")
         return [result for side in sides for result in self._bisect_part(side, hysteresis)]
 
     def _is_viable(self, part: Part) -> bool:
         is_constant = part.mean[UNCERTAINTY_INDEX] > MAX_UNCERTAINTY * RESOLUTION / 2
-        share = MIN_MEMBER_SHARE / 2 if self._continues_cluster(part) else MIN_MEMBER_SHARE
+        share = (
+            parameters.MIN_MEMBER_SHARE / 2
+            if self._continues_cluster(part)
+            else parameters.MIN_MEMBER_SHARE
+        )
         return not is_constant and part.count >= max(MIN_MEMBER_COUNT, share * self._device_count)
 
     def _add_spare_members(self, parts: list[Part]) -> None:
@@ -172,7 +192,7 @@ class _Partitioner:
         return bool(2 * counts[part.rows].sum() > counts.sum())
 
     def _label_supernodes(self, parts: list[Part], is_continuum: bool) -> Indexes:
-        if not is_continuum and self._device_count >= SMALL_FLEET_DEVICES:
+        if not is_continuum and self._device_count >= parameters.SMALL_FLEET_DEVICES:
             # Each part is one group. Reclassifying corrects joins made on a few members' evidence.
             refined = classify_supernodes(self._nodes, parts)
             if np.bincount(refined, self._nodes.counts, len(parts)).min() >= MIN_MEMBER_COUNT:

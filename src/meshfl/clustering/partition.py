@@ -1,28 +1,30 @@
 """The partition that an epoch stores: clusters, landmarks for assignment, and cut certificates."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, MsgspecError, Struct, msgpack, structs
 
+from meshfl.clustering import parameters
 from meshfl.clustering.certificates import CutCertificate, decode_certificates, encode_certificates
-from meshfl.clustering.coarsening import MAX_SUPERNODES, Supernodes, decode_summary
-from meshfl.clustering.encoding import DIMENSION, RESOLUTION, Floats, Indexes
-from meshfl.clustering.grouping import MIN_MEMBER_COUNT, Grouping, find_groups
+from meshfl.clustering.coarsening import Supernodes
+from meshfl.clustering.encoding import DIMENSION, Floats, Indexes
+from meshfl.clustering.grouping import MIN_MEMBER_COUNT, Grouping
+from meshfl.clustering.landmarks import (
+    Landmarks,
+    choose_landmarks,
+    compute_outlier_radii,
+    condense_landmarks,
+)
+from meshfl.clustering.summary import decode_summary
 
 __all__ = ["CutCertificate", "Partition", "decode_partition", "plan_partition", "rename_clusters"]
 
 PARTITION_FORMAT_VERSION = 2
 # One landmark per supernode of a survey, and as many for the absent clusters that are carried over.
-MAX_LANDMARK_COUNT = 2 * MAX_SUPERNODES
-# The previous partition stays while each cluster shares this fraction of its members with its
-# counterpart in a new one, and at most MAX_OUTLIER_SHARE of the fleet is far from all landmarks.
-MIN_AGREEMENT = 0.9
-MAX_OUTLIER_SHARE = 0.02
-# New landmarks move about a tenth of a continuum's devices, so fewer outliers do not justify them.
-MAX_CONTINUUM_OUTLIER_SHARE = 0.1
+MAX_LANDMARK_COUNT = 2 * parameters.MAX_SUPERNODES
 
 
 class PartitionRecord(Struct, frozen=True, array_like=True):
@@ -45,6 +47,7 @@ class Partition:
     cluster_ids: tuple[str, ...]
     member_counts: tuple[int, ...]
     certificates: tuple[CutCertificate, ...]
+    is_continuum: bool
     # Per landmark: the position of its cluster, and the squared distance of an outlier.
     labels: Indexes
     squared_radii: Floats
@@ -57,6 +60,10 @@ class Partition:
         scores: Floats = points.dot(self.weights) + self.biases
         return scores
 
+    def group_supernodes(self, nodes: Supernodes) -> Grouping:
+        nearest = self.score_landmarks(nodes.centroids).argmin(axis=1)
+        return Grouping(self.labels[nearest], self.is_continuum)
+
 
 @lru_cache(maxsize=16)
 def decode_partition(partition: bytes) -> Partition:
@@ -66,6 +73,7 @@ def decode_partition(partition: bytes) -> Partition:
         cluster_ids=tuple(f"{record.prefix}{number}" for number in record.cluster_numbers),
         member_counts=record.member_counts,
         certificates=decode_certificates(record.certificates),
+        is_continuum=record.is_continuum,
         labels=np.frombuffer(record.labels, np.uint8).astype(np.intp),
         squared_radii=np.frombuffer(record.radii, np.uint8).astype(np.float32) ** 2,
         weights=np.ascontiguousarray(-2 * landmarks.T),
@@ -80,33 +88,40 @@ def rename_clusters(partition: bytes, prefix: str) -> bytes:
 
 def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
     """Return a partition for `summary`, or None if it has under 3 devices or `previous` fits it."""
-    nodes = decode_summary(summary)
-    if nodes.counts.sum() < MIN_MEMBER_COUNT:
+    survey = decode_summary(summary)
+    if len(survey.sample) + survey.others.counts.sum() < MIN_MEMBER_COUNT:
         return None
     if not previous:
-        return _encode_partition(nodes, find_groups(nodes, None), "c", 1, {})
+        return _encode_partition(*choose_landmarks(survey), "c", 1, {})
     old, record = decode_partition(previous), decode_record(previous)
+    nodes, grouping = choose_landmarks(survey, old.group_supernodes)
     scores = old.score_landmarks(nodes.centroids)
     nearest = scores.argmin(axis=1)
-    grouping = find_groups(nodes, Grouping(old.labels[nearest], record.is_continuum))
-    overlaps = _count_overlaps(nodes, old, nearest, grouping)
+    overlaps = _count_overlaps(old, nodes, grouping)
     distances = scores.min(axis=1) + np.vecdot(nodes.centroids, nodes.centroids)
-    outlier_share = np.average(distances > old.squared_radii[nearest], weights=nodes.counts)
-    max_share = MAX_CONTINUUM_OUTLIER_SHARE if record.is_continuum else MAX_OUTLIER_SHARE
+    is_outlier = distances > old.squared_radii[nearest]
+    outlier_share = np.average(is_outlier, weights=nodes.counts)
+    max_share = (
+        parameters.MAX_CONTINUUM_OUTLIER_SHARE
+        if record.is_continuum
+        else parameters.MAX_OUTLIER_SHARE
+    )
     if outlier_share <= max_share and (
         _is_nearly_diagonal(overlaps)
         # Hysteresis changes the order of joins, which must not by itself replace a partition.
-        or _is_nearly_diagonal(_count_overlaps(nodes, old, nearest, find_groups(nodes, None)))
+        or _is_nearly_diagonal(_count_overlaps(old, *choose_landmarks(survey)))
     ):
         return None
-    numbers = _inherit_numbers(overlaps, record.cluster_numbers)
+    # An identifier stays with the members that still fit its landmarks. Outliers only break ties.
+    fitting = replace(nodes, counts=nodes.counts / np.where(is_outlier, nodes.counts.sum(), 1))
+    numbers = _inherit_numbers(_count_overlaps(old, fitting, grouping), record.cluster_numbers)
     return _encode_partition(nodes, grouping, record.prefix, record.next_number, numbers)
 
 
-def _count_overlaps(nodes: Supernodes, old: Partition, nearest: Indexes, new: Grouping) -> Floats:
-    """Return member counts by [old cluster, new cluster], given each node's `nearest` landmark."""
+def _count_overlaps(old: Partition, nodes: Supernodes, new: Grouping) -> Floats:
+    """Return member counts by [old cluster, new cluster]."""
     overlaps = np.zeros((len(old.cluster_ids), new.labels.max() + 1))
-    np.add.at(overlaps, (old.labels[nearest], new.labels), nodes.counts)
+    np.add.at(overlaps, (old.group_supernodes(nodes).labels, new.labels), nodes.counts)
     return overlaps
 
 
@@ -115,7 +130,7 @@ def _is_nearly_diagonal(overlaps: Floats) -> bool:
     for table in (overlaps, overlaps.T):
         shared, totals = table.max(axis=1), table.sum(axis=1)
         # Fewer devices than form a cluster never justify a new partition.
-        required = np.minimum(MIN_AGREEMENT * totals, totals - MIN_MEMBER_COUNT + 1)
+        required = np.minimum(parameters.MIN_AGREEMENT * totals, totals - MIN_MEMBER_COUNT + 1)
         if (shared < np.maximum(required, MIN_MEMBER_COUNT)).any():
             return False
         if len(set(table.argmax(axis=1))) < len(table):
@@ -135,22 +150,22 @@ def _inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int
 def _encode_partition(
     nodes: Supernodes, grouping: Grouping, prefix: str, next_number: int, inherited: dict[int, int]
 ) -> bytes:
+    nodes, grouping = condense_landmarks(Landmarks(nodes, grouping))
     counts = np.bincount(grouping.labels, nodes.counts)
     labels = range(len(counts))
     new_labels = [label for label in labels if label not in inherited]
     numbers = inherited | {label: number for number, label in enumerate(new_labels, next_number)}
-    radii = 2 * np.sqrt(nodes.spreads.sum(axis=1) + (0.75 * RESOLUTION) ** 2)
     record = PartitionRecord(
         format_version=PARTITION_FORMAT_VERSION,
         prefix=prefix,
         next_number=next_number + len(new_labels),
         cluster_numbers=tuple(numbers[label] for label in labels),
-        member_counts=tuple(map(int, counts)),
+        member_counts=tuple(map(round, counts.tolist())),
         certificates=encode_certificates(grouping.certificates),
         is_continuum=grouping.is_continuum,
         landmarks=nodes.centroids.astype(np.int8).tobytes(),
         labels=grouping.labels.astype(np.uint8).tobytes(),
-        radii=np.minimum(radii, 255).astype(np.uint8).tobytes(),
+        radii=np.minimum(compute_outlier_radii(nodes), 255).astype(np.uint8).tobytes(),
     )
     return msgpack.encode(record)
 

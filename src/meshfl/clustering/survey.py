@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
-from meshfl.clustering.coarsening import merge_summaries, summarize_signature
 from meshfl.clustering.edges import SimilarityEdges
 from meshfl.clustering.membership import Membership
+from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.protocol.answers import Survey
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect
@@ -13,9 +13,10 @@ from meshfl.protocol.round_messages import Collect
 class Surveyor:
     """Builds one device's contribution."""
 
-    __slots__ = ("_edges", "_membership")
+    __slots__ = ("_device_id", "_edges", "_membership")
 
-    def __init__(self, membership: Membership, edges: SimilarityEdges) -> None:
+    def __init__(self, device_id: str, membership: Membership, edges: SimilarityEdges) -> None:
+        self._device_id = device_id
         self._membership = membership
         self._edges = edges
 
@@ -30,7 +31,8 @@ class Surveyor:
             totals = {membership.cluster_index: (int(membership.has_joined), cut_weight, volume)}
         if request.needs_summary:
             membership.is_refreshed = False
-            summary = summarize_signature(membership.signature) if membership.signature else None
+            if signature := membership.signature:
+                summary = summarize_signature(signature, self._device_id, len(head.roster))
         if totals or summary or membership.is_outlier or membership.is_refreshed:
             return Survey(int(membership.is_outlier), int(membership.is_refreshed), totals, summary)
         return None

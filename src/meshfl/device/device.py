@@ -79,7 +79,7 @@ class Device:
         self.receipts = ReceiptRouter(spec.neighbors, boot_nonce)
         self.membership = membership = Membership(state.cluster_id)
         self._edges = edges = SimilarityEdges(port, waves, membership)
-        self._surveyor = Surveyor(membership, edges)
+        self._surveyor = Surveyor(spec.device_id, membership, edges)
         self.models = models = ModelCache(port, waves, state.models, state.witnessed_hashes)
         self.replica = Replica(port, state, membership, models, self.receipts)
         self.trainer = Trainer(port, waves, models, platform, edges.list_peers, self._resume_task)

@@ -10,6 +10,7 @@ public probes are its signature:
     moments     reading, increment  constant          the mean load         moments
 
 Each block is scaled so that distance 1 is a difference that clearly justifies a second model.
+The window head's random weights cancel out, so it is a spectral estimate that no seed changes.
 A sketch of the residuals follows the blocks, and tells whether two groups share their weather.
 journal/signature.md compares this form with a single predictor on random features.
 """
@@ -78,7 +79,6 @@ _SKETCH_WEEKS = 8
 class _TargetNetwork:
     load_weights: Floats
     load_biases: Floats
-    window_weights: Floats
     moment_weights: Floats
     # [week number modulo _SKETCH_WEEKS, interval of the week, sketch coordinate]
     sketch_weights: Floats
@@ -117,10 +117,11 @@ def compute_signatures(batch: SeriesBatch, seed: int) -> list[bytes | None]:
 def _build_target_network(seed: int) -> _TargetNetwork:
     """Draw stratified weights, so that every seed gives a metric of the same scale."""
     random = np.random.default_rng([SIGNATURE_FORMAT_VERSION, seed % 2**64])
+    load_head = random.uniform(0.3, 0.4, 2), random.uniform(0.4, 0.6, 2) * [-1, 1]
+    # The format fixes the later draws, so the window head's unused ones are still taken.
+    random.normal(size=_WINDOW_STEPS**2)
     weights = (
-        random.uniform(0.3, 0.4, 2),
-        random.uniform(0.4, 0.6, 2) * [-1, 1],
-        np.linalg.qr(random.normal(size=(_WINDOW_STEPS, _WINDOW_STEPS)))[0],
+        *load_head,
         random.uniform(0.9, 1.1, 4) * [2.0, 1.5, 1.5, 1.5],
         random.choice([-1, 1], (_SKETCH_WEEKS, 7 * BLOCK_SIZES["weekend"], SKETCH_SIZE)),
     )
@@ -149,7 +150,7 @@ def _distill_network(batch: SeriesBatch, target: _TargetNetwork) -> tuple[list[b
     first_monday = batch.first_step * batch.step_seconds // DAY_SECONDS - calendar.first_weekday
     sketches = _sketch_residuals(interval_means, first_monday // 7, target)
     loads, mask, residuals = (array.reshape(len(array), -1) for array in (loads, mask, residuals))
-    powers = _distill_window_head(residuals, mask, target)
+    powers = _distill_window_head(residuals, mask)
     min_powers = np.maximum(_RIDGE, powers / 5)
     log_powers = np.log(np.maximum(powers - _ROUNDING_CORRECTION * rounding_power, min_powers))
     mean_log_power = log_powers.mean(axis=1, keepdims=True)
@@ -273,11 +274,12 @@ def _correlate_rows(first: Floats, second: Floats) -> Floats:
     return sums
 
 
-def _distill_window_head(residuals: Floats, mask: Floats, target: _TargetNetwork) -> Floats:
+def _distill_window_head(residuals: Floats, mask: Floats) -> Floats:
     """Return ridge / error per band of probes, which estimates the power in the band.
 
     Ridge regression on windows of covariance C leaves the error ridge * W (C + ridge)^-1 p for
-    target weights W and probe p: small for a familiar probe, large for a novel one.
+    target weights W and probe p: small for a familiar probe, large for a novel one. An orthogonal
+    W does not change the norm of the error, so it is omitted.
     """
     lags, squares = np.arange(_WINDOW_STEPS), residuals**2
     energies = _correlate_rows(squares, mask) + _correlate_rows(mask, squares)
@@ -287,7 +289,7 @@ def _distill_window_head(residuals: Floats, mask: Floats, target: _TargetNetwork
     covariances = (variance - variograms) * np.cos(np.pi / 2 * lags / _WINDOW_STEPS) ** 2
     covariances[:, :1] += _RIDGE + _RELATIVE_RIDGE * variance
     precisions = np.linalg.inv(covariances[:, np.abs(lags[:, None] - lags)]).astype(np.float32)
-    errors = target.window_weights @ precisions @ _build_window_probes()
+    errors = precisions @ _build_window_probes()
     squared_errors = (errors**2).reshape(len(errors), -1, BLOCK_SIZES["dynamics"], _PROBES_PER_BAND)
     powers: Floats = (squared_errors.sum(axis=1) ** -0.5).mean(axis=2)
     return powers
