@@ -4,7 +4,12 @@ import pytest
 
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.round_messages import Validation
-from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
+from meshfl.simulator.light_fleet import (
+    LightAggregation,
+    LightFleet,
+    LightWorkload,
+    compute_signature_pool,
+)
 from tests.rounds.support import create_simulation, run_to_round
 
 
@@ -58,6 +63,12 @@ def test_a_model_that_is_worse_only_beyond_the_nearest_members_is_rolled_back(
         return [tuple(0.1 if d in nearest_members else float(m) for m in models) for d in devices]
 
     monkeypatch.setattr(LightWorkload, "score_models", score_models)
+    # Drawn signatures repeat, and copies of an unusual one would form a second cluster that has
+    # only nearest members.
+    signatures = compute_signature_pool()[0][:1]
+    monkeypatch.setattr(
+        LightWorkload, "compute_signatures", lambda _, devices: signatures * len(devices)
+    )
     with create_simulation(LightFleet(400, 5, 1)) as simulation:
         losses = list_served_losses(simulation, 12)
     assert 0.11 < max(losses) < 0.125
@@ -72,6 +83,12 @@ def test_the_sample_rotates_through_the_cluster(monkeypatch):
         return score_models(workload, devices, models)
 
     monkeypatch.setattr(LightWorkload, "score_models", record_validators)
+    # Drawn signatures repeat, and copies of an unusual one would form a second cluster that has
+    # only nearest members.
+    signatures = compute_signature_pool()[0][:1]
+    monkeypatch.setattr(
+        LightWorkload, "compute_signatures", lambda _, devices: signatures * len(devices)
+    )
     with create_simulation(LightFleet(400, 5, 1)) as simulation:
         run_to_round(simulation, 20)
     assert len(validators) > 200
