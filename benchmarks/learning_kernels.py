@@ -78,9 +78,15 @@ def main() -> None:
     print_time("score, one device", lambda: workload.score_models([0], [model]))
     print_time("merge of two", lambda: aggregation.merge_updates(pair), call_count=1000)
     print_time("candidate", lambda: aggregation.build_candidate(None, total))
-    new_devices = count()
-    print_time("first forecast", lambda: workload.compute_forecast(next(new_devices), model))
-    print_time("later forecast", lambda: workload.compute_forecast(0, model))
+    total = aggregation.merge_updates(workload.compute_updates(batch, model, 4))
+    served = aggregation.build_candidate(model, total)
+    print_time("update with the residual layer", lambda: workload.compute_updates([0], served, 5))
+    new_devices, listed = count(), range(48)
+    print_time("first forecast", lambda: workload.compute_forecast(next(new_devices), served))
+    print_time("later forecast", lambda: workload.compute_forecast(0, served))
+    print_time(
+        "later forecast, batched", lambda: workload.compute_forecasts(listed, served), len(listed)
+    )
     print_rounding(workload, first_updates)
 
 

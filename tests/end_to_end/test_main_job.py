@@ -78,7 +78,9 @@ def test_posted_readings_enter_the_forecast_and_later_training(tmp_path, start_f
     clients[0].post_readings(device_id, readings[:1])
     forecast = clients[0].get_forecast(device_id)
     assert (forecast.origin, forecast.source) == (readings[0].timestamp, "cluster")
-    assert forecast.load_kw[0] > 1.2 * old_forecast.load_kw[1]
+    # One such reading may be a spike. Two hours of them are a step.
+    clients[0].post_readings(device_id, readings[:8])
+    assert clients[0].get_forecast(device_id).load_kw[0] > 1.2 * old_forecast.load_kw[1]
 
     for client in clients:
         for device in client.list_devices():

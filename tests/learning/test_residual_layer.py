@@ -60,7 +60,7 @@ def test_a_replayed_forecast_uses_no_later_reading(horizon):
 
 
 def test_the_replay_equals_what_a_node_serves_right_after_a_fit():
-    loads = generate_appliance_loads(3, 29)
+    loads = generate_appliance_loads(3, 30)
     workload = create_workload(create_buffer(loads))
     model, step_count = train_model(workload, range(3), 4), loads.shape[1]
     served = workload.compute_forecast(0, model)

@@ -102,5 +102,5 @@ def _compute_utc_offsets(seconds: NDArray[np.int64], time_zone: str) -> NDArray[
     offset = get_offset_seconds(zone, first)
     if last - first <= 7 * DAY_SECONDS and offset == get_offset_seconds(zone, last):
         return np.full(len(seconds), offset)
-    halves = np.array_split(seconds, 2)
+    halves = seconds[: len(seconds) // 2], seconds[len(seconds) // 2 :]
     return np.concatenate([_compute_utc_offsets(half, time_zone) for half in halves])

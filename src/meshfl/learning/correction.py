@@ -211,10 +211,15 @@ def _fit_median(
 
     Return the weights, and the errors that each fit leaves on the other fold.
     """
-    fits, offsets = [], np.zeros_like(errors)
-    for fold, other_fold in zip(folds, reversed(folds), strict=True):
-        fits.append(_fit_fold(*(array.take(fold, 2) for array in (features, errors, is_scored))))
-        offsets[:, :, other_fold] = (fits[-1] @ features * is_scored).take(other_fold, 2)
+    halves = [
+        [array.take(fold, 2, mode="wrap") for array in (features, errors, is_scored)]
+        for fold in folds
+    ]
+    fits, offsets = [_fit_fold(*half) for half in halves], np.zeros_like(errors)
+    for fit, fold, (fold_features, _, is_fold_scored) in zip(
+        fits[::-1], folds, halves, strict=True
+    ):
+        offsets[:, :, fold] = fit @ fold_features * is_fold_scored
     losses = [np.abs(errors - factor * offsets).sum() for factor in _SHRINKAGE_FACTORS]
     factor = _SHRINKAGE_FACTORS[np.argmin(losses)]
     return np.mean(fits, axis=0) * factor, errors - factor * offsets
@@ -234,15 +239,15 @@ def _fit_fold(features: Floats, errors: Floats, is_scored: Floats) -> Floats:
 
 def _fit_mean(features: Floats, errors: Floats, is_scored: Floats) -> Floats:
     """Ridge regression with a free intercept, so that the remaining errors sum to zero."""
-    (origins,) = is_scored[0].any(axis=0).nonzero()
-    features, errors = features.take(origins, 2), errors.take(origins, 2)
+    is_origin = is_scored[0].max(axis=0)
+    origin_count = max(float(is_origin.sum()), 1)
+    ages = np.arange(len(is_origin), 0, -1, dtype=np.float32)
+    roots = is_origin * np.exp(ages / (-2 * MEAN_MEMORY_STEPS))
+    features = features * roots
     # All leads share one Gram matrix, so each makes up for its gaps.
-    errors *= len(origins) / np.maximum(is_scored.sum(axis=2, keepdims=True), 1)
-    roots = np.exp((origins - is_scored.shape[2]) / (2 * MEAN_MEMORY_STEPS), dtype=np.float32)
-    features *= roots
-    errors *= roots
+    errors = errors * roots * (origin_count / np.maximum(is_scored.sum(axis=2, keepdims=True), 1))
     gram = features @ features.mT
-    _add_penalty(gram, PRIOR_ORIGINS / max(len(origins), 1))
+    _add_penalty(gram, PRIOR_ORIGINS / origin_count)
     return regression.solve_step(gram, errors @ features.mT, 1e-5)
 
 

@@ -16,6 +16,7 @@ from meshfl.learning.codec import Parameters
 from meshfl.learning.correction import CorrectionInputs, LoadDistribution
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.window import (
+    MAX_FIT_LIFETIME_STEPS,
     MAX_SCALED_LOAD,
     LoadWindow,
     build_batch_calendar,
@@ -24,10 +25,11 @@ from meshfl.learning.window import (
     slice_batch,
 )
 from meshfl.protocol.settings import FleetSettings
-from meshfl.readings.series import SeriesBatch
+from meshfl.readings.series import DAY_SECONDS, SeriesBatch
 
 # The cost of a baseline grows with the square of the days. This bound matters for steps over 1 h.
 MAX_WINDOW_DAYS = 224
+_MIN_LIFETIME_STEPS = 12
 # Forecasts see the sign, the exponent and 7 fraction bits of a reading: an interval of 0.4% to
 # 0.8%. The other bits are set to a pattern near the middle, which no round number has.
 _KEPT_BITS = np.uint32(0xFFFF0000)
@@ -60,6 +62,20 @@ def round_readings(values: Floats) -> Floats:
 def limit_step_count(step_count: int, settings: FleetSettings) -> int:
     """Shorten a window of `step_count` steps to MAX_WINDOW_DAYS."""
     return min(step_count, MAX_WINDOW_DAYS * count_slots(settings.step_seconds))
+
+
+def count_lifetime_steps(reading_count: int, settings: FleetSettings) -> int:
+    """Return how long a fit to `reading_count` readings lasts.
+
+    That is two days, or 96 steps if those take longer, and less while it would add over an eighth
+    to the readings.
+    """
+    step_count = MAX_FIT_LIFETIME_STEPS
+    if step_count * settings.step_seconds > 2 * DAY_SECONDS:
+        step_count //= 2
+    while step_count > _MIN_LIFETIME_STEPS and 8 * step_count > reading_count:
+        step_count //= 2
+    return step_count
 
 
 def trim_history(history: SeriesBatch) -> SeriesBatch:

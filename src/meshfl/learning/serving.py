@@ -21,7 +21,6 @@ from meshfl.learning.model import ForecastModel
 from meshfl.learning.short_history import count_required_readings, forecast_recent_level
 from meshfl.learning.training import retain_heap
 from meshfl.learning.window import (
-    FIT_LIFETIME_STEPS,
     HISTORY_STEPS,
     MAX_PLAUSIBLE_LOAD_KW,
     WINDOW_STEPS,
@@ -30,9 +29,8 @@ from meshfl.learning.window import (
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.series import DAY_SECONDS, Series, SeriesBatch
 
-# Under this many readings, a lifetime would add over 10% to them, so a fit expires 8 times sooner.
-_LONG_HISTORY_READINGS = 10 * FIT_LIFETIME_STEPS
-_SHORT_LIFETIME_STEPS = FIT_LIFETIME_STEPS // 8
+# A fit needs as much temporary memory as a training batch of this many devices.
+_FIT_HEAP_DEVICE_COUNT = 8
 # A sensor is stuck if a day of readings, and at least this many, round to one value.
 _MIN_STUCK_READINGS = 8
 
@@ -80,7 +78,7 @@ class ForecastService:
 
         Without `model`, or with too short a history for it, a device uses its readings alone.
         """
-        retain_heap(len(devices))
+        retain_heap(max(len(devices), _FIT_HEAP_DEVICE_COUNT))
         self._buffer.load_histories(devices)
         groups: defaultdict[int, dict[int, Series]] = defaultdict(dict)
         for device in devices:
@@ -135,8 +133,11 @@ class ForecastService:
                 loads = forecast_recent_level(settings, values[row])
                 (forecasts[device],) = self._list_forecasts(loads, end_step, "local")
                 continue
+            # A fit excludes the newest step, which may still change. The offset by device index
+            # spreads a node's fits evenly over the steps.
+            lifetime = pipeline.count_lifetime_steps(int(counts[row]), settings)
             key = (
-                _find_fit_end(device, end_step, int(counts[row])),
+                end_step - 1 - (end_step + device) % lifetime,
                 self._buffer.get_revision(device),
                 model if pipeline.is_corrected_directly(forecaster) else None,
             )
@@ -179,13 +180,3 @@ class ForecastService:
             Forecast(origin, timestamps, mean, median, lower, upper, source)
             for mean, median, lower, upper in np.stack(loads, axis=1)[..., 0].tolist()
         ]
-
-
-def _find_fit_end(device: int, end_step: int, reading_count: int) -> int:
-    """Return the end of the readings to fit to. It excludes the newest step, which may change.
-
-    The offset by device index spreads a node's fits evenly over the steps.
-    """
-    is_long = reading_count >= _LONG_HISTORY_READINGS
-    lifetime = FIT_LIFETIME_STEPS if is_long else _SHORT_LIFETIME_STEPS
-    return end_step - 1 - (end_step + device) % lifetime

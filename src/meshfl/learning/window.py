@@ -17,10 +17,10 @@ from meshfl.readings.series import SeriesBatch
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688
-# A device fits its band and its correction again after this many steps.
-FIT_LIFETIME_STEPS = 96
+# A device fits its band and its correction again after at most this many steps.
+MAX_FIT_LIFETIME_STEPS = 192
 # They learn from this many steps, which the reading buffer holds throughout their lifetime.
-HISTORY_STEPS = 2 * WINDOW_STEPS - FIT_LIFETIME_STEPS
+HISTORY_STEPS = 2 * WINDOW_STEPS - MAX_FIT_LIFETIME_STEPS
 # A reading of a larger magnitude is a sensor fault, and counts as a gap.
 MAX_PLAUSIBLE_LOAD_KW = 1e8
 # Loads are clipped to this multiple of the device's scale.

@@ -9,13 +9,14 @@ from meshfl.learning.arrays import Records, stack_records
 from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.short_history import count_required_readings, forecast_recent_level
-from meshfl.learning.window import FIT_LIFETIME_STEPS, HISTORY_STEPS, WINDOW_STEPS, slice_batch
+from meshfl.learning.window import HISTORY_STEPS, WINDOW_STEPS, slice_batch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import SeriesBatch
 
-# A device fits its correction as often as its band. To save time, the replay does so only after
-# this many steps, or once the readings have doubled.
-_CORRECTION_LIFETIME_STEPS = 10 * FIT_LIFETIME_STEPS
+# The replay fits the band after this many steps, about as often as a device.
+_BAND_LIFETIME_STEPS = 96
+# To save time, it fits the correction only after this many, or once the readings have doubled.
+_CORRECTION_LIFETIME_STEPS = 10 * _BAND_LIFETIME_STEPS
 
 
 def replay_served_loads(
@@ -29,8 +30,8 @@ def replay_served_loads(
     history_steps = pipeline.limit_step_count(HISTORY_STEPS, settings)
     corrections: dict[int, Records] = {}
     expiry_steps = [0] * len(series.values)
-    for start in origins[::FIT_LIFETIME_STEPS]:
-        results = loads[..., start - origins.start :][..., :FIT_LIFETIME_STEPS]
+    for start in origins[::_BAND_LIFETIME_STEPS]:
+        results = loads[..., start - origins.start :][..., :_BAND_LIFETIME_STEPS]
         origin_count = results.shape[-1]
         batch = slice_batch(series, slice(None), start + 1 - window_steps, start + origin_count)
         bands = {}
