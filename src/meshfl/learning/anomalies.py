@@ -34,7 +34,7 @@ USUAL_DAY_FRACTION = 0.92
 BAND_MARGIN = 1.3
 # The band's least width: in units of the usual deviation at that time of day, and as a ratio.
 MIN_BAND_MULTIPLE = 1.5
-MIN_BAND_RATIO = 1.4
+MIN_BAND_RATIO = 1.6
 # The band ends at this multiple of the usual daily peak.
 MAX_BAND_PEAKS = 3.0
 # A reading of this multiple of the highest lasting load is a fault, however often it recurs.
