@@ -9,7 +9,6 @@ import shutil
 import sys
 import tempfile
 from collections import defaultdict
-from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -25,12 +24,14 @@ from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import load_buffer
 from meshfl.readings.fleet import Fleet, open_fleet
+from meshfl.report.collaboration import compare_by_history
 from meshfl.report.evaluation import compute_reference, evaluate_models, sample_devices
 from meshfl.synthetic.generator import generate_fleet
 
 TRAIN_FRACTION = 0.8
 # Devices whose held-out load exceeds this multiple of their training load are reported separately.
 MAX_LOAD_GROWTH = 5
+HISTORY_SAMPLE_SIZE = 150
 
 
 def open_or_generate_fleet(name: str, directory: str, device_count: int, seed: int) -> Fleet:
@@ -123,12 +124,13 @@ def report_fleet(fleet: Fleet, arguments: argparse.Namespace) -> None:
     if grown_rows:
         print("  grown, " + format_errors(evaluation.device_errors, grown_rows))
         print("  all, " + format_errors(evaluation.device_errors, set(rows)))
-    training = fleet.load_series(rows).values[:, : fleet.get_train_step_count(TRAIN_FRACTION)]
-    days = np.isfinite(training).sum(axis=1) * fleet.step_seconds / 86_400
-    for low, high in pairwise([0, 4, 7, 14, 1000]):
-        selected = set(np.flatnonzero((days >= low) & (days < high)).tolist())
-        if 0 < len(selected) < len(rows):
-            print(f"  {low} to {high} days, " + format_errors(evaluation.device_errors, selected))
+    served = {
+        row: head for row, head in list_served(clusters, models).items() if row not in grown_rows
+    }
+    for name, errors in compare_by_history(
+        fleet, settings, served, arguments.rounds, HISTORY_SAMPLE_SIZE
+    ).items():
+        print(f"  {name}:", ", ".join(f"{key} {value:.4g}" for key, value in errors.items()))
 
 
 def shorten_histories(fleet: Fleet, directory: str) -> Fleet:

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from benchmarks.forecast_accuracy import list_served, load_workload
 from meshfl.errors import InputError
 from meshfl.report import evaluation as evaluation_module
+from meshfl.report.collaboration import compare_by_history
 from meshfl.report.evaluation import compute_reference, evaluate_models, sample_devices
 from meshfl.synthetic.generator import generate_fleet
 from tests.learning.support import train_model
@@ -62,6 +63,19 @@ def test_the_predictions_file_reproduces_the_reported_error(trained, tmp_path):
             errors[method].append(np.nanmean(np.abs(table[column] - actual)) / scale)
     for method, values in errors.items():
         assert evaluation.error[method] == pytest.approx(np.mean(values), rel=1e-5)
+
+
+def test_a_short_history_gains_from_its_cluster(tmp_path):
+    fleet = generate_fleet(tmp_path / "fleet", 200, days=20, seed=5, scenario="mixed-history")
+    settings, workload = load_workload(fleet)
+    groups = sample_devices(fleet, None).groups
+    models = {name: train_model(workload, rows, 2) for name, rows in groups.items()}
+    errors = compare_by_history(fleet, settings, list_served(groups, models), 2, 8)
+    assert list(errors) == ["under 4 days", "4 to 7 days", "7 to 14 days", "14 days or more"]
+    short, full = errors["under 4 days"], errors["14 days or more"]
+    assert short["device_count"] == full["device_count"] == 8
+    assert short["served"] < min(0.97 * short["alone"], short["unclustered"])
+    assert short["served"] / short["alone"] < full["served"] / full["alone"]
 
 
 def test_worker_processes_give_the_same_errors(trained, monkeypatch):

@@ -3,7 +3,6 @@
 Appliances and work shifts repeat their course at varying times, which no linear model captures.
 """
 
-
 import numpy as np
 from numpy.typing import NDArray
 

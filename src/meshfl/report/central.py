@@ -1,6 +1,7 @@
 """Central training of the fleet's model, for baselines and for the time-to-model reference."""
 
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -23,14 +24,22 @@ CONVERGENCE_TOLERANCE = 0.002
 CentralModels = dict[str, Forecaster | Ridge]
 
 
-def iterate_rounds(model: ForecastModel, windows: Sequence[LoadWindow]) -> Iterator[Forecaster]:
-    """Yield the model after each round in which every eligible device takes part."""
+def iterate_rounds(
+    model: ForecastModel, windows: Sequence[LoadWindow], member_count: int | None = None
+) -> Iterator[Forecaster]:
+    """Yield the model after each round in which every eligible device takes part.
+
+    With `member_count`, devices train as they do in a cluster of that size.
+    """
+    compute_updates = model.compute_updates
+    if member_count is not None:
+        compute_updates = partial(model.compute_minibatch_updates, member_count=member_count)
     aggregation = ModelAggregation(model)
     head = None
     for round_number in range(1, MAX_ROUND_COUNT + 1):
         updates: list[bytes] = []
         for window in windows:
-            vectors = model.compute_updates(aggregation.decode_model(head), window, round_number)
+            vectors = compute_updates(aggregation.decode_model(head), window, round_number)
             updates += filter(None, aggregation.encode_updates(vectors[has_enough_history(window)]))
         if updates:
             head = aggregation.build_candidate(head, aggregation.merge_updates(updates)) or head

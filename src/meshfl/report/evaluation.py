@@ -27,7 +27,7 @@ from meshfl.report.predictions import PredictionWriter
 GLOBAL_TRAINING_DEVICE_COUNT = 600
 # Work is counted in forecast leads. A reading costs its horizon, and about this many more.
 OVERHEAD_LEAD_COUNT = 12
-MIN_PARALLEL_LEAD_COUNT = 19_200_000
+MIN_PARALLEL_LEAD_COUNT = 6_400_000
 MAX_WORKER_COUNT = 12
 
 
@@ -150,7 +150,7 @@ def evaluate_models(
             delayed(evaluator.evaluate_batch)(batch, *served[batch.rows[0]])
             for batch in load_batches(fleet, settings, rows, keys)
         )
-        for result in _create_workers(len(rows) * fleet.step_count, settings.horizon)(tasks):
+        for result in create_workers(len(rows) * fleet.step_count, settings.horizon)(tasks):
             for method, batch_errors in result.errors.items():
                 errors[method] |= batch_errors
             if writer:
@@ -182,7 +182,7 @@ def compute_reference(
     )
     with threadpool_limits(1):
         results = list(
-            _create_workers(len(sample.weights) * fleet.step_count, settings.horizon)(tasks)
+            create_workers(len(sample.weights) * fleet.step_count, settings.horizon)(tasks)
         )
     for (name, rows), errors in zip(sample.groups.items(), results, strict=True):
         if means := sample.average_methods(errors, rows):
@@ -192,7 +192,7 @@ def compute_reference(
     return Reference(error, error_by_group, best_errors, sample)
 
 
-def _create_workers(reading_count: int, horizon: int) -> Parallel:
+def create_workers(reading_count: int, horizon: int) -> Parallel:
     """Return a process pool, or for little work a loop in this process."""
     worker_count = min(cpu_count(), MAX_WORKER_COUNT)
     is_parallel = reading_count * (horizon + OVERHEAD_LEAD_COUNT) >= MIN_PARALLEL_LEAD_COUNT

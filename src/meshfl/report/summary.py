@@ -19,7 +19,7 @@ from meshfl.report.served import ModelReader, collect_served_models, pair_labels
 REPORT_FORMAT_VERSION = 1
 ERROR_NAMES = ("served", "cluster", "local", "global", "persistence")
 # Larger fleets are evaluated on a sample of this size, unless predictions are written.
-MAX_EVALUATED_DEVICES = 20_000
+MAX_EVALUATED_DEVICES = 4_000
 
 
 def write_outputs(
@@ -142,14 +142,17 @@ def evaluate_run(
     predictions_path: Path | None = None,
 ) -> dict[str, Any]:
     """Return the report's error fields; none without a held-out range or a served model."""
+    from meshfl.report.collaboration import compare_by_history
     from meshfl.report.evaluation import evaluate_models
 
     if settings.train_fraction == 1 or not observer.versions:
         return {}
+    served = collect_served_models(observer, observer.get_served_positions(), read_model)
+    round_count = max(version.round for version in observer.versions)
     evaluation = evaluate_models(
         fleet,
         settings,
-        collect_served_models(observer, observer.get_served_positions(), read_model),
+        served,
         predictions_path=predictions_path,
         max_devices=MAX_EVALUATED_DEVICES,
     )
@@ -157,6 +160,7 @@ def evaluate_run(
         "error": dict.fromkeys(ERROR_NAMES) | evaluation.error,
         "error_by_cluster": evaluation.error_by_cluster,
         "error_by_group": evaluation.error_by_group,
+        "error_by_history": compare_by_history(fleet, settings, served, round_count),
         "evaluated_device_count": len(evaluation.device_errors.get("served", ())),
     }
 
