@@ -32,8 +32,9 @@ def change_fleet(fleet, *arguments):
     assert "Published to 1 " in run_command("device", *arguments, *options).output
 
 
-def test_enroll_replace_and_revoke_with_one_device_per_node(create_fleet):
-    fleet = create_fleet(3, 3)
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_enroll_replace_and_revoke_with_one_device_per_node(create_fleet, transport):
+    fleet = create_fleet(3, 3, "uniform", transport)
     fleet.start_all()
     device_ids = [fleet.get_device_id(node) for node in range(3)]
     change_fleet(fleet, "enroll", "pole/7 {ü}", "--neighbors", ",".join(device_ids[1:]))

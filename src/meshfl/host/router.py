@@ -116,10 +116,10 @@ class Router(ABC):
             self._boundary[neighbor].remove(local)
 
     def has_link_up(self, name: str) -> bool:
-        """Return whether any link to a device of the peer `name` is up."""
+        """Return whether the link layer takes any link to the peer `name` to be up."""
         devices = self._peers[name].devices if name in self._peers else ()
         return any(
-            remote in self._routes.get(local, ())
+            local not in self.packets.links or self.packets.links[local].is_up(remote)
             for remote, local_devices in self._boundary.items()
             if remote in devices
             for local in local_devices

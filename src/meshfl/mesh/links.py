@@ -67,6 +67,9 @@ class Links:
     def has_link(self, neighbor: int) -> bool:
         return neighbor in self._links
 
+    def is_up(self, neighbor: int) -> bool:
+        return neighbor not in self._links or self._links[neighbor].is_up
+
     def has_heard(self, neighbor: int) -> bool:
         link = self._links.get(neighbor)
         return link is not None and link.peer_incarnation != NO_INCARNATION
