@@ -16,7 +16,7 @@ the core are cached, and voters with equal roles are sorted.
 | Phases are atomic; a commit arrives with the next request; a finished proposer is forgotten | 48,392 | 29,354 |
 | Also: only the first, current, sealed and empty disks; phase 1 starts when it is sent | 27,408 | 15,578 |
 
-The first version did not finish any scope with a lost write, a seal or 5 voters. Four
+The first version finished no scope with a lost write, a seal or 5 voters in 100 s. Four
 scopes keep full interleaving, for one epoch. Refusals are not delivered; a proposer may instead read
 the highest promise, which is all that a refusal tells it.
 

@@ -36,3 +36,10 @@ simpler forms of this rule (on paper, except the last):
 
 Rejected: recording each device's cluster, which would make every count exact. It is 150 kB at 400,000
 devices and 8 clusters (computed), against a budget of 10 kB per device and round.
+
+Over 48 hours of 5% permanent churn with cuts (simulated, 500 devices, seeds 0 to 2), the roster
+never exceeded 500, and 1 of 533 rounds with a majority saved nothing. With evictions, none had.
+
+The campaign then found one more hole (seed 1295). Members that had just joined a cluster were counted
+among its answers, against the count from before they joined: 29 of 58 trained. A candidate now needs
+a majority of both counts. Devices that move while they are cut off cannot be counted until they return.

@@ -171,7 +171,9 @@ class EpochDriver:
         elif not head.partition:
             self._pacer.retry_later()
         else:
-            self._validation.validate_candidates(answer, propose_round, self._pacer.start_next_wave)
+            self._validation.validate_candidates(
+                answer, record.clusters, propose_round, self._pacer.start_next_wave
+            )
 
     def _propose_record(self, record: ProposeRecord, selections: Selections) -> None:
         self._start_propose(self._proposer.step(record), selections)

@@ -5,15 +5,17 @@ the devices that stored them become witnesses. A head whose certification was in
 certified after the next validation, before its successor is proposed.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
+
+from msgspec.structs import replace
 
 from meshfl.device.certification import Certifier
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, CollectAnswer, ValidationAnswer
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import Epoch, compute_hash
+from meshfl.protocol.records import ClusterEntry, Epoch, compute_hash
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.candidates import build_candidate_sets
@@ -72,11 +74,20 @@ class ValidationDriver:
     def validate_candidates(
         self,
         collected: CollectAnswer,
+        counted: Sequence[ClusterEntry],
         on_finished: Callable[[Selections], None],
         on_new_head: _Step,
     ) -> None:
-        """Build and validate the candidates. Call `on_new_head` if the head changes meanwhile."""
+        """Build and validate the candidates. Call `on_new_head` if the head changes meanwhile.
+
+        `counted` has the member counts after `collected`. A candidate needs a majority of both
+        those and the head's, so that members who have just joined cannot outvote absent ones.
+        """
         head = self._get_head()
+        entries = [
+            replace(entry, member_count=max(entry.member_count, new.member_count))
+            for entry, new in zip(head.record.clusters, counted, strict=True)
+        ]
         rejection_counts = {
             c.entry.head.cluster_id: c.rejection_count + 1
             for c in self._candidate_sets
@@ -84,7 +95,7 @@ class ValidationDriver:
         }
         self._domain_count = len(collected.domains)
         self._candidate_sets = candidate_sets = build_candidate_sets(
-            head,
+            entries,
             {total.cluster_index: total for total in collected.sums},
             self._models,
             self._aggregation,

@@ -1,11 +1,11 @@
 """Turns a collect wave's sums into each cluster's candidates."""
 
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
 from meshfl.protocol.answers import ClusterSum
-from meshfl.protocol.records import WITNESS_COUNT, Epoch
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.workload import Aggregation, describe_error
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.models import ModelCache
@@ -16,7 +16,7 @@ _logger = logging.getLogger(__name__)
 
 
 def build_candidate_sets(
-    epoch: Epoch,
+    entries: Sequence[ClusterEntry],
     sums: Mapping[int, ClusterSum],
     models: ModelCache,
     aggregation: Aggregation,
@@ -25,7 +25,7 @@ def build_candidate_sets(
 ) -> list[CandidateSet]:
     """Return a candidate set for each cluster with enough answering members to witness a model."""
     candidate_sets = []
-    for cluster_index, entry in enumerate(epoch.record.clusters):
+    for cluster_index, entry in enumerate(entries):
         total = sums.get(cluster_index)
         if total is None or total.member_count < WITNESS_COUNT:
             continue

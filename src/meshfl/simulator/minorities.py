@@ -20,6 +20,8 @@ class MinorityCheck:
         self._proposals: dict[str, Propose] = {}
         # Each device's newest commit as a confirmed member.
         self._commits: dict[int, Commit] = {}
+        # Each device's commit with which it last changed its cluster.
+        self._moves: dict[int, Commit] = {}
         # By partition hash, the clusters whose members a later partition may have reassigned.
         self._reassigned: set[tuple[str, str | None]] = set()
         simulation.entry_listeners.append(self._observe_entry)
@@ -31,7 +33,10 @@ class MinorityCheck:
     def _observe_entry(self, entry: Entry) -> None:
         event = entry.event
         if isinstance(event, Commit) and event.cluster_id is not None:
-            self._commits.update(dict.fromkeys(entry.devices, event))
+            for device in entry.devices:
+                if self._commits.get(device, event).cluster_id != event.cluster_id:
+                    self._moves[device] = event
+                self._commits[device] = event
         elif isinstance(event, Propose) and event.epoch_hash not in self._proposals:
             self._proposals[event.epoch_hash] = event
             self._check_roster(event)
@@ -50,7 +55,13 @@ class MinorityCheck:
     def _check_clusters(self, record: Propose, parent: Propose) -> None:
         member_counts: Counter[str | None] = Counter()
         absent_counts: Counter[str | None] = Counter()
-        for commit, count in Counter(self._commits.values()).items():
+        # No proposer can know of a move after which the device was cut off at once.
+        known_commits = Counter(
+            commit
+            for device, commit in self._commits.items()
+            if commit.epoch >= parent.epoch or self._moves.get(device) is not commit
+        )
+        for commit, count in known_commits.items():
             if (
                 self._proposals[commit.epoch_hash].partition_hash,
                 commit.cluster_id,
