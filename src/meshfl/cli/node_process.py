@@ -1,4 +1,4 @@
-"""Runs a node in an interpreter that has not loaded Typer, which would keep 14 MB for good.
+"""Runs a node in an interpreter that has not loaded Typer, which would keep 11 MB for good.
 
 After parsing its options, `meshfl node` executes its own command line again under the same process
 ID, and passes them in the environment.

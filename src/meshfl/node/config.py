@@ -39,7 +39,7 @@ class TransportName(StrEnum):
     # For one-device nodes on radio.
     DTLS = "dtls"
     # The same links on TCP, for a network that blocks UDP. It is not the default because it costs
-    # more bytes and time on radio; see journal/field-transport.md.
+    # 40% more bytes on radio; see journal/field-transport.md.
     TLS = "tls"
     # For nodes with many devices on a fast network.
     STREAM = "stream"

@@ -11,7 +11,7 @@ from meshfl.node.transport.secure_channel import SecureChannel, build_context
 
 # As long as the link layer's attempts last; an answer may wait for seconds in a radio's queue.
 HANDSHAKE_TIMEOUT_SECONDS = 30.0
-# Handshakes of unauthenticated hosts, at about 100 kB each. A further one evicts the oldest.
+# Handshakes of unauthenticated hosts, at about 100 kB each.
 MAX_ACCEPTED_HANDSHAKE_COUNT = 32
 IPV4_HEADER_BYTES = 20
 IPV6_HEADER_BYTES = 40
