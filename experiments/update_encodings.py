@@ -14,7 +14,7 @@ import numpy as np
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import list_served, load_workload
-from meshfl.learning.codec import decode_update, encode_updates
+from meshfl.learning.codec import compact_update, decode_update, encode_updates
 from meshfl.learning.mlp import MlpModel
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.evaluation import evaluate_models, sample_devices
@@ -29,9 +29,15 @@ def round_to_integers(dtype, vector):
     return np.rint(vector / unit).astype(dtype) * unit
 
 
+def round_to_24_bits(vector):
+    (update,) = encode_updates(vector[None], quantize=False)
+    return decode_update(compact_update(update))[1:]
+
+
 # Bytes per value, round trip, and whether error feedback is used.
 ENCODINGS = {
     "float32": (4, np.copy, False),
+    "float24": (3, round_to_24_bits, False),
     "float16": (2, lambda vector: vector.astype(np.float16).astype(np.float32), False),
     "int16": (2, partial(round_to_integers, np.int16), False),
     "int8": (1, partial(round_to_integers, np.int8), False),

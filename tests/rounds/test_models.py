@@ -19,7 +19,7 @@ def test_a_model_crosses_a_link_once_and_only_validation_participants_request_it
         run_to_round(simulation, 3)
         monkeypatch.setattr(Device, "receive_message", record_message)
         run_to_round(simulation, 6)
-    transfers = [(*link, transfer.model) for *link, transfer in received[ModelTransfer]]
+    transfers = [(*link, transfer) for *link, transfer in received[ModelTransfer]]
     transfers += [(*link, model) for *link, push in received[ModelPush] for _, model in push.models]
     assert len(transfers) == len(set(transfers)) > 2 * DEVICE_COUNT
     requesters = {source for source, _, _ in received[ModelRequest]}

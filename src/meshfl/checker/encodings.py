@@ -9,10 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 # For each name, the NumPy type and the possible distances in bytes between consecutive values.
-# MessagePack puts a type byte before each float; a table of readings alternates with timestamps.
+# MessagePack puts a type byte before each float; a table of readings alternates with timestamps;
+# a compact update omits the lowest byte of each float32.
 BINARY_ENCODINGS = {
     "float64": ("<f8", (8, 16)),
-    "float32": ("<f4", (4, 8, 12)),
+    "float32": ("<f4", (4, 8, 12, 3)),
     "float16": ("<f2", (2,)),
     "big-endian float64": (">f8", (8, 9)),
     "big-endian float32": (">f4", (4, 5)),

@@ -56,6 +56,9 @@ class ModelAggregation:
             total = total + other
         return encode_sum(total, updates[0])
 
+    def compact_update(self, update: bytes) -> bytes:
+        return codec.compact_update(update) if self._model.compact_updates else update
+
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
         current_sum, sent_sum, received_sum = _decode_operands([current, sent, received])
         return encode_sum(current_sum + (received_sum - sent_sum) * np.float32(0.5), current)

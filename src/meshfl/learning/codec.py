@@ -3,7 +3,8 @@
 An update is a 4-byte header (format version, encoding, two zero bytes), its weight as a
 little-endian float32, and the weighted sum of the devices' vectors in the named encoding:
 0 is float32; 1 is a float32 unit followed by int16 multiples of it. The latter is as large as
-float16, more precise, and faster to convert (journal/update-encoding.md).
+float16, more precise, and faster to convert (journal/update-encoding.md). Encoding 2 is a uint32
+count, then the mean instead of the sum: the upper 3 bytes of each float32, without trailing zeros.
 """
 
 import struct
@@ -26,6 +27,9 @@ MAX_QUANTIZED_WEIGHT = 256
 
 _FLOAT32_HEADER = bytes([UPDATE_FORMAT_VERSION, 0, 0, 0])
 _INT16_HEADER = bytes([UPDATE_FORMAT_VERSION, 1, 0, 0])
+_FLOAT24_HEADER = bytes([UPDATE_FORMAT_VERSION, 2, 0, 0])
+# Bounds the memory for the omitted zeros of an update. No frame holds more values.
+_MAX_VALUE_COUNT = 1 << 23
 _FLOAT32 = np.dtype("<f4")
 _INT16 = np.dtype("<i2")
 _MODEL_METADATA = {"meshfl": str(MODEL_FORMAT_VERSION)}
@@ -59,7 +63,33 @@ def decode_update(update: bytes) -> NDArray[np.float32]:
         total *= unit
         total[0] = weight
         return total
+    if header == _FLOAT24_HEADER and len(update) >= 12:
+        return _decode_compact_update(update)
     raise ValueError(f"update of {len(update)} bytes is truncated or has unknown header {header!r}")
+
+
+def compact_update(update: bytes) -> bytes:
+    """Convert a float32 update to 24 bits per value. Return any other unchanged."""
+    if update[:4] != _FLOAT32_HEADER:
+        return update
+    total = decode_update(update)
+    # A term that rounding removes from a mean leaves it unbiased. From a sum, it would shrink it.
+    mean = np.trim_zeros(total[1:], "b") / total[0]
+    rounded = (mean.view(np.uint32) + 0x80).astype("<u4", copy=False)
+    values = rounded.view(np.uint8).reshape(-1, 4)[:, 1:]
+    return _FLOAT24_HEADER + struct.pack("<fI", total[0], len(total) - 1) + bytes(values)
+
+
+def _decode_compact_update(update: bytes) -> NDArray[np.float32]:
+    weight, value_count = struct.unpack_from("<fI", update, 4)
+    values = np.frombuffer(update, np.uint8)[12:].reshape(-1, 3)
+    if not len(values) <= value_count <= _MAX_VALUE_COUNT:
+        raise ValueError(f"update holds {len(values)} values, but states {value_count}")
+    total = np.zeros(1 + value_count, _FLOAT32)
+    total.view(np.uint8).reshape(-1, 4)[1 : 1 + len(values), 1:] = values
+    total[0] = 1
+    total *= weight
+    return total
 
 
 def encode_sum(total: NDArray[np.float32], operand: bytes) -> bytes:

@@ -58,6 +58,7 @@ class LinearModel(ForecastModel):
     # Each stage is clipped by itself, so this bound is never reached.
     max_update_norm = 1e5
     quantize_updates = False
+    compact_updates = True
     equivalent_history_days = 120.0
 
     def __init__(self, settings: FleetSettings) -> None:

@@ -19,6 +19,8 @@ class FederatedModel(ABC):
     # Whether updates travel with 16 bits per value. It suits parameter deltas, and does not
     # suit statistics that enter a matrix inverse.
     quantize_updates = True
+    # Whether float32 updates and sums cross field links with 24 bits per value.
+    compact_updates = False
 
     def __init__(self, settings: FleetSettings) -> None:
         self.settings = settings

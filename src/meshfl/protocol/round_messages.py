@@ -108,16 +108,21 @@ class HeadTransfer(WireStruct, frozen=True, tag=12):
 
 class ModelRequest(WireStruct, frozen=True, tag=13):
     model_hash: bytes
+    # A similar model that the sender holds.
+    base_hash: bytes = b""
 
 
 class ModelTransfer(WireStruct, frozen=True, tag=14):
+    """A whole model or, with `base_hash`, its delta from that one."""
+
     model: bytes
+    base_hash: bytes = b""
 
 
 class ModelPush(WireStruct, frozen=True, tag=44):
     """New heads' models, each with a mask. They go on to the subtrees that hold those clusters."""
 
-    models: tuple[tuple[ClusterMask, bytes], ...]
+    models: tuple[tuple[ClusterMask, ModelTransfer], ...]
 
 
 class ModelMissing(WireStruct, frozen=True, tag=15):

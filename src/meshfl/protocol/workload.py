@@ -41,6 +41,9 @@ class Aggregation(Protocol):
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         """Return the weighted sum of two or more updates that were computed from one model."""
 
+    def compact_update(self, update: bytes) -> bytes:
+        """Return `update` in the shortest encoding that is precise enough, at some CPU time."""
+
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
         """Apply one side of a pairwise gossip exchange: current + (received - sent) / 2."""
 

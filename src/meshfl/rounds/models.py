@@ -1,16 +1,19 @@
 """The models that a device holds, and their transfer along the tree."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable
 
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch, Model, open_model
 from meshfl.protocol.round_messages import ModelMissing, ModelPush, ModelRequest, ModelTransfer
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
+from meshfl.rounds.model_deltas import apply_delta, build_transfer
 
 # Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
 MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 _NO_HASHES: frozenset[bytes] = frozenset()
+
+_Batch = tuple[tuple[int, ModelTransfer], ...]
 
 
 class ModelCache:
@@ -40,8 +43,8 @@ class ModelCache:
         # Those for which it was named a witness, and so must keep for good.
         hashes = frozenset(self.models) if witnessed_hashes is None else witnessed_hashes
         self.witnessed_hashes = hashes or _NO_HASHES
-        # For each hash requested from the parent, the neighbors that wait for it.
-        self.requests: dict[bytes, set[int]] = {}
+        # For each hash requested from the parent, the waiting neighbors and their bases' hashes.
+        self.requests: dict[bytes, dict[int, bytes]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
         self.pushed_mask = 0
         # For each hash, the neighbors that fetched the model since the last commit.
@@ -52,7 +55,7 @@ class ModelCache:
         return None if model is None else model.data
 
     def add_model(self, data: bytes) -> None:
-        self.push_models(((0, data),))
+        self.push_models(((0, ModelTransfer(data)),))
 
     def retain_heads(self, epoch: Epoch) -> None:
         """Keep only the models of the heads and of the best earlier versions."""
@@ -65,11 +68,13 @@ class ModelCache:
 
     def push_new_heads(self, epoch: Epoch, head: Epoch) -> None:
         """Forward the models that `epoch` adds to `head` and that a validation has stored here."""
-        new_models = [
-            (cluster_mask, self.models[model_hash].data)
-            for model_hash, cluster_mask in epoch.model_masks.items()
-            if model_hash in self.models and model_hash not in head.model_masks
-        ]
+        new_models = []
+        for cluster_index, entry in enumerate(epoch.record.clusters):
+            version = entry.head
+            if version.version == epoch.number and (model := self.models.get(version.model_hash)):
+                base = self.models.get(head.get_head(version.cluster_id).model_hash)
+                if base is None or base.hash != model.hash:
+                    new_models.append((1 << cluster_index, build_transfer(model, base)))
         # On a radio, each hop can forward one model while it receives the next.
         for batch in zip(new_models) if self._port.has_field_links else (new_models,):
             self.push_models(batch)
@@ -81,38 +86,53 @@ class ModelCache:
         self.pin_models(model_hashes)
         self.witnessed_hashes |= self.models.keys() & model_hashes
 
-    def push_models(self, models: Iterable[tuple[int, bytes]]) -> None:
-        """Add `models`, and send each child those whose cluster mask overlaps its subtree's."""
+    def push_models(self, models: Iterable[tuple[int, ModelTransfer]]) -> None:
+        """Add `models`, and send each child those whose cluster mask overlaps its subtree's.
+
+        A delta whose base is missing is only forwarded. A member then requests the whole model.
+        """
         children = self._tree.children
-        batches: dict[int, tuple[tuple[int, bytes], ...]] = dict.fromkeys(reversed(children), ())
-        for cluster_mask, data in models:
-            model = open_model(data)
-            if len(self.models) >= MAX_MODEL_COUNT:
-                self._evict_model()
-            self.models.setdefault(model.hash, model)
-            if requesters := self.requests.pop(model.hash, None):
-                self._send_model(model, requesters)
-            recipients = self._recipients.get(model.hash, ())
+        batches: dict[int, _Batch] = dict.fromkeys(reversed(children), ())
+        for cluster_mask, transfer in models:
+            recipients: Container[int] = ()
+            base = self.models.get(transfer.base_hash)
+            if base is not None or not transfer.base_hash:
+                model = apply_delta(transfer.model, base) if base else open_model(transfer.model)
+                if len(self.models) >= MAX_MODEL_COUNT:
+                    self._evict_model()
+                self.models.setdefault(model.hash, model)
+                if requesters := self.requests.pop(model.hash, None):
+                    self._send_model(model, requesters)
+                recipients = self._recipients.get(model.hash, ())
             new_mask = cluster_mask & ~self.pushed_mask
             self.pushed_mask |= new_mask
             for child, subtree in children.items():
                 if subtree.cluster_mask & new_mask and child not in recipients:
-                    batches[child] += ((cluster_mask, data),)
+                    batches[child] += ((cluster_mask, transfer),)
         for child, batch in batches.items():
             if batch:
                 self._port.send(child, ModelPush(batch))
 
-    def request_model(self, model_hash: bytes, requester: int = NO_DEVICE) -> None:
-        """Send the model to `requester`, first asking the parent for it if necessary."""
+    def handle_transfer(self, transfer: ModelTransfer) -> None:
+        if transfer.base_hash and transfer.base_hash not in self.models:
+            self.repeat_requests()
+        else:
+            self.push_models(((0, transfer),))
+
+    def request_model(
+        self, model_hash: bytes, requester: int = NO_DEVICE, base_hash: bytes = b""
+    ) -> None:
+        """Send the model to `requester`, which holds `base_hash`. Ask the parent if necessary."""
         if model := self.models.get(model_hash):
-            self._send_model(model, {requester})
+            self._send_model(model, {requester: base_hash})
         elif model_hash in self.requests:
-            self.requests[model_hash].add(requester)
+            self.requests[model_hash][requester] = base_hash
         elif self._tree.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
             self._port.send(requester, ModelMissing(model_hash))
         else:
-            self.requests[model_hash] = {requester}
-            self._port.send(self._tree.parent, ModelRequest(model_hash))
+            self.requests[model_hash] = {requester: base_hash}
+            own_base_hash = base_hash if base_hash in self.models else b""
+            self._port.send(self._tree.parent, ModelRequest(model_hash, own_base_hash))
 
     def handle_missing(self, missing: ModelMissing) -> None:
         self._port.multicast(sorted(self.requests.pop(missing.model_hash, ())), missing)
@@ -120,14 +140,15 @@ class ModelCache:
     def repeat_requests(self) -> None:
         requests, self.requests = self.requests, {}
         for model_hash, requesters in requests.items():
-            for requester in sorted(requesters):
-                self.request_model(model_hash, requester)
+            for requester, base_hash in requesters.items():
+                self.request_model(model_hash, requester, base_hash)
 
     def _evict_model(self) -> None:
         oldest = min(self.models.values(), key=self.pinned.__contains__)
         del self.models[oldest.hash]
         self._recipients.clear()
 
-    def _send_model(self, model: Model, requesters: set[int]) -> None:
+    def _send_model(self, model: Model, requesters: dict[int, bytes]) -> None:
         self._recipients.setdefault(model.hash, set()).update(requesters)
-        self._port.multicast(sorted(requesters), ModelTransfer(model.data))
+        for requester, base_hash in requesters.items():
+            self._port.send(requester, build_transfer(model, self.models.get(base_hash)))

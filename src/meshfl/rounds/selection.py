@@ -19,10 +19,11 @@ from meshfl.rounds.sums import count_eligible_members
 from meshfl.rounds.witnesses import has_enough_witnesses
 
 # Members that validate each candidate. More cost a longer validation wave.
-SAMPLE_SIZE = 32
-# The members of a large cluster can be far from the root, and it gains nothing from blends.
+SAMPLE_SIZE = 12
+# Blends differ from the candidate by about 1%, which takes more members to see. Those of a large
+# cluster can be far from the root, and it gains nothing from blends.
+BLEND_SAMPLE_SIZE = 32
 LARGE_CLUSTER_SIZE = 2000
-LARGE_CLUSTER_SAMPLE_SIZE = 12
 # A blend with another cluster's model replaces the candidate if its loss is below this factor.
 BLEND_LOSS_RATIO = 0.99
 # After this many rejections in a row, a step of 1/4096 of the length has failed too.
@@ -72,8 +73,13 @@ class CandidateSet:
         if not self.candidates:
             return ValidationGroup(self.cluster_index, 2 * WITNESS_COUNT, model_hashes, 0)
         member_count = self.total.member_count
-        stride = 1 if scope == ValidationScope.SAMPLE else max(1, member_count // (2 * SAMPLE_SIZE))
-        quota = SAMPLE_SIZE if member_count < LARGE_CLUSTER_SIZE else LARGE_CLUSTER_SAMPLE_SIZE
+        stride = (
+            1
+            if scope == ValidationScope.SAMPLE
+            else max(1, member_count // (2 * BLEND_SAMPLE_SIZE))
+        )
+        has_close_choice = len(self.candidates) > 1 and member_count < LARGE_CLUSTER_SIZE
+        quota = BLEND_SAMPLE_SIZE if has_close_choice else SAMPLE_SIZE
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
     def add_result(self, result: ValidationResult, domain_count: int) -> None:

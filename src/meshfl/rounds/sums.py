@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.workload import Aggregation
@@ -35,6 +37,11 @@ def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterS
         newest.base_model,
         comparison,
     )
+
+
+def compact_sum(total: ClusterSum, aggregation: Aggregation) -> ClusterSum:
+    """Return `total` for a field link, where bytes cost more than CPU time."""
+    return replace(total, update=total.update and aggregation.compact_update(total.update))
 
 
 def count_eligible_members(entry: ClusterEntry, total: ClusterSum) -> int:

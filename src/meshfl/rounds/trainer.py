@@ -13,6 +13,7 @@ from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.comparison import COMPARISON_SAMPLE_SIZE, is_sampled
 from meshfl.rounds.models import ModelCache
+from meshfl.rounds.sums import compact_sum
 from meshfl.rounds.training import GossipSteps, RoundKey, TrainingRound, decline_offer
 
 # A device that relays for more clusters is among the busiest senders, and exchanges no estimates.
@@ -139,6 +140,8 @@ class Trainer:
         if tree.parent not in self._list_peers(epoch):
             return False
         own_sum = self.build_sum(request, cluster_index)
+        if self._port.has_field_links:
+            own_sum = compact_sum(own_sum, self._platform.aggregation)
         self._port.send(tree.parent, HandOver(request.header.wave_id, own_sum))
         return True
 

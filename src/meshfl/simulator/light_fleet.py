@@ -88,6 +88,9 @@ class LightAggregation:
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         return _encode_update(sum(map(_decode_update, updates)))
 
+    def compact_update(self, update: bytes) -> bytes:
+        return update
+
     def mix_updates(self, current: bytes, sent: bytes, received: bytes) -> bytes:
         change = _decode_update(received) // 2 - _decode_update(sent) // 2
         return _encode_update(_decode_update(current) + change)

@@ -20,7 +20,7 @@ from meshfl.protocol.wire import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT, NO_DEVICE
 from meshfl.protocol.witness_filter import FILTER_BYTES
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.restoration import ArchiveSearch
-from meshfl.rounds.sums import merge_sums
+from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.trainer import Trainer
 
 
@@ -146,4 +146,6 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             if cluster_index <= max_cluster_index:
                 parts = self.sums.pop(cluster_index)
                 sums += (parts[0] if len(parts) == 1 else merge_sums(parts, aggregation),)
+        if self.port.has_field_links and self.waves.parent != NO_DEVICE:
+            return tuple(compact_sum(cluster_sum, aggregation) for cluster_sum in sums)
         return sums

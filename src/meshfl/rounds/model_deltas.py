@@ -1,0 +1,43 @@
+"""Encodes a model as its difference from an earlier one of the same length.
+
+A delta is a bitmap of the blocks that differ, followed by those blocks. It leaves out the file's
+header and the tensors that a round did not change. Unlike compression, it keeps the remaining bytes
+searchable by `meshfl audit`.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.protocol.records import Model, open_model
+from meshfl.protocol.round_messages import ModelTransfer
+
+# A safetensors header is padded to this size. The bitmap then takes 1/64 of the model's length.
+BLOCK_BYTES = 8
+
+
+@lru_cache(maxsize=512)
+def build_transfer(model: Model, base: Model | None) -> ModelTransfer:
+    """Return the shorter of the delta from `base` and the whole model."""
+    if base is not None and len(base.data) == len(model.data):
+        blocks = _split_blocks(model.data)
+        is_changed = (blocks != _split_blocks(base.data)).any(axis=1)
+        delta = np.packbits(is_changed).tobytes() + blocks[is_changed].tobytes()
+        if len(delta) + len(base.hash) < len(model.data):
+            return ModelTransfer(delta, base.hash)
+    return ModelTransfer(model.data)
+
+
+@lru_cache(maxsize=512)
+def apply_delta(delta: bytes, base: Model) -> Model:
+    """Raise ValueError if `delta` is malformed."""
+    blocks, values = _split_blocks(base.data).copy(), np.frombuffer(delta, np.uint8)
+    bitmap, changed_blocks = np.split(values, [(len(blocks) + 7) // 8])
+    is_changed = np.unpackbits(bitmap, count=len(blocks)).astype(bool)
+    blocks[is_changed] = changed_blocks.reshape(np.count_nonzero(is_changed), BLOCK_BYTES)
+    return open_model(blocks.tobytes()[: len(base.data)])
+
+
+def _split_blocks(data: bytes) -> NDArray[np.uint8]:
+    return np.frombuffer(data + bytes(-len(data) % BLOCK_BYTES), np.uint8).reshape(-1, BLOCK_BYTES)
