@@ -29,3 +29,12 @@ class WorseningModel(TrendModel):
 
     def apply_update(self, parameters, mean_update, device_count):
         return {**parameters, "offset": 1.05 * parameters["offset"]}
+
+
+class PositiveLoadModel(TrendModel):
+    """Its update is NaN on a device whose loads are all negative."""
+
+    def compute_updates(self, parameters, window, round_number):
+        updates = super().compute_updates(parameters, window, round_number)
+        updates[window.loads.max(axis=1) < 0] = np.nan
+        return updates

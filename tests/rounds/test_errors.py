@@ -4,9 +4,14 @@ from collections import Counter
 
 import pytest
 
+from meshfl.host.jobs import JobQueue
+from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.effects import UpdateJob
 from meshfl.protocol.history import Start
-from meshfl.protocol.workload import describe_error
+from meshfl.protocol.workload import JobError, describe_error
+from meshfl.rounds.sums import merge_sums
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
+from tests.learning.support import create_buffer, create_workload, generate_loads
 from tests.rounds.support import create_simulation, get_rounds, list_events, run_to_round
 
 FLEET = LightFleet(100, 5, 3)
@@ -77,3 +82,21 @@ def test_an_error_in_one_kernel_affects_only_its_device(monkeypatch, method_name
 def test_an_error_description_holds_no_reading():
     error = ValueError("float32 loads [ 12.5 -3.25\n 1e+03 .75] exceed 7")
     assert describe_error(error) == "ValueError: float32 loads [ # -# #e+# .#] exceed #"
+
+
+def test_an_update_that_is_not_finite_is_an_error_of_its_device():
+    loads = generate_loads(3)
+    loads[1] = -1 - abs(loads[1])
+    model = "tests.rounds.faulty_models:PositiveLoadModel"
+    jobs = JobQueue(create_workload(create_buffer(loads), model=model))
+    for index in range(3):
+        jobs.add_job(index, UpdateJob(None, 1, 0), print)
+    assert [type(result) for *_, result in jobs.run_batch()] == [bytes, JobError, bytes]
+    assert jobs.get_error(1) == "training raised FloatingPointError: the update is not finite"
+
+
+def test_an_update_of_another_size_is_left_out():
+    workload = create_workload(create_buffer(generate_loads(1)))
+    (update,) = workload.compute_updates([0], None, 1)
+    parts = [ClusterSum(0, 1, 0, 1, 1, update + bytes(4)), ClusterSum(0, 5, 0, 5, 1, update)]
+    assert merge_sums(parts, workload.aggregation) == ClusterSum(0, 6, 0, 5, 1, update)

@@ -8,6 +8,7 @@ import hashlib
 import numpy as np
 import pytest
 
+from meshfl.faults.actions import StartNode, StopNode
 from meshfl.faults.schedule import FaultSchedule, LossyLinks
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.history import Candidate
@@ -130,3 +131,34 @@ def test_updates_from_an_older_model_are_not_counted():
     old, new = (ClusterSum(0, 5, 0, 5, base_round, UPDATE) for base_round in (1, 2))
     total = merge_sums([old, new, old, new], LightAggregation(has_local_steps=False))
     assert (total.member_count, total.update_count, total.base_round) == (20, 10, 2)
+
+
+def test_members_with_different_bases_agree_on_a_substitute_for_a_lost_head(monkeypatch):
+    parents, lost_models = {}, set()
+    build_candidate, retain_heads = LightAggregation.build_candidate, ModelCache.retain_heads
+
+    def record_parent(aggregation, model, update):
+        candidate = build_candidate(aggregation, model, update)
+        parents[candidate] = model
+        return candidate
+
+    def lose_round_5(cache, epoch):
+        retain_heads(cache, epoch)
+        head = epoch.record.clusters[0].head
+        if head.round == 5 and head.model_hash in cache.models:
+            lost_models.add(cache.models.pop(head.model_hash))
+            cache.pinned -= lost_models
+
+    monkeypatch.setattr(LightAggregation, "build_candidate", record_parent)
+    monkeypatch.setattr(ModelCache, "retain_heads", lose_round_5)
+    with create_simulation(LightFleet(50, 5, 1, round_interval_seconds=60)) as simulation:
+        run_to_round(simulation, 4)
+        round_4_model = simulation.get_statuses()[0].served_model
+        # Restarted members serve nothing before round 5, so their own base is the initial model.
+        for node in range(3):
+            simulation.apply_action(StopNode(node, "power_loss"))
+            simulation.apply_action(StartNode(node))
+        run_to_round(simulation, 6)
+        status = simulation.get_statuses()[0]
+    assert (status.serving.round, parents[status.served_model]) == (6, round_4_model)
+    assert [c.update_count for c in list_events(simulation, Candidate) if c.round == 6] == [50]

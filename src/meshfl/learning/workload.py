@@ -50,13 +50,17 @@ class ForecastWorkload:
     ) -> list[bytes | None]:
         parameters = self.aggregation.decode_model(model)
 
-        def compute_window(members: list[int], window: LoadWindow) -> list[bytes | None]:
+        def compute_window(members: list[int], window: LoadWindow) -> list[bytes]:
             vectors = self._model.compute_minibatch_updates(
                 parameters, window, round_number, member_count
             )
-            return self.aggregation.encode_updates(vectors)
+            return [update or b"" for update in self.aggregation.encode_updates(vectors)]
 
-        return self._map_windows(devices, compute_window, member_count)
+        updates = self._map_windows(devices, compute_window, member_count)
+        if b"" in updates:
+            # None would exempt the device from its cluster's majority, as if it lacked history.
+            raise FloatingPointError("the update is not finite")
+        return updates
 
     def refine_updates(
         self,

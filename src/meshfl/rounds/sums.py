@@ -1,5 +1,6 @@
 """Sums of a cluster's updates, and the rule for how many a version needs."""
 
+import logging
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -8,6 +9,8 @@ from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.comparison import add_comparisons
+
+_logger = logging.getLogger(__name__)
 
 
 def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterSum:
@@ -27,13 +30,20 @@ def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterS
         elif part.base_round == newest.base_round:
             updates.append(part.update)
             update_count += part.update_count
+    try:
+        update = aggregation.merge_updates(updates) if len(updates) > 1 else newest.update
+    except ValueError as error:
+        # A custom model can return another size on one device. That must not stop its relay.
+        _logger.error("keeping only the largest of %d sums: %s", len(sums), error)
+        newest = max(sums, key=lambda part: part.update_count)
+        update, update_count = newest.update, newest.update_count
     return ClusterSum(
         newest.cluster_index,
         member_count,
         ineligible_count,
         update_count,
         newest.base_round,
-        aggregation.merge_updates(updates) if len(updates) > 1 else newest.update,
+        update,
         newest.base_model,
         comparison,
     )
