@@ -36,7 +36,7 @@ def replay_loads(loads, origins, model, horizon=4, time_zone="UTC"):
 def test_the_layer_lowers_the_held_out_error_of_repeating_programs():
     loads = generate_appliance_loads(8, 25)
     workload = create_workload(create_buffer(loads[:, :2000]))
-    parameters = workload.aggregation.decode_model(train_model(workload, range(8), 6))
+    parameters = workload.aggregation.decode_model(train_model(workload, range(8), 10))
     errors = []
     for factor in (0, 1):
         model = encode_model({**parameters, "residual": factor * parameters["residual"]})
@@ -73,10 +73,11 @@ def test_only_a_sample_of_a_large_cluster_contributes_and_only_in_some_rounds():
     workload = create_workload(create_buffer(generate_loads(120, days=5)))
     model = train_model(workload, range(8))
     sizes = [len(workload.compute_updates([0], model, number)[0]) for number in range(2, 17)]
-    assert [number for number, size in enumerate(sizes, 2) if size > sizes[0]] == [4, 5, 6, 9]
-    member_count = 8 * refined.CONTRIBUTOR_COUNT
+    assert [number for number, size in enumerate(sizes, 2) if size != sizes[0]] == [4, 5, 6, 10, 14]
+    assert max(sizes) == sizes[0]
+    member_count = 8 * refined.MAX_CONTRIBUTOR_COUNT
     updates = workload.compute_updates(range(120), model, 4, member_count)
-    assert 7 <= sum(decode_update(update)[sizes[0] // 4 :].any() for update in updates) <= 25
+    assert 7 <= sum(decode_update(update)[1:].any() for update in updates) <= 25
     assert updates == [workload.compute_updates([i], model, 4, member_count)[0] for i in range(120)]
 
 
@@ -86,5 +87,5 @@ def test_a_model_without_the_layer_serves_and_trains_on():
     parameters = aggregation.decode_model(model)
     released = encode_model({name: parameters[name] for name in ("profile", "moments", "output")})
     assert workload.compute_forecast(0, released) == workload.compute_forecast(0, model)
-    total = aggregation.merge_updates(workload.compute_updates(range(4), released, 105))
+    total = aggregation.merge_updates(workload.compute_updates(range(4), released, 102))
     assert aggregation.decode_model(aggregation.build_candidate(released, total))["residual"].any()

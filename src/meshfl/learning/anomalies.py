@@ -20,8 +20,8 @@ from meshfl.learning.arrays import (
     stack_shifts,
 )
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
-from meshfl.learning.levels import compute_day_factors
-from meshfl.learning.shifts import Shift, forecast_shifts
+from meshfl.learning.levels import compute_day_factors, find_episodes
+from meshfl.learning.shifts import Shift, count_shift_steps, forecast_shifts
 from meshfl.learning.window import HISTORY_STEPS, MIN_SCALE_KW
 
 # The median day and the band come from this many of the newest days with readings.
@@ -41,6 +41,13 @@ MAX_BAND_PEAKS = 3.0
 FAULT_PEAKS = 20.0
 # In a shorter history every day counts as usual, so MAX_BAND_PEAKS applies instead.
 _MIN_RANKED_DAYS = 10
+# In a shorter history, medians cannot outvote an episode of a few days, and compute_day_factors
+# needs up to _MAX_EPISODE_DAYS to tell a step from the weekly cycle. Episodes are then found by
+# comparison with at least _MIN_OLDER_DAYS, and are steps once they have outlasted a weekend.
+_MIN_ROBUST_DAYS = 19
+_MAX_EPISODE_DAYS = 10
+_MIN_OLDER_DAYS = 2
+_MIN_STEP_DAYS = 2.6
 # Forecasts stay within this multiple of the past peak and trough.
 MAX_FORECAST_PEAKS = 1.8
 # Deviations are ratios for loads above this fraction of the mean, and differences below it.
@@ -71,19 +78,17 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
     loads = (days * day_factors[:, None]).ravel()[-len(values) :]
     is_long = np.count_nonzero(loads == loads) >= _MIN_RANKED_DAYS * slot_count
     loads = _remove_faults(loads, FAULT_PEAKS if is_long else MAX_BAND_PEAKS)
-    grid = calendar.fold_series(loads[None], np.nan)[0]
-    rows = np.flatnonzero((grid == grid).any(axis=1))[-PROFILE_DAYS:]
-    grid, day_types = grid[rows], calendar.day_types[rows]
-    readings = np.sort(grid[grid == grid])
-    any_day = np.nan_to_num(select_ranked(grid, 0.5), nan=readings[len(readings) // 2])
-    profile = np.tile(any_day, (DAY_TYPE_COUNT, 1))
-    for day_type in np.flatnonzero(np.bincount(day_types) > 1):
-        medians = select_ranked(grid[day_types == day_type], 0.5)
-        np.copyto(profile[day_type], medians, where=medians == medians)
+    if np.count_nonzero(loads == loads) < _MIN_ROBUST_DAYS * slot_count:
+        loads = _remove_episodes(loads, day_factors, calendar)
+    grid, day_types = _fold_days(loads, calendar)
+    profile, readings = _compute_median_days(grid, day_types), np.sort(grid[grid == grid])
     unit = np.float32(max(np.abs(readings).mean(), MIN_SCALE_KW))
-    confirmed = slice(len(rows) - min(UNCONFIRMED_DAYS, len(rows) // 5))
+    confirmed = slice(len(grid) - min(UNCONFIRMED_DAYS, len(grid) // 5))
     limits = _compute_limits(grid[confirmed] / unit, day_types[confirmed], profile / unit)
     mean_deviation = np.nanmean(np.abs(grid - profile[day_types])[confirmed])
+    if readings[len(readings) // 100] < 0 < profile.max():
+        # However rare overcast days are, they raise a load that exports to its consumption.
+        limits[1] = np.maximum(limits[1], select_ranked(profile[profile > 0], 0.75) / unit)
     has_zero = (grid[confirmed] == 0).any(axis=1).astype(np.float32)
     # The second most extreme readings, since the most extreme may be a small spike.
     extremes = readings.take([1, len(readings) - 2], mode="clip")
@@ -98,6 +103,59 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
         trough=np.minimum(extremes[0], 0),
         peak=np.maximum(extremes[1], 0),
     )
+
+
+def _fold_days(loads: Floats, calendar: Calendar) -> tuple[Floats, NDArray[np.intp]]:
+    """Return [day, slot] for the newest PROFILE_DAYS with readings, and their day types."""
+    grid = calendar.fold_series(loads[None], np.nan)[0]
+    rows = np.flatnonzero((grid == grid).any(axis=1))[-PROFILE_DAYS:]
+    return grid[rows], calendar.day_types[rows]
+
+
+def _compute_median_days(grid: Floats, day_types: NDArray[np.intp]) -> Floats:
+    """Return [day type, slot]. A type with under two days takes the median of all days."""
+    profile = np.tile(select_ranked(grid, 0.5), (DAY_TYPE_COUNT, 1))
+    for day_type in np.flatnonzero(np.bincount(day_types) > 1):
+        medians = select_ranked(grid[day_types == day_type], 0.5)
+        np.copyto(profile[day_type], medians, where=medians == medians)
+    if (is_missing := np.isnan(profile)).any():
+        profile[is_missing] = np.nanmedian(grid)
+    return profile
+
+
+def _remove_episodes(loads: Floats, day_factors: Floats, calendar: Calendar) -> Floats:
+    """Return `loads` without the ranges that depart most from the oldest days.
+
+    If such a range has lasted long enough to be a step, rescale the loads before it instead, and
+    update `day_factors` in place.
+    """
+    slot_count, (steps,) = calendar.slot_count, (loads == loads).nonzero()
+    older_count = max(len(steps) - _MAX_EPISODE_DAYS * slot_count, _MIN_OLDER_DAYS * slot_count)
+    if older_count >= len(steps):
+        return loads
+    split = steps[older_count]
+    grid, day_types = _fold_days(loads[:split], calendar)
+    profile = _compute_median_days(grid, day_types)
+    if day_types.all():
+        # A weekend does not show how high a working day may be.
+        profile[0] = np.nan
+    usual = np.abs(calendar.unfold_grid(profile[calendar.day_types])[: len(loads)])
+    floor = _LINEAR_RANGE * np.nanmean(np.abs(grid)) + np.float32(MIN_SCALE_KW)
+    log_ratios = np.log((np.abs(loads) + floor) / (usual + floor))
+    log_ratios[:split] = np.nan
+    loads = loads.copy()
+    for episode in find_episodes(log_ratios, count_shift_steps(slot_count)):
+        is_comparable = np.isin(calendar.step_day_types[episode], day_types)
+        is_ongoing = episode.stop > steps[-1] - slot_count // 4
+        if is_ongoing and is_comparable.sum() > _MIN_STEP_DAYS * slot_count:
+            factor = np.exp(np.nanmedian(log_ratios[episode]))
+            later_days = (len(loads) - episode.start) // slot_count
+            day_factors[: -later_days - 1] *= factor
+            day_factors[-later_days - 1] = np.nan
+            loads[: episode.start] *= factor
+        else:
+            loads[episode] = np.nan
+    return loads
 
 
 def _remove_faults(loads: Floats, max_peaks: float) -> Floats:

@@ -62,7 +62,10 @@ class CorrectionInputs:
         self._loads = lags[:, :1]
         anomalies = self._loads - self._seasonal[:, :1, 0]
         changes = np.abs(loads - all_lags[:, 1])
-        self.volatility = compute_moving_mean(changes, slot_count)[:, None, origins]
+        mean_change = compute_moving_mean(changes, slot_count)[:, None, origins]
+        distances = np.abs(loads - terms.mean[:, : loads.shape[1]])
+        # The last day's mean absolute anomaly predicts the size of the errors.
+        self.volatility = compute_moving_mean(distances, slot_count)[:, None, origins]
         day_mean = compute_moving_mean(loads, slot_count)[:, origins]
         day_anomaly = day_mean - compute_moving_mean(terms.mean, slot_count)[:, origins]
         stop = window.loads.shape[1]
@@ -85,7 +88,7 @@ class CorrectionInputs:
                 self._seasonal[:, 1:, 0],
                 0.1 * phase.repeat(len(loads), axis=0),
                 day_anomaly[:, None],
-                self.volatility,
+                mean_change,
                 np.full_like(anomalies, 0.1),
             ],
             axis=1,

@@ -58,6 +58,22 @@ def compute_day_factors(days: Floats) -> Floats:
     return factors
 
 
+def find_episodes(log_ratios: Floats, min_step_count: int) -> list[slice]:
+    """Return the range of steps in which the load was most clearly too high, and that of too low.
+
+    `log_ratios` compares each load with the usual one, and is NaN where either is unknown.
+    """
+    episodes = []
+    for sign in (1, -1):
+        evidence = np.nan_to_num((sign * log_ratios).clip(0, 1) - np.log(MIN_STEP_RATIO))
+        totals = np.concatenate([[0], evidence.cumsum()])
+        stop = int((totals - np.minimum.accumulate(totals)).argmax())
+        start = stop - int(totals[stop::-1].argmin())
+        if stop - start >= min_step_count:
+            episodes.append(slice(start, stop))
+    return episodes
+
+
 def _remove_weekly_cycle(levels: Floats, days: NDArray[np.intp]) -> Floats:
     """Subtract from each day-to-day change the median change on that day of the week."""
     changes = np.full((days[-1] // _WEEK_DAYS + 2, _WEEK_DAYS), np.nan, np.float32)

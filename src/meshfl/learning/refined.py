@@ -2,7 +2,8 @@
 
 The layer trains by Newton steps on summed statistics. A contribution replays the device's serving
 path, which costs about 30 ordinary updates. So only a few rounds train the layer, and in each only
-a sample of a large cluster contributes.
+a sample of the cluster contributes. The linear stages pause in those rounds, so that no update
+is larger than theirs.
 """
 
 import numpy as np
@@ -22,13 +23,15 @@ from meshfl.learning.window import (
 )
 from meshfl.readings.series import SeriesBatch
 
-# The layer waits for the linear stages, which settle in a cluster's first three rounds.
-FIRST_ROUNDS = range(4, 7)
-# Later it trains in rounds 9, 25, 41 and so on, halfway between those that carry a profile.
+# The layer waits for the linear stages, which settle in a cluster's first three rounds. After
+# these rounds it trains in 54, 70 and so on. None of them carries a profile.
+FIRST_ROUNDS = (4, 5, *range(6, 39, 4))
 INTERVAL_ROUNDS = 16
-_PHASE = 9
-# The expected number of contributors in a large cluster.
-CONTRIBUTOR_COUNT = 128
+# The expected share of contributors, which keeps a node's round within about three times its usual
+# duration, and the bounds on their number.
+CONTRIBUTOR_FRACTION = 1 / 8
+MIN_CONTRIBUTOR_COUNT = 4
+MAX_CONTRIBUTOR_COUNT = 128
 # A contribution covers this many runs of consecutive origins, at secret positions.
 RUN_COUNT = 3
 _RUN_STEPS = 96
@@ -36,8 +39,8 @@ _RUN_STEPS = 96
 MAX_LAYER_NORM = 4.0
 # Ridge penalty, relative to the curvature. The features of one set are strongly correlated.
 LAYER_PENALTY = 0.01
-# A cluster of this many devices takes half a step, to average the noise of its few origins.
-HALF_STEP_DEVICE_COUNT = 4
+# This many contributors take half a step, which averages their noise over several rounds.
+HALF_STEP_CONTRIBUTOR_COUNT = 20
 
 
 class RefinedLinearModel(LinearModel):
@@ -62,14 +65,16 @@ class RefinedLinearModel(LinearModel):
     def compute_minibatch_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
     ) -> Floats:
-        updates = super().compute_minibatch_updates(parameters, window, round_number, member_count)
-        if round_number not in FIRST_ROUNDS and round_number % INTERVAL_ROUNDS != _PHASE:
-            return updates
-        statistics = np.zeros((len(updates), _count_statistics(parameters)), np.float32)
-        secrets = np.column_stack([window.loads, np.full(len(updates), round_number, np.float32)])
+        if round_number not in FIRST_ROUNDS and (round_number - FIRST_ROUNDS[-1]) % INTERVAL_ROUNDS:
+            return super().compute_minibatch_updates(parameters, window, round_number, member_count)
+        device_count = len(window.loads)
+        statistics = np.zeros((device_count, _count_statistics(parameters)), np.float32)
+        secrets = np.column_stack([window.loads, np.full(device_count, round_number, np.float32)])
         # Three bytes give a uniform number below 1.
         draws = (draw_private_noise(secrets, 3) + 1) * 127.5 @ 256.0 ** np.arange(-3, 0)
-        for row in np.flatnonzero(draws * member_count < CONTRIBUTOR_COUNT).tolist():
+        for row in np.flatnonzero(
+            draws * member_count < _count_contributors(member_count)
+        ).tolist():
             noise = draw_private_noise(secrets[row, None], 3 + RUN_COUNT * (1 + _RUN_STEPS))[0, 3:]
             (steps,) = window.observed[row, : -window.horizon].nonzero()
             # At least a quarter of the history precedes a run.
@@ -78,20 +83,19 @@ class RefinedLinearModel(LinearModel):
                 features, errors, shares = self._replay_runs(parameters, window, row, stops)
                 shares *= 1 + SECRET_WEIGHT_RANGE * noise[RUN_COUNT:]
                 statistics[row] = _compute_statistics(parameters, features, errors, shares)
-        return np.concatenate([updates, statistics], axis=1)
+        return statistics
 
     def apply_update(
         self, parameters: Parameters, mean_update: Floats, device_count: float
     ) -> Parameters:
+        if len(mean_update) != _count_statistics(parameters):
+            return {**parameters, **super().apply_update(parameters, mean_update, device_count)}
         weights = parameters[RESIDUAL_TENSOR].astype(np.float32)
-        linear_size = len(mean_update) - _count_statistics(parameters)
-        if linear_size in self.list_update_sizes(parameters):
-            mean_update, layers = mean_update[:linear_size], mean_update[linear_size:]
-            size = regression.RELAXATION * device_count / (device_count + HALF_STEP_DEVICE_COUNT)
-            for lead_weights, layer in zip(weights, layers.reshape(len(weights), -1), strict=True):
-                lead_weights += size * _solve_layer_step(layer * device_count, lead_weights)
-        stages = super().apply_update(parameters, mean_update, device_count)
-        return {**stages, RESIDUAL_TENSOR: weights}
+        count = _count_contributors(device_count)
+        size = regression.RELAXATION * count / (count + HALF_STEP_CONTRIBUTOR_COUNT)
+        for lead_weights, means in zip(weights, mean_update.reshape(len(weights), -1), strict=True):
+            lead_weights += size * _solve_layer_step(means * device_count, lead_weights)
+        return {**parameters, RESIDUAL_TENSOR: weights}
 
     def _replay_runs(
         self, parameters: Parameters, window: LoadWindow, row: int, stops: NDArray[np.intp]
@@ -114,6 +118,11 @@ class RefinedLinearModel(LinearModel):
             shares = units * (targets == targets) * past.observed[:, None, -_RUN_STEPS:]
             runs.append((residual.build_features(past, loads, forecasts)[0], errors[0], shares[0]))
         return [np.concatenate(arrays, axis=-1) for arrays in zip(*runs, strict=True)]
+
+
+def _count_contributors(member_count: float) -> float:
+    count = max(CONTRIBUTOR_FRACTION * member_count, MIN_CONTRIBUTOR_COUNT)
+    return min(count, MAX_CONTRIBUTOR_COUNT, member_count)
 
 
 def _count_statistics(parameters: Parameters) -> int:

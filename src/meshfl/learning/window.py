@@ -19,8 +19,8 @@ from meshfl.readings.series import SeriesBatch
 WINDOW_STEPS = 2688
 # A device fits its band and its correction again after at most this many steps.
 MAX_FIT_LIFETIME_STEPS = 192
-# They learn from this many steps, which the reading buffer holds throughout their lifetime.
-HISTORY_STEPS = 2 * WINDOW_STEPS - MAX_FIT_LIFETIME_STEPS
+# They learn from this many steps. The reading buffer must hold these and a lifetime more.
+HISTORY_STEPS = WINDOW_STEPS
 # A reading of a larger magnitude is a sensor fault, and counts as a gap.
 MAX_PLAUSIBLE_LOAD_KW = 1e8
 # Loads are clipped to this multiple of the device's scale.
