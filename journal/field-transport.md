@@ -28,7 +28,7 @@ python -m benchmarks.radio_testbed.measure --seed S [--bits-per-second 50000 --l
 DTLS is the default: it sends about 30% fewer bytes, and TLS exceeds the budget of 10 kB a round. Most
 of the difference is bare TCP acknowledgments, on top of the link layer's. We expected TCP's timers to
 make TLS much slower at 10% loss, and were wrong: the times do not differ beyond the spread. A forged
-TCP reset also ends a working session, which no packet can do to DTLS.
+TCP reset also ends a working session, which no forged packet can do to DTLS.
 
 Not tried: TLS without the link layer's acknowledgments. It would narrow the gap, but the simulator
 would then need a model of TCP.

@@ -22,7 +22,7 @@ from benchmarks.radio_testbed.fleet import (
     open_testbed,
     provision_fleet,
 )
-from benchmarks.radio_testbed.medium import Transmission
+from benchmarks.radio_testbed.medium import FRAME_HEADER_BYTES, Transmission
 from benchmarks.radio_testbed.simulated import SimulatedRun
 from meshfl.checker.capture import read_capture
 from meshfl.errors import ProtocolError
@@ -118,7 +118,11 @@ def measure_fleet(fleet, run, options):
     rounds = list(map(fleet.get_served_round, fleet.nodes))
     sizes = [psutil.Process(process.pid).memory_info().rss for process in fleet.processes.values()]
     used_links = {(packet.source, packet.target) for packet in fleet.medium.transmissions}
+    summaries = [client.get_summary(with_devices=True) for client in fleet.clients]
+    counted_bytes = sum(summary.devices.sent_bytes[0] for summary in summaries)
+    ip_bytes = sum(packet.frame_bytes - FRAME_HEADER_BYTES for packet in fleet.medium.transmissions)
     return result | {
+        "node_counters_over_ip_bytes": round(counted_bytes / ip_bytes, 3),
         "start_up_seconds": round(max(run.read_boot_times().values()), 1),
         "final_rounds": [min(rounds), max(rounds)],
         "mean_links_used": round(len(used_links) / options.devices, 1),
