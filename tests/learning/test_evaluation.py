@@ -36,10 +36,19 @@ def test_one_round_meets_the_reference_and_a_wrong_model_does_not(trained):
 
 
 def test_served_models_beat_every_baseline(trained):
-    error = evaluate_models(*trained).error
-    # Generated devices have no habits of their own, so the correction must only do no harm.
-    assert error["served"] < 1.005 * error["cluster"] < min(error["local"], error["global"])
+    fleet, settings, _ = trained
+    workload, groups = load_workload(fleet)[1], sample_devices(fleet, None).groups
+    models = {name: train_model(workload, rows, 6, len(rows)) for name, rows in groups.items()}
+    error = evaluate_models(fleet, settings, list_served(groups, models)).error
+    assert error["served"] < error["cluster"] < min(error["local"], error["global"])
     assert error["local"] < error["global_ridge"] < error["persistence"]
+
+
+def test_the_first_model_beats_every_baseline_and_the_correction_keeps_its_accuracy(trained):
+    error = evaluate_models(*trained).error
+    assert error["cluster"] < min(error["local"], error["global"])
+    # Without the residual layer, generated devices leave the correction nothing to gain.
+    assert error["served"] < 1.002 * error["cluster"]
 
 
 def test_the_predictions_file_reproduces_the_reported_error(trained, tmp_path):

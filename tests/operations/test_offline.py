@@ -59,7 +59,7 @@ def test_a_damaged_model_costs_only_its_own_version(fleet, tmp_path):
     database = data_directory / "state.sqlite"
     # Closing the store moves the log's content into the database file.
     SqliteStore(database).close()
-    tail = Path(first["path"]).read_bytes()[-200:]
+    tail = Path(first["path"]).read_bytes()[-400:]
     database.write_bytes(database.read_bytes().replace(tail, b"?" * len(tail)))
     assert run_json(*command, "--version", second["version"]) == [second]
     with pytest.raises(MeshflError, match="another witness"):

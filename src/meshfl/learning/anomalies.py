@@ -87,7 +87,10 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
     limits = _compute_limits(grid[confirmed] / unit, day_types[confirmed], profile / unit)
     mean_deviation = np.nanmean(np.abs(grid - profile[day_types])[confirmed])
     if readings[len(readings) // 100] < 0 < profile.max():
-        # However rare overcast days are, they raise a load that exports to its consumption.
+        # However rare such days are, weather moves a load that exports from its consumption to its
+        # full export, on either day type.
+        exports = np.fmin.reduce(grid[confirmed]) * (BAND_MARGIN / unit)
+        np.minimum(limits[0], exports.clip(limits[0].min()), out=limits[0], where=exports < 0)
         limits[1] = np.maximum(limits[1], select_ranked(profile[profile > 0], 0.75) / unit)
     has_zero = (grid[confirmed] == 0).any(axis=1).astype(np.float32)
     # The second most extreme readings, since the most extreme may be a small spike.
@@ -136,9 +139,8 @@ def _remove_episodes(loads: Floats, day_factors: Floats, calendar: Calendar) -> 
     split = steps[older_count]
     grid, day_types = _fold_days(loads[:split], calendar)
     profile = _compute_median_days(grid, day_types)
-    if day_types.all():
-        # A weekend does not show how high a working day may be.
-        profile[0] = np.nan
+    # A weekend does not show how high a working day may be.
+    profile[0] = select_ranked(np.where(day_types[:, None], np.nan, grid), 0.5)
     usual = np.abs(calendar.unfold_grid(profile[calendar.day_types])[: len(loads)])
     floor = _LINEAR_RANGE * np.nanmean(np.abs(grid)) + np.float32(MIN_SCALE_KW)
     log_ratios = np.log((np.abs(loads) + floor) / (usual + floor))
