@@ -61,6 +61,21 @@ that can both post and read forecasts can still overwrite a reading until an ear
 reappears. Rounding the forecast would not help, since that client can move it to a rounding boundary
 with another reading. Only separate credentials prevent this.
 
+Loopback, the default, had none. Measured on a real node, after forecasts had begun to round readings
+to 8 bits: overwriting found 21.70391 kW to 0.2%, and a second reading in the same step then found it to
+the last bit of its 32, in 52 guesses and 1 s. Any local user could do so, although the data directory
+has mode 0700.
+
+| Option | Result |
+|---|---|
+| Round each reading before its step is averaged | Not built: it leaves the 0.2%, which is exact for a meter of three digits |
+| Noise that changes with every post | Not built: a client can withdraw all other readings, and average the noise of a forecast that is then the reading |
+| The write token for every post | Not built: it breaks every documented `curl`, also for users who can read the readings from the disk |
+| The write token for all users but root and the node's own | Chosen. The kernel names the owner of the client's socket |
+
+`/proc/net/tcp` took 45 ms with 3,600 sockets on the machine, so the node asks `sock_diag` first. Both list
+a closed socket under user 0, which a client could use to pass for root; its inode of 0 tells it apart.
+
 ## Conversion of format 1
 
 1.3 million single posts of 2,000 devices took about 11 s, in three starts of which two were killed,

@@ -197,11 +197,11 @@ class NodeClient:
         raise NodeError(self.url, f"{cause} (HTTP {response.status})", response.status)
 
     def _select_headers(self, method: str, path: str) -> dict[str, str]:
-        # Without TLS the node listens on loopback, where it needs no token.
+        # On loopback, the node's own user can post without the token.
         if (
             method == "POST"
             and path != CHANGES_PATH
-            and self._tls_context
+            and (self._tls_context or is_loopback(self._parts.hostname or ""))
             and self._write_token_file
         ):
             with suppress(FileNotFoundError):

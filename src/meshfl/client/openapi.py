@@ -186,7 +186,8 @@ def build_openapi_document() -> dict[str, Any]:
             "title": "meshfl node API",
             "version": API_VERSION,
             "description": "A node answers only for its own devices. On loopback it needs no "
-            "token; on any other address it needs TLS and a token: the node's write token "
+            "token, except for readings from a user other than root and the node's own. "
+            "On any other address it needs TLS and a token: the node's write token "
             "to post readings, and the fleet's read token otherwise.",
         },
         "security": [{}, {"token": []}],

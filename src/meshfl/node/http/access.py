@@ -1,11 +1,15 @@
-"""Bearer tokens of an API that does not listen on loopback.
+"""Bearer tokens of the API.
 
 A write token cannot read: a client that could both correct a reading and read the forecast could
 search for the load that reproduces an earlier forecast. POST /v1/changes takes the read token,
 because only the authority's signature makes a change valid.
+
+On loopback every user may read, so posting readings takes the write token there too. Only root and
+the node's own user are exempt: they can read that token, and the readings, from the disk.
 """
 
 import hmac
+import os
 from contextlib import suppress
 from enum import Enum
 from pathlib import Path
@@ -20,6 +24,7 @@ from meshfl.node.config import (
     NodeConfig,
     hash_token,
 )
+from meshfl.node.http.local_user import find_client_user
 
 # A truncated or empty token file must not open the API. 32 hexadecimal digits are 128 bits.
 MIN_TOKEN_LENGTH = 32
@@ -39,6 +44,13 @@ def get_allowed_roles(method: str, path: str) -> tuple[Role, ...]:
     return (Role.METRICS, Role.READ) if path == "/metrics" else (Role.READ,)
 
 
+def needs_token_on_loopback(request: web.Request) -> bool:
+    if Role.READ in get_allowed_roles(request.method, request.path):
+        return False
+    client, server = map(request.get_extra_info, ("peername", "sockname"))
+    return not (client and server and find_client_user(client, server) in (0, os.geteuid()))
+
+
 class TokenChecker:
     def __init__(self, config: NodeConfig, node_directory: Path) -> None:
         self._config = config
@@ -52,10 +64,10 @@ class TokenChecker:
         if role in allowed_roles:
             return
         text = f"send {allowed_roles[0].value} as `Authorization: Bearer TOKEN`"
-        if role is None:
-            raise web.HTTPUnauthorized(text=text, headers={"WWW-Authenticate": "Bearer"})
         if Role.WRITE in allowed_roles and not self._write_token_path.exists():
             text += "; `meshfl upgrade` creates that file"
+        if role is None:
+            raise web.HTTPUnauthorized(text=text, headers={"WWW-Authenticate": "Bearer"})
         raise web.HTTPForbidden(text=f"{role.value} does not permit this request; {text}")
 
     def _find_role(self, token: str) -> Role | None:

@@ -19,7 +19,7 @@ from meshfl.host.archive import read_model
 from meshfl.node.addresses import LISTEN_BACKLOG, parse_address
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
-from meshfl.node.http.access import TokenChecker
+from meshfl.node.http.access import TokenChecker, needs_token_on_loopback
 from meshfl.node.http.forecasts import ForecastHandlers
 from meshfl.node.http.readings import ReadingHandlers
 from meshfl.node.http.requests import (
@@ -145,7 +145,7 @@ class NodeApi:
         # Any web page can make a browser send a POST to loopback, but not without this header.
         if request.method == "POST" and "Origin" in request.headers:
             raise web.HTTPForbidden(text="requests from web pages cannot change a node")
-        if self.is_remote:
+        if self.is_remote or needs_token_on_loopback(request):
             self._token_checker.authorize_request(request)
 
     async def _get_fleet(self, request: web.Request) -> web.Response:
