@@ -207,17 +207,17 @@ def simulate_fleet(
             simulation.entry_listeners.append(
                 lambda entry: file.write(msgspec.json.encode(entry) + b"\n")
             )
-        interrupted = stack.enter_context(catch_stop_signals())
+        stop_signals = stack.enter_context(catch_stop_signals())
         display = stack.enter_context(ProgressDisplay(simulation.observer, rounds, run.console))
 
         def should_stop() -> bool:
             display.refresh(simulation.time)
-            return interrupted.is_set()
+            return bool(stop_signals)
 
         simulation.run_rounds(rounds, should_stop)
     extra_fields = {"link_profile": link_profile} | simulation.get_report_fields()
     report = run.write_outputs(simulation.observer, settings, simulation.read_model, extra_fields)
-    if rounds and interrupted.is_set():
+    if rounds and stop_signals:
         raise KeyboardInterrupt
     return report
 

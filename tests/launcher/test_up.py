@@ -49,6 +49,14 @@ def test_ctrl_c_stops_all_nodes_cleanly_and_a_second_up_resumes(tmp_path, state,
     assert verify_histories([state]).passed
 
 
+def test_signal_that_interrupts_the_handler_of_another_still_stops_the_run(start_up):
+    up = start_up()
+    up.wait_for_output("clusters and their members")
+    for _ in range(20_000):
+        up.process.send_signal(signal.SIGTERM)
+    wait_until(lambda: up.process.poll() is not None)
+
+
 def test_nodes_outlive_a_killed_launcher_until_the_next_up(state, start_up):
     killed = start_up("--round-interval", 0.3)
     killed.wait_for_output("round 1 served")

@@ -60,13 +60,13 @@ def run_fleet(
         if options.faults is not None:
             driver = FaultDriver(local_fleet, options.faults, options.seed)
             stack.callback(driver.close)
-        stop_requested = stack.enter_context(catch_stop_signals())
+        stop_signals = stack.enter_context(catch_stop_signals())
         display = stack.enter_context(ProgressDisplay(observer, options.rounds, console))
         stack.enter_context(local_fleet)
         stall_reporter = StallReporter(
             local_fleet, display, awaits_readings=not options.rounds or options.replay_steps > 0
         )
-        while not stop_requested.is_set():
+        while not stop_signals:
             local_fleet.poll_nodes()
             on_poll(local_fleet)
             if options.rounds is not None and observer.has_finished_round(options.rounds):
@@ -90,12 +90,17 @@ def check_outcome(local_fleet: LocalFleet) -> None:
 
 
 @contextmanager
-def catch_stop_signals() -> Iterator[threading.Event]:
-    """Yield an event that SIGINT and SIGTERM set. Only the main thread receives signals."""
-    stop_requested = threading.Event()
+def catch_stop_signals() -> Iterator[list[int]]:
+    """Yield a list that collects SIGINT and SIGTERM. Only the main thread receives signals.
+
+    An Event would deadlock if a second signal interrupted the handler of the first.
+    """
+    stop_signals: list[int] = []
     is_main_thread = threading.current_thread() is threading.main_thread()
     with ExitStack() as stack:
         for signal_number in (signal.SIGINT, signal.SIGTERM) if is_main_thread else ():
-            previous_handler = signal.signal(signal_number, lambda *_: stop_requested.set())
+            previous_handler = signal.signal(
+                signal_number, lambda number, _: stop_signals.append(number)
+            )
             stack.callback(signal.signal, signal_number, previous_handler)
-        yield stop_requested
+        yield stop_signals
