@@ -54,8 +54,8 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
     records = {event.epoch_hash: event for event in events if isinstance(event, Propose)}
     # A later version may repeat a model, so each is judged by the first epoch that committed it.
     decided = [records[event.epoch_hash] for event in events if isinstance(event, Decide)]
-    parents = {
-        head.model_hash: records[record.parent_hash]
+    first_records = {
+        head.model_hash: record
         for record in reversed(decided)
         for head in record.heads
         if head.version == record.epoch
@@ -67,9 +67,11 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
             continue
         weights = Counter(np.frombuffer(model, np.uint32, offset=_DIGEST_BYTES).tolist())
         [(device, weight)] = weights.most_common(1)
-        [head] = (h for h in parents[save.model_hash].heads if h.cluster_id == save.cluster_id)
+        record = first_records[save.model_hash]
+        heads = record.heads + records[record.parent_hash].heads
+        member_count = max(h.member_count for h in heads if h.cluster_id == save.cluster_id)
         name = f"{save.cluster_id} version {save.version}"
         if weight > 1:
             yield f"{name} holds the update of device index {device} {weight} times"
-        elif len(weights) < WITNESS_COUNT or 2 * len(weights) <= head.member_count:
-            yield f"{name} holds the updates of {len(weights)} of {head.member_count} members"
+        elif len(weights) < WITNESS_COUNT or 2 * len(weights) <= member_count:
+            yield f"{name} holds the updates of {len(weights)} of {member_count} members"

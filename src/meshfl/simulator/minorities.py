@@ -20,8 +20,8 @@ class MinorityCheck:
         self._proposals: dict[str, Propose] = {}
         # Each device's newest commit as a confirmed member.
         self._commits: dict[int, Commit] = {}
-        # Each device's commit with which it last changed its cluster.
-        self._moves: dict[int, Commit] = {}
+        # Moves into each cluster. A fault can lose their reports, so a proposer may not count them.
+        self._join_counts: Counter[str] = Counter()
         # By partition hash, the clusters whose members a later partition may have reassigned.
         self._reassigned: set[tuple[str, str | None]] = set()
         simulation.entry_listeners.append(self._observe_entry)
@@ -34,14 +34,20 @@ class MinorityCheck:
         event = entry.event
         if isinstance(event, Commit) and event.cluster_id is not None:
             for device in entry.devices:
-                if self._commits.get(device, event).cluster_id != event.cluster_id:
-                    self._moves[device] = event
+                previous = self._commits.get(device, event)
+                self._join_counts[event.cluster_id] += (
+                    previous.cluster_id != event.cluster_id
+                    and self._get_partition_hash(previous) == self._get_partition_hash(event)
+                )
                 self._commits[device] = event
         elif isinstance(event, Propose) and event.epoch_hash not in self._proposals:
             self._proposals[event.epoch_hash] = event
             self._check_roster(event)
             if parent := self._proposals.get(event.parent_hash):
                 self._check_clusters(event, parent)
+
+    def _get_partition_hash(self, commit: Commit) -> str:
+        return self._proposals[commit.epoch_hash].partition_hash
 
     def _check_roster(self, record: Propose) -> None:
         voter_count = sum(stop - start for start, stop in record.roster)
@@ -55,15 +61,9 @@ class MinorityCheck:
     def _check_clusters(self, record: Propose, parent: Propose) -> None:
         member_counts: Counter[str | None] = Counter()
         absent_counts: Counter[str | None] = Counter()
-        # No proposer can know of a move after which the device was cut off at once.
-        known_commits = Counter(
-            commit
-            for device, commit in self._commits.items()
-            if commit.epoch >= parent.epoch or self._moves.get(device) is not commit
-        )
-        for commit, count in known_commits.items():
+        for commit, count in Counter(self._commits.values()).items():
             if (
-                self._proposals[commit.epoch_hash].partition_hash,
+                self._get_partition_hash(commit),
                 commit.cluster_id,
             ) in self._reassigned and commit.epoch < parent.epoch:
                 continue
@@ -73,7 +73,7 @@ class MinorityCheck:
         for head in parent.heads:
             absent_count = absent_counts[head.cluster_id] - self._replacement_count
             member_count = member_counts[head.cluster_id]
-            if 2 * absent_count <= member_count:
+            if 2 * absent_count <= member_count + self._join_counts[head.cluster_id]:
                 if record.partition_hash != parent.partition_hash:
                     self._reassigned.update(
                         (p.partition_hash, head.cluster_id)
