@@ -116,6 +116,16 @@ def test_a_fleet_without_a_quorum_backs_off_and_resumes_when_devices_return():
         wait_until_served(simulation, 4, 120)
 
 
+def test_a_cluster_without_enough_members_resumes_as_soon_as_one_returns():
+    with Simulation(plan_fleet(3, 3, links=[(0, 1), (1, 2), (0, 2)])) as simulation:
+        run_to_round(simulation, 3)
+        index = (list_roots(simulation)[0] + 1) % 3
+        set_running(simulation, index, False)
+        simulation.run_for(20_000)
+        set_running(simulation, index, True)
+        wait_until_served(simulation, 4, 60)
+
+
 def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
     assert choose_absent_ranges(BitMap([0, 1, 5]), 1) == (2, 5, 6, MAX_DEVICE_COUNT)
     present = BitMap([*range(0, 200, 2), 1000])

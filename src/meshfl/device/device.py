@@ -324,6 +324,12 @@ class Device:
         if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)
 
+    def _handle_receipt(self, _: int, receipt: round_messages.Receipt) -> None:
+        tree = self.tree
+        # In the bootstrap, all devices below a dead relay need theirs, which is worth handshakes.
+        flood_links = tree.list_session_links() if self.replica.head.partition else tree.links
+        self.replica.handle_receipt(receipt, tree.links, flood_links)
+
     def _handle_head_transfer(self, source: int, transfer: round_messages.HeadTransfer) -> None:
         self.replica.handle_head_transfer(transfer)
         self.waves.own_cluster_mask = self.membership.cluster_mask
@@ -380,9 +386,7 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     Propose: Device._handle_propose,
     Certification: Device._handle_certification,
     mesh_messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
-    round_messages.Receipt: lambda device, _, receipt: device.replica.handle_receipt(
-        receipt, device.tree.links, device.tree.list_session_links()
-    ),
+    round_messages.Receipt: Device._handle_receipt,
     round_messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
         source, request
     ),

@@ -202,15 +202,15 @@ class EpochDriver:
             return
         self._port.record(describe_decision(epoch, self._replica.head, accept.ballot))
         self._replica.commit_epoch(epoch)
-        delay_seconds = self._pacer.finish_epoch(epoch, is_recovered=selections is None)
+        self._pacer.finish_epoch(epoch, is_recovered=selections is None)
         if selections:
-            self._validation.certify_heads(selections, partial(self._finish_epoch, delay_seconds))
+            self._validation.certify_heads(selections, self._finish_epoch)
         else:
-            self._finish_epoch(delay_seconds)
+            self._finish_epoch()
 
-    def _finish_epoch(self, delay_seconds: float) -> None:
+    def _finish_epoch(self) -> None:
         self._write_timeout.finish_epoch(self._port.get_time())
-        self.runner.schedule_step(delay_seconds, self._pacer.start_next_wave)
+        self.runner.schedule_step(0, self._pacer.start_next_wave)
         is_failing = self._port.is_storage_failing()
         self._failing_epoch_count = self._failing_epoch_count + 1 if is_failing else 0
         if self._failing_epoch_count >= STEP_DOWN_EPOCH_COUNT:

@@ -158,6 +158,11 @@ class Pacer:
         growth, self._present_count = len(tally.present) - self._present_count, len(tally.present)
         if abs(growth) >= RESTARTED_SHARE * tally.roster_size:
             self._change_time = self._port.get_time()
+        is_stalled = self._versionless_epoch_count > WARM_UP_ROUND_COUNT
+        if growth >= RESTARTED_SHARE * tally.roster_size:
+            # Clusters that had too few members may have enough now.
+            self._versionless_epoch_count = 0
+            self._due_time = -math.inf if is_stalled else self._due_time
         if -growth >= UNSTABLE_SHARE * tally.roster_size:
             self._loss_time = self._port.get_time()
         self._absent_bounds = ()
@@ -202,8 +207,8 @@ class Pacer:
         self._is_blocked = True
         self._pause(max(self._min_delay_seconds, min(self._take_retry_delay(), limit_seconds)))
 
-    def finish_epoch(self, epoch: Epoch, *, is_recovered: bool) -> float:
-        """Set the time of the next round, and return the delay before the next wave."""
+    def finish_epoch(self, epoch: Epoch, *, is_recovered: bool) -> None:
+        """Set the time of the next round."""
         heads = [entry.head for entry in epoch.record.clusters]
         rounds = [head.round for head in heads if head.version == epoch.number]
         self._versionless_epoch_count = 0 if rounds else self._versionless_epoch_count + 1
@@ -214,9 +219,9 @@ class Pacer:
         if self._waves.has_field_links:
             self._plan_field_round()
         if is_stalled:
-            return self._take_retry_delay()
-        self._retry_seconds = self._min_delay_seconds
-        return 0.0
+            self._due_time = max(self._due_time, self._port.get_time() + self._take_retry_delay())
+        else:
+            self._retry_seconds = self._min_delay_seconds
 
     def _plan_field_round(self) -> None:
         round_seconds = self._port.get_time() - self._round_start

@@ -79,6 +79,7 @@ class Tree:
     __slots__ = (
         "_former_trees",
         "_has_flooded",
+        "_has_searched",
         "_highest_term",
         "_is_new",
         "_listener",
@@ -123,6 +124,8 @@ class Tree:
         self._former_trees: dict[int, tuple[int, int]] = {}
         self._overloaded_parents: tuple[int, ...] = ()
         self._has_flooded = self._is_new = False
+        # The parent's link has stalled, and the search for another has begun.
+        self._has_searched = False
         self._verified_neighbor = NO_DEVICE
         self._reversal_count, self._reversed_child = 0, NO_DEVICE
         self._repair: Repair | None = None
@@ -210,9 +213,11 @@ class Tree:
             if stall.is_stalled:
                 self._join_next_uplink(neighbor)
         elif not stall.is_stalled:
+            self._has_searched = False
             self._get_repair().end_search()
         elif self._waves.children:
             self._replace_parent(neighbor)
+            self._has_searched = True
 
     def handle_probe(self, source: int, probe: Probe) -> None:
         if self._monitor is not None:
@@ -380,7 +385,9 @@ class Tree:
         candidates = self._neighbors.list_candidates(
             (parent,), parallel_count * MAX_FIELD_REPAIR_CANDIDATES
         )
-        repair.search_parent(candidates, parallel_count=parallel_count)
+        repair.search_parent(
+            [] if self._has_searched else candidates, parallel_count=parallel_count
+        )
 
     def _return_to_uplink(self) -> None:
         """Undo earlier repairs, so that the tree does not deepen over time."""
@@ -432,7 +439,7 @@ class Tree:
     def _set_parent(self, parent: int, reversal_count: int = 0) -> None:
         """Move within the tree, with the subtree and its part in the current wave."""
         waves = self._waves
-        former_parent, waves.parent = waves.parent, parent
+        former_parent, waves.parent, self._has_searched = waves.parent, parent, False
         self._port.multicast((parent, former_parent), self._build_beacon(reversal_count))
         if self._monitor is not None:
             self._monitor.confirm_parent()
@@ -469,6 +476,7 @@ class Tree:
         if term:
             self._highest_term, self.shortfall = max(self._highest_term, term), None
         self._is_new, self._has_flooded, self._overloaded_parents = True, is_flood, ()
+        self._has_searched = False
         self._verified_neighbor, former_parent = NO_DEVICE, waves.parent
         if is_flood:
             waves.children.clear()
