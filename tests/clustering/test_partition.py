@@ -107,6 +107,13 @@ def test_group_that_is_too_rare_for_the_sample_is_found(is_continuum):
     assert get_counts(partition)[cluster_id] == 24
 
 
+def test_large_continuum_keeps_its_partition_over_other_trees():
+    partition = plan_fleet(draw_continuum(0, 4000))
+    for seed in range(1, 5):
+        summary = summarize_fleet(draw_continuum(seed, 4000), seed=seed)
+        assert plan_partition(summary, partition) is None
+
+
 def test_distant_groups_need_few_landmarks():
     assert len(plan_fleet(draw_groups(900, 600, 300))) < 500
 

@@ -28,8 +28,8 @@ from meshfl.clustering.grouping import (
 )
 from meshfl.clustering.summary import Summary
 
-# Returns the clusters of supernodes under the previous partition, if there is one.
-PreviousRule = Callable[[Supernodes], Grouping | None]
+# Returns the clusters of supernodes under the previous partition.
+PreviousRule = Callable[[Supernodes], Grouping]
 # A cluster's share of the sample is this many standard errors off once in 15,000 clusters.
 _MAX_STANDARD_ERRORS = 4
 
@@ -40,20 +40,15 @@ class Landmarks(NamedTuple):
     grouping: Grouping
 
 
-def choose_landmarks(summary: Summary, find_previous: PreviousRule = lambda _: None) -> Landmarks:
-    def group_supernodes(nodes: Supernodes) -> Landmarks:
-        # A continuum's boundaries lie in no valley, so free contraction would erase small clusters.
-        previous = find_previous(nodes)
-        labels = previous.labels if previous and previous.is_continuum else None
-        nodes = contract_supernodes(nodes, parameters.MAX_SUPERNODES, labels)
-        return Landmarks(nodes, find_groups(nodes, find_previous(nodes)))
-
+def choose_landmarks(summary: Summary, find_previous: PreviousRule | None = None) -> Landmarks:
     sample, others = summary
-    whole = group_supernodes(sample.append_rows(others))
     # The sample is small where few devices have a signature.
     if not len(others) or len(sample) < parameters.SMALL_FLEET_DEVICES:
-        return whole
-    nodes, grouping = group_supernodes(sample)
+        return _group_supernodes(sample.append_rows(others), find_previous)
+    nodes, grouping = _group_supernodes(sample, find_previous)
+    # Coarse supernodes straddle a continuum's previous boundaries, so a cluster could seem rare.
+    whole_rule = None if grouping.is_continuum else find_previous
+    whole = _group_supernodes(sample.append_rows(others), whole_rule)
     weight = float(whole.nodes.counts.sum()) / len(sample)
     certificates = tuple(scale_certificate(cut, weight) for cut in grouping.certificates)
     grouping = replace(grouping, certificates=certificates)
@@ -100,6 +95,14 @@ def _keeps_assignments(
     own += nodes.spreads.sum(axis=1)
     is_outlier = own > compute_outlier_radii(fewer)[distances.argmin(axis=1)] ** 2
     return bool((foreign > parameters.MOVE_RATIO * own).all() and not is_outlier[is_member].any())
+
+
+def _group_supernodes(nodes: Supernodes, find_previous: PreviousRule | None) -> Landmarks:
+    # A continuum's boundaries lie in no valley, so free contraction would erase small clusters.
+    previous = find_previous(nodes) if find_previous else None
+    labels = previous.labels if previous and previous.is_continuum else None
+    nodes = contract_supernodes(nodes, parameters.MAX_SUPERNODES, labels)
+    return Landmarks(nodes, find_groups(nodes, find_previous(nodes) if find_previous else None))
 
 
 def _add_rare_clusters(common: Landmarks, whole: Landmarks, weight: float) -> Landmarks:

@@ -89,7 +89,7 @@ def _pack_records(sample: bytes, others: bytes) -> bytes:
     body = sample + others
     if sum(counts) >= _MIN_DEFLATED_RECORDS:
         columns = np.frombuffer(body, np.uint8).reshape(-1, _RECORD_BYTES).T.tobytes()
-        compressor = zlib.compressobj(wbits=9, strategy=zlib.Z_RLE)
+        compressor = zlib.compressobj(strategy=zlib.Z_RLE)
         body = compressor.compress(columns) + compressor.flush()
     return _HEADER.pack(SUMMARY_FORMAT_VERSION, *counts) + body
 
@@ -103,7 +103,7 @@ def _unpack_records(summary: bytes) -> tuple[bytes, bytes]:
             raise ValueError(f"got format {version} with {sample_count} + {other_count} records")
         body, record_count = summary[_HEADER.size :], sample_count + other_count
         if record_count >= _MIN_DEFLATED_RECORDS:
-            columns = zlib.decompressobj(9).decompress(body, record_count * _RECORD_BYTES + 1)
+            columns = zlib.decompressobj().decompress(body, record_count * _RECORD_BYTES + 1)
             body = np.frombuffer(columns, np.uint8).reshape(_RECORD_BYTES, -1).T.tobytes()
         if len(body) != record_count * _RECORD_BYTES:
             raise ValueError(f"got {len(body)} bytes for {record_count} records")
