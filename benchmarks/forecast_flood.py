@@ -1,6 +1,6 @@
 """How much clients that request forecasts from one node, without pause, slow a fleet's rounds.
 
-python benchmarks/forecast_flood.py --devices 3000 --clients 16
+python benchmarks/forecast_flood.py --devices 1500 --clients 16
 
 Phases without and with the clients alternate, while real nodes train back to back.
 """
@@ -32,7 +32,8 @@ async def measure_round_seconds(nodes: LocalFleet, seconds: float) -> float:
 
 
 async def compare_phases(nodes: LocalFleet, arguments: argparse.Namespace) -> None:
-    await measure_round_seconds(nodes, 0)
+    while nodes.observer.completed_round < arguments.warm_up_rounds:
+        await measure_round_seconds(nodes, 0)
     async with aiohttp.ClientSession(nodes.nodes[0].entry.api_url) as session:
         devices = itertools.cycle(await (await session.get("/v1/devices")).json())
         latencies = []
@@ -64,11 +65,12 @@ async def compare_phases(nodes: LocalFleet, arguments: argparse.Namespace) -> No
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--devices", type=int, default=3000)
+    parser.add_argument("--devices", type=int, default=1500)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--clients", type=int, default=16)
     parser.add_argument("--path", default="/v1/devices/{device_id}/forecast")
     parser.add_argument("--seconds", type=float, default=8, help="of each phase")
+    parser.add_argument("--warm-up-rounds", type=int, default=40, help="early rounds differ in cost")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
