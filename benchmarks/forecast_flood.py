@@ -70,7 +70,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=16)
     parser.add_argument("--path", default="/v1/devices/{device_id}/forecast")
     parser.add_argument("--seconds", type=float, default=8, help="of each phase")
-    parser.add_argument("--warm-up-rounds", type=int, default=40, help="early rounds differ in cost")
+    parser.add_argument("--warm-up-rounds", type=int, default=40, help="these differ in cost")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

@@ -4,17 +4,22 @@
 Each iteration of the event loop ran all 16 ready handlers and one slice of the host, and a round
 waits for its slowest node.
 
-Measured with `python benchmarks/forecast_flood.py`: 3,000 devices on 3 nodes, on a shared machine.
+Measured with `python benchmarks/forecast_flood.py`: 3 nodes on a shared machine, with 3,000 devices
+in the first two rows and 1,500 in the last.
 
 | Design | Round without / with clients | Ratio | Requests/s |
 |---|---|---|---|
 | No gate, forecasts of 3.2 ms | 0.87 / 8.94 s | 10.3 | 280 |
 | Gate, forecasts of 3.2 ms | 0.86 to 0.95 / 1.01 to 1.09 s | 1.15 to 1.18 | 56 to 66 |
+| Gate, cached corrections, most requests being a device's first | 0.62 to 0.68 / 0.72 to 0.88 s | 1.12 to 1.37 | 26 to 59 |
 
 **Chosen: a credit that the host's slices earn** (`node/request_gate.py`). The gate charges wall time
 up to the loop's next iteration, not the handler's own time, so aiohttp's work for the response
 counts too. The clients pay: while the node trains they get a fifth of its time. At the default
 round interval it trains for seconds in 15 minutes.
+
+The worst case is the first `GET /v1/forecasts` after a start, which fits every device's correction,
+during back-to-back rounds: 322 s for 6,667 devices, against 14 s for the second.
 
 Not built:
 

@@ -1,0 +1,22 @@
+# Fleet health from one node
+
+**Problem.** `status` asked every node, and a control room reaches a few gateways.
+
+| Option | Cost |
+|---|---|
+| A wave of its own | Four more packets per link, about 400 bytes of headers per device (computed). Not built |
+| In the epoch record | Stored and hashed by every device in every round, and a new record format. Not built |
+| Only at the root, fetched on request | A routed request and reply over up to hundreds of hops. Not built |
+| **Up in the collect wave, down in the propose wave** | 88 bytes per device and round |
+
+That figure is simulated: 200 one-device nodes on `wisun-150` for 4 rounds sent 9,929 bytes per device
+and round without health, and 10,017 with it; the busiest sent 47.2 and 47.8 kB. No device had a
+problem. A full list of five adds about 120 bytes (computed).
+
+Assessing a device takes its status and the age of its readings, which is too slow for every
+back-to-back round of a node with thousands of devices. So the proposer sets `needs_health`, and other
+rounds cost two attribute tests per device and no call. A timer per host was the alternative, but the
+simulator would then run 400,000 of them.
+
+Absent devices are counted, not named: only their indexes are known on the mesh. A side without a
+quorum runs no propose wave, so its figures age, and `age_seconds` shows that.
