@@ -11,7 +11,7 @@ clusters on one host. The counts are exact.
 |---|---|---|
 | d512fb0 | 645 | 237 |
 | A task object per wave, the pure consensus core, the sparse tree, and signatures and gossip on tree links | 381 | 170 |
-| With the changes below | 280 | 99.5 |
+| With the changes below | 277 | 99.6 |
 
 | Change | Calls saved per epoch, from the counts by function |
 |---|---|
@@ -26,5 +26,5 @@ clusters on one host. The counts are exact.
 its state by hand. Columnar arrays were no faster than flat objects in a reduced model, because a batch
 averages 15 messages.
 
-**Left.** A reduced epoch without repair, receipts or history takes about 15 calls. The rest is the price of
-separate layers: 15 calls in the tree, 14 in the host, and 30 in the acceptor and its replica.
+**Left.** Separate layers cost 15 calls in the tree, 15 in the host, and 24 in the acceptor and its
+replica. Smaller fleets need more per device, since validation is a fixed cost per cluster.

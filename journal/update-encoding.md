@@ -27,3 +27,30 @@ one seed. Radio time is computed for one sum over 200 hops of 65 ms at 150 kbit/
 **Wrong guess.** float16 came first. NumPy converted 1,188 values of magnitude 1e-3 in 13 µs, but
 values of 1e-5, which are subnormal, in 140 µs (measured): as long as 16 SGD steps. Deltas become that
 small as a model converges.
+
+## Fewer packets on field links
+
+**Problem.** With the link layer counted, each packet costs about 260 bytes with its acknowledgment. A
+sum of 1,360 bytes took two packets, and each model of 744 bytes one.
+
+| Change | Effect by itself |
+|---|---|
+| The upper 24 bits of each float32 | A sum takes 1,026 bytes. In the experiment above, `linear`'s error is 0.07718 with 32 and with 24 bits, 0.0780 with int16 and 0.0800 with float16. Reply payload per device: 2.60 to 2.05 kB |
+| Models as the 8-byte blocks that changed | Model payload per device: 1.33 to 0.64 kB |
+| Records deflated with their parent as the dictionary | Not measured by itself. A proposal for 8 clusters takes 545 bytes |
+| 12 validators instead of 32 | At 250 devices, 20.4 to 17.4 kB until the first model; not isolated from a change to the clustering |
+
+Payloads are simulated, with `python benchmarks/radio.py --devices 1000 --workers 1 --intervals 5
+--list-messages` and one seed. The first two changes together took a steady round from 8.8 to 7.1 kB
+per device on the wire, the busiest device from 52 to 41 kB, and time to model from 45.6 to 39.7 s.
+
+- The 24-bit round trip takes 27 µs (measured, loaded machine), so stream links keep float32.
+- It encodes the mean. In a sum of 100,000 devices, one more device is below half a unit in the last
+  place, and dropping it would shrink the sum while its weight grew.
+- Deflate would shorten models about as much, and 16 bits with a scale per block would shorten sums
+  further. Both would hide a leak from `meshfl audit`, and were not built.
+
+**Wrong guess.** That smaller payloads would bring the busiest device within 5 times the mean. The mean
+fell as much, and the ratio stayed near 6, and near 7 at 4,000 devices. A third of a busy relay's bytes are now
+acknowledgments and probes. Only separate paths per cluster would change the ratio
+([shared-tree.md](shared-tree.md)).

@@ -3,10 +3,11 @@
 import pytest
 
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
-from meshfl.host.archive import list_versions, read_model
-from meshfl.protocol.archive_messages import RestoreReply, RestoreRequest
+from meshfl.host.archive import encode_version, list_versions, read_model
+from meshfl.host.witness_archive import WitnessArchive
+from meshfl.protocol.archive_messages import ArchivedVersion, RestoreReply, RestoreRequest
 from meshfl.protocol.history import Save
-from meshfl.protocol.records import compute_hash
+from meshfl.protocol.records import Version, compute_hash
 from meshfl.rounds import restoration
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -128,3 +129,14 @@ def test_only_witnesses_ask_for_versions(received_messages):
     requesters = {m.device_id for *_, m in received_messages if isinstance(m, RestoreRequest)}
     witnesses = {witness for save in list_events(simulation, Save) for witness in save.witnesses}
     assert set() < requesters <= witnesses
+
+
+def test_a_version_whose_model_is_lost_does_not_hide_the_others():
+    versions = [
+        ArchivedVersion(Version("c1", number, number, compute_hash(model)), ("a", "b"), 0.5, model)
+        for number, model in enumerate([b"first", b"lost", b"third", b"fourth"], 1)
+    ]
+    rows = [row for version in versions for row in encode_version(version).items()]
+    archive = WitnessArchive(MemoryStore({key: value for key, value in rows if value != b"lost"}))
+    request = RestoreRequest(0, "b", (0, ""), max_version=9, max_count=2)
+    assert archive.read_versions("a", request) == [versions[0], versions[2]]

@@ -76,7 +76,10 @@ class JobQueue:
 
     def get_error(self, index: int) -> str | None:
         """Describe a job type whose last run on device `index` raised an exception."""
-        return next((errors[index] for errors in self._errors.values() if index in errors), None)
+        for errors in self._errors.values():
+            if index in errors:
+                return errors[index]
+        return None
 
     def _isolate_errors(
         self, job: Job, devices: list[int], operands: Sequence[bytes]

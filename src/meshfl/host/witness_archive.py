@@ -1,9 +1,11 @@
 """Indexes a node's saved versions by witness, and adds restored ones to its group commits."""
 
+import heapq
 import logging
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from functools import reduce
+from itertools import groupby, islice
 from operator import or_
 
 from meshfl.errors import StorageError
@@ -35,17 +37,14 @@ class WitnessArchive:
             return []
         after_name = archive.build_version_name(*request.after_key)
         stop_name = archive.build_version_name(request.max_version + 1, "")
-        selected = set()
-        for witnesses, names in self._names.items():
-            if device_id in witnesses and request.device_id in witnesses:
-                start, stop = bisect_right(names, after_name), bisect_left(names, stop_name)
-                selected.update(names[start : min(stop, start + request.max_count)])
-        try:
-            names = sorted(selected)[: request.max_count]
-            return [archive.read_saved_version(self._store, name) for name in names]
-        except StorageError:
-            _logger.exception("cannot read the versions that %s restores", request.device_id)
-            return []
+        ranges = [
+            islice(names, bisect_right(names, after_name), bisect_left(names, stop_name))
+            for witnesses, names in self._names.items()
+            if device_id in witnesses and request.device_id in witnesses
+        ]
+        # A restored version can be listed twice.
+        versions = (self._read_version(name) for name, _ in groupby(heapq.merge(*ranges)))
+        return list(islice(filter(None, versions), request.max_count))
 
     def add_versions(self, versions: Iterable[ArchivedVersion]) -> None:
         for version in versions:
@@ -69,6 +68,14 @@ class WitnessArchive:
             if value is not None and key.startswith(archive.SAVED_PREFIX):
                 self._index_row(key, value)
         self._batch = {}
+
+    def _read_version(self, name: bytes) -> ArchivedVersion | None:
+        """A salvaged store can lack some of a version's rows, until it has restored them."""
+        try:
+            return archive.read_saved_version(self._store, name)
+        except StorageError as error:
+            _logger.warning("cannot supply a saved version: %s", error)
+            return None
 
     def _index_row(self, key: bytes, value: bytes) -> None:
         witnesses, name = archive.decode_witnesses(value), key.removeprefix(archive.SAVED_PREFIX)

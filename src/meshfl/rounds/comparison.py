@@ -13,11 +13,6 @@ MAX_LOSS_RATIO = 1.1
 COMPARISON_SAMPLE_SIZE = 16
 
 
-def is_sampled(device_index: int, epoch_number: int, stride: int) -> bool:
-    """Return True for one in `stride` devices, and for other ones in each epoch."""
-    return stride < 2 or not (hash((device_index, epoch_number)) >> 16) % stride
-
-
 def build_comparison(head_loss: float, best_loss: float, best_model: bytes) -> Comparison:
     """If the sums call for a rollback, one of their terms does too, and supplies the model."""
     is_worse = head_loss > MAX_LOSS_RATIO * best_loss

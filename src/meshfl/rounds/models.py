@@ -130,8 +130,10 @@ class ModelCache:
         elif self._tree.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
             self._port.send(requester, ModelMissing(model_hash))
         else:
+            # A base that was requested earlier also arrives earlier.
+            has_base = base_hash in self.models or base_hash in self.requests
+            own_base_hash = base_hash if has_base else b""
             self.requests[model_hash] = {requester: base_hash}
-            own_base_hash = base_hash if base_hash in self.models else b""
             self._port.send(self._tree.parent, ModelRequest(model_hash, own_base_hash))
 
     def handle_missing(self, missing: ModelMissing) -> None:

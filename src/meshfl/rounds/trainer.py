@@ -11,7 +11,7 @@ from meshfl.protocol.records import Epoch, Version
 from meshfl.protocol.round_messages import Collect, Gossip, HandOver
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.workload import Platform
-from meshfl.rounds.comparison import COMPARISON_SAMPLE_SIZE, is_sampled
+from meshfl.rounds.comparison import COMPARISON_SAMPLE_SIZE
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.sums import compact_sum
 from meshfl.rounds.training import GossipSteps, RoundKey, TrainingRound, decline_offer
@@ -81,12 +81,14 @@ class Trainer:
         self.round = training = TrainingRound(
             epoch.number, base_round, base_model, self._on_finished
         )
+        stride = entry.member_count // COMPARISON_SAMPLE_SIZE or 1
         best = self._models.models.get(entry.best_hash)
         if (
             best is not None
             and base_model is not None
             and base_round == entry.head.round
-            and is_sampled(port.index, epoch.number, entry.member_count // COMPARISON_SAMPLE_SIZE)
+            # The lowest bits of a tuple's hash are poorly mixed.
+            and (hash((port.index, epoch.number)) >> 16) % stride == 0
         ):
             # Hosts score before they train, so the answer need not wait for this job.
             score_job = ScoreJob((base_model, best.data))

@@ -12,7 +12,7 @@ durable by then. The device calls `resume` after every event that can end a stat
 from abc import abstractmethod
 from collections.abc import Sequence
 from enum import IntEnum, auto
-from typing import Generic, TypeVar
+from typing import ClassVar, Generic, TypeVar
 
 from msgspec import Struct
 
@@ -56,6 +56,8 @@ RequestT = TypeVar("RequestT", bound=Request)
 class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     """Implements mesh.waves.WaveContent. As a Struct, it is created without a Python call."""
 
+    # Whether the answer needs more than a vote.
+    has_work: ClassVar[bool] = True
     request: RequestT
     port: Port
     waves: Waves
@@ -76,7 +78,7 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
         elif replica.vote is None and not replica.is_durable:
             is_finished = self.port.is_storage_failing()
         else:
-            is_finished = self._advance_work()
+            is_finished = not self.has_work or self._advance_work()
         if is_finished:
             self.state = TRANSITIONS[WORKING, WORK_FINISHED]
             self.waves.finish_own_answer()
@@ -102,9 +104,9 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     def _apply_request(self) -> bool:
         """Change the device's state, or return False while something is being fetched."""
 
-    @abstractmethod
     def _advance_work(self) -> bool:
         """Start the work that has become possible, and return whether all has finished."""
+        raise NotImplementedError
 
     def _build_type_error(self, answer: Answer) -> ValueError:
         return ValueError(f"{type(answer).__name__} cannot answer {type(self.request).__name__}")

@@ -6,7 +6,6 @@ from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult, 
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.round_messages import Validation
 from meshfl.protocol.workload import JobError
-from meshfl.rounds.comparison import is_sampled
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.validation import merge_validation_results
 
@@ -42,10 +41,10 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
         groups, models, replica = self.request.groups, self.models, self.replica
         if models.requests and any(models.requests.keys() & g.model_hashes for g in groups):
             return False
+        draw = hash((self.port.index, replica.head.number)) >> 16
         for group in groups:
             models.pin_models(group.model_hashes)
-            stride = group.score_stride
-            is_drawn = stride and is_sampled(self.port.index, replica.head.number, stride)
+            is_drawn = group.score_stride and draw % group.score_stride == 0
             is_member = group.cluster_index == self.membership.cluster_index
             if is_drawn and is_member and replica.is_confirmed:
                 scored = tuple(filter(None, map(models.get_model, group.model_hashes)))

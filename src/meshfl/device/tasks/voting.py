@@ -50,9 +50,6 @@ class VotingTask(WaveTask[RequestT], kw_only=True):
         self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
         return (self.answer_type(votes=self._take_votes(votes) if self.vote_parts else votes),)
 
-    def _advance_work(self) -> bool:
-        return self.replica.vote is not None or self.port.is_storage_failing()
-
     def _take_votes(self, own_vote: Votes | None = None) -> Votes | None:
         votes = self.replica.merge_votes(self.vote_parts, own_vote, type(self.request) is Collect)
         self.vote_parts, self.vote_count = (), 0
@@ -61,6 +58,7 @@ class VotingTask(WaveTask[RequestT], kw_only=True):
 
 class CensusTask(VotingTask[Census]):
     answer_type = CensusAnswer
+    has_work = False
 
     def _apply_request(self) -> bool:
         self.replica.poll(self.request.header.head_epoch)
@@ -69,6 +67,7 @@ class CensusTask(VotingTask[Census]):
 
 class ProposeTask(VotingTask[Propose]):
     answer_type = ProposeAnswer
+    has_work = False
 
     def _apply_request(self) -> bool:
         request = self.request
