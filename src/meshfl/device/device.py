@@ -267,7 +267,7 @@ class Device:
         if type(request) is Validation:
             for group in request.groups:
                 for model_hash in group.model_hashes:
-                    models.request_model(model_hash)
+                    models.request_model(model_hash, base_hash=group.model_hashes[0])
         task.resume()
 
     def _resume_task(self) -> None:
@@ -340,7 +340,7 @@ class Device:
         self._continue_catch_up()
 
     def _handle_model_transfer(self, _: int, transfer: round_messages.ModelTransfer) -> None:
-        self.models.add_model(transfer.model)
+        self.models.handle_transfer(transfer)
         self._use_new_models()
 
     def _handle_model_push(self, _: int, push: round_messages.ModelPush) -> None:
@@ -392,7 +392,7 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     ),
     round_messages.HeadTransfer: Device._handle_head_transfer,
     round_messages.ModelRequest: lambda device, source, request: device.models.request_model(
-        request.model_hash, source
+        request.model_hash, source, request.base_hash
     ),
     round_messages.ModelTransfer: Device._handle_model_transfer,
     round_messages.ModelPush: Device._handle_model_push,
