@@ -92,6 +92,41 @@ def decode_differences(forecaster, series, step_count: int, member_count: int) -
     return [decode_targets(messages[:, 1:], readings), decode_targets(combined, readings)]
 
 
+def decode_day(forecaster, series, step_count: int, member_count: int) -> list[float]:
+    """Estimate readings from the messages of 96 consecutive rounds, without and with the layer.
+
+    The decoder gets the difference between the mean messages after and before a reading, over 1, 6
+    and all recorded rounds. Then it also gets the residual layer's statistics from the round of
+    the reading, as if every device contributed to that layer in every round.
+    """
+    model, parameters = forecaster.model, forecaster.parameters
+    messages, readings, layers, targets = [], [], [], range(42, 54, 2)
+    for index in range(96):
+        stop = step_count + index
+        window = build_window(
+            slice_batch(series, slice(None), stop - WINDOW_STEPS, stop), 4, is_training=True
+        )
+        update = model.compute_minibatch_updates(parameters, window, 2, member_count)
+        loss = measure_losses(forecaster.predict_scaled_loads(window), window)
+        messages.append(np.column_stack([update, loss]))
+        if index in targets:
+            readings.append(window.loads[:, -1])
+            layers.append(model.compute_minibatch_updates(parameters, window, 4, 1))
+    observations = [
+        np.hstack(
+            [
+                np.mean(messages[index:][:count], 0) - np.mean(messages[:index][-count:], 0)
+                for count in (1, 6, 96)
+            ]
+            + [messages[index]]
+        )
+        for index in targets
+    ]
+    observations, layers, readings = (np.stack(a, axis=1) for a in (observations, layers, readings))
+    with_layers = np.concatenate([observations, layers], axis=2)
+    return [decode_targets(inputs, readings) for inputs in (observations, with_layers)]
+
+
 def draw_zeros(secrets, count):
     return np.zeros((len(secrets), count), np.float32)
 
@@ -103,6 +138,7 @@ def main() -> None:
     parser.add_argument("--days", type=int, nargs="+", default=[2, 7, 27])
     parser.add_argument("--members", type=int, default=1, help="cluster size, for the minibatch")
     parser.add_argument("--unprotected", action="store_true", help="no noise, no minimum history")
+    parser.add_argument("--whole-day", action="store_true", help="observe 96 rounds instead")
     arguments = parser.parse_args()
     fleet = open_fleet(arguments.fleet)
     series = fleet.load_series(range(len(fleet.device_ids)))
@@ -115,6 +151,13 @@ def main() -> None:
                 stack.enter_context(
                     patch(f"meshfl.learning.{module}.draw_private_noise", draw_zeros)
                 )
+        if arguments.whole_day:
+            print("days, then R^2 from 96 rounds: without and with the residual layer")
+            for days in arguments.days:
+                step_count = days * 86_400 // fleet.step_seconds
+                scores = decode_day(forecaster, series, step_count, arguments.members)
+                print(days, *(f"{score:.2f}" for score in scores), flush=True)
+            return
         print("days, then R^2 from: signature, profile, one update, two consecutive updates")
         for days in arguments.days:
             step_count = days * 86_400 // fleet.step_seconds
