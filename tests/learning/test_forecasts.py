@@ -81,8 +81,20 @@ def test_a_batch_gives_each_device_its_own_forecast():
     histories = [*loads[:3], loads[3, :-7], loads[4, :20], []]
     workload = create_workload(create_buffer(histories))
     model = train_model(workload, range(3))
-    singles = [workload.compute_forecast(device, model) for device in range(6)]
-    assert workload.compute_forecasts(range(6), model) == singles
+    batched = workload.compute_forecasts(range(6), model)
+    assert [workload.compute_forecast(device, model) for device in range(6)] == batched
+
+
+@pytest.mark.parametrize("age", [1, 2])
+def test_a_correction_changes_the_next_forecast(age):
+    loads = generate_loads(1)
+    buffer = create_buffer(loads)
+    workload, first_loads = create_workload(buffer), set()
+    for factor in (1, 1.1, 1.2):
+        timestamp = START_SECONDS + 900 * (loads.shape[1] - age)
+        buffer.add_readings(0, [timestamp], [factor * loads[0, -age]])
+        first_loads.add(workload.compute_forecast(0, None).load_kw[0])
+    assert len(first_loads) == 3
 
 
 @pytest.mark.parametrize("name", [None, "linear", "mlp"])

@@ -5,11 +5,14 @@ Each set of candidates gives three features: on which side of the median they li
 dense near it, and where their nearest mode is. The weights belong to the cluster.
 """
 
+from functools import lru_cache
+
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.analogs import ANALOG_COUNT, find_analogs
 from meshfl.learning.arrays import Floats
+from meshfl.learning.calendar import Calendar
 from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.window import LoadWindow
 
@@ -71,7 +74,7 @@ def build_features(window: LoadWindow, loads: LoadDistribution, model_forecasts:
     """Return [device, feature, horizon, origin] for the last origins of `window`."""
     device_count, horizon, origin_count = loads.median.shape
     analogs = find_analogs(window, origin_count)
-    steps = _list_candidate_steps(window, origin_count)
+    steps = _list_candidate_steps(window.calendar, horizon, origin_count)
     medians, units = loads.median[:, None], compute_units(loads)[:, None]
     features = np.empty((device_count, FEATURE_COUNT, horizon, origin_count), np.float32)
     features[:, -3], features[:, -2] = model_forecasts, loads.mean
@@ -86,12 +89,14 @@ def build_features(window: LoadWindow, loads: LoadDistribution, model_forecasts:
     return features
 
 
-def _list_candidate_steps(window: LoadWindow, origin_count: int) -> NDArray[np.intp]:
-    """Return [candidate, horizon, origin] for the similar days, the days, the lags and the origin's
-    time on the similar days. A step before the window is -1.
+@lru_cache(maxsize=2)
+def _list_candidate_steps(calendar: Calendar, horizon: int, origin_count: int) -> NDArray[np.intp]:
+    """Return the steps [candidate, horizon, origin] that all devices share; -1 precedes the window.
+
+    They are those of the similar days, the days, the lags, and the origin on the similar days.
     """
-    calendar, step_count = window.calendar, window.loads.shape[1]
-    leads = np.arange(1, window.horizon + 1)[:, None]
+    step_count = len(calendar.cells) - horizon
+    leads = np.arange(1, horizon + 1)[:, None]
     targets = np.arange(step_count - origin_count, step_count) + leads
     # Three weeks hold enough days of either type. The newest is the last that the origin has seen.
     ages = np.arange(3 * _DAY_COUNT)[:, None, None] - (-leads // calendar.slot_count)

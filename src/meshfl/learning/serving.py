@@ -33,6 +33,11 @@ from meshfl.readings.series import DAY_SECONDS, Series, SeriesBatch
 _FIT_HEAP_DEVICE_COUNT = 8
 # A sensor is stuck if a day of readings, and at least this many, round to one value.
 _MIN_STUCK_READINGS = 8
+# A single forecast costs ten times one in a batch, so those of the busiest devices are kept.
+MAX_RECENT_FORECASTS = 512
+
+# The device, the revision, end step and newest value of its readings, and the model.
+_ForecastKey = tuple[int, int, int, float, bytes | None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +75,8 @@ class ForecastService:
         self._aggregation = aggregation
         self._buffer = buffer
         self._fits: dict[int, _Fit] = {}
+        # From the least to the most recently used.
+        self._recent_forecasts: dict[_ForecastKey, Forecast] = {}
 
     def compute_forecasts(
         self, devices: Sequence[int], model: bytes | None
@@ -81,12 +88,23 @@ class ForecastService:
         retain_heap(max(len(devices), _FIT_HEAP_DEVICE_COUNT))
         self._buffer.load_histories(devices)
         groups: defaultdict[int, dict[int, Series]] = defaultdict(dict)
-        for device in devices:
-            if (history := self._read_history(device)) is not None:
-                groups[history.end_step][device] = history
         forecasts: dict[int, Forecast] = {}
+        keys: dict[int, _ForecastKey] = {}
+        for device in devices:
+            if (history := self._read_history(device)) is None:
+                continue
+            revision = self._buffer.get_revision(device)
+            keys[device] = device, revision, history.end_step, history.values.item(-1), model
+            if recent := self._recent_forecasts.pop(keys[device], None):
+                forecasts[device] = recent
+            else:
+                groups[history.end_step][device] = history
         for end_step, histories in groups.items():
             forecasts |= self._forecast_group(histories, end_step, model)
+        if len(devices) == 1:
+            self._recent_forecasts.update((key, forecasts[device]) for device, key in keys.items())
+            if len(self._recent_forecasts) > MAX_RECENT_FORECASTS:
+                del self._recent_forecasts[next(iter(self._recent_forecasts))]
         return [forecasts.get(device) for device in devices]
 
     def get_sensor_status(self, device: int) -> SensorStatus | None:
