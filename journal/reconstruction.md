@@ -33,4 +33,33 @@ midnight, with one fixed model. Signatures are decoded by ridge only.
 values and the validation loss leaked nearly as much. Autocovariances get a smooth secret gain,
 since independent weights would add white noise to the series.
 
-**Not tried.** Decoders that combine more than two rounds, and an observer that chooses the models.
+## The range of the secret weights
+
+It was 0.7 only because the forecast privacy test, which failed by chance, passed there.
+`python experiments/secret_weight_range.py FLEET` on the Swiss households with 7 days (measured):
+
+| Range | 0 | 0.35 | 0.7 | 0.85 | 1 |
+|---|---|---|---|---|---|
+| R² from two consecutive updates | 0.86 | 0.39 | 0.23 | 0.20 | 0.17 |
+| Error after round 1 | 0.7818 | 0.7818 | 0.7818 | 0.7819 | 0.7819 |
+
+A second run, on other clusters, gave 0.85, 0.41, 0.24, 0.22 and 0.19. The range is now 1, the
+largest without negative weights. With 96 consecutive rounds (`--whole-day --days 7`), R² fell from
+0.28 at d512fb0 to 0.20. Adding the residual layer's statistics of every device left it at 0.20.
+
+## Forecasts
+
+The former test compared each forecast with each reading. It failed on 5 of 60 data seeds by chance,
+and passed a real leak: the forecast of a constant load was the reading times a gain that follows
+from the public model.
+
+| Option | Result |
+|---|---|
+| Round the output to a 2% grid, as the fallback did | Not built. Sixteen values with known gains narrow the interval, and it adds 0.5% of the load to every error (computed) |
+| Round the input to 8 significant bits | Kept. Every field, bound and flag is then a function of the rounded readings, which a test checks exactly |
+
+The stuck-sensor flag compares rounded readings too; on exact ones it would confirm a guess. A client
+that may also post can still bisect a reading by adding a second one to its step.
+
+**Not tried.** An observer that chooses the models, and a decoder aimed at the origins that a
+contribution to the residual layer covers.

@@ -1,0 +1,86 @@
+# A serving path with a mean, quantiles and a reaction to faults
+
+**Problem.** At d512fb0, `load_kw` was a median, so the Swiss households summed 13% too low at one
+hour and 23% a day ahead. One reading of 65535 gave a forecast of 29,414 kW, while a real step took
+a day to follow. Every device fitted its correction again for each version.
+
+Figures are measured offline, one run each, as normalized MAE on the last 20%. "Swiss" omits the five
+meters whose load grows over fivefold, except in totals. Each row changes one thing in the design of
+that moment. Current figures are in `docs/serving.md` and `docs/forecasting.md`.
+
+## A correction that outlasts versions
+
+Keeping the old correction for a day would make a forecast depend on which version the device served
+when it was fitted, and a restart loses that. Storing that version, or carrying it in the model, costs
+disk writes or radio bytes. Instead the correction applies to the device's own autoregression, and
+the result is averaged with the cluster's forecast. Other models keep the direct correction, so that
+a user's model is never diluted.
+
+| Weight of the cluster's forecast | Swiss | Buildings | `regional` | `mixed-history` |
+|---|---|---|---|---|
+| None | 0.6037 | 0.0597 | 0.0778 | 0.0812 |
+| As 7 days of history | 0.6026 | 0.0597 | 0.0770 | 0.0788 |
+| As 20 days | 0.6047 | 0.0596 | 0.0765 | 0.0781 |
+| By the correction's cross-validated gain, with the later band (kept) | 0.5897 | 0.0572 | 0.0760 | 0.0774 |
+| d512fb0 | 0.5930 | 0.0565 | 0.0759 | 0.0771 |
+
+The price shows on generated fleets after one round: served over cluster error averages 0.9990 on 8
+seeds (worst 1.0011), against 0.9975 at d512fb0.
+
+## Spikes and steps
+
+| Band | Swiss | Buildings |
+|---|---|---|
+| None | 0.5879 | 0.0566 |
+| Models see no reading outside it | 0.6026 | 0.0597 |
+| They see those up to twice as far, and a shift needs the newest reading outside (kept) | 0.5922 | 0.0574 |
+
+Half of the buildings' loss came from hiding mild anomalies of earlier days, which predict the next
+day. What remains is the price of following steps: 0.7% at four hours and 1% a day ahead, mostly on holidays.
+
+- **Wrong guess: a shift holds for the whole horizon.** A day ahead that cost the Swiss meters 5%
+  (0.749 against 0.709). A storage heater that ran at noon was taken for a hundredfold load. Shifts of
+  irregular loads now fade (0.730), and idle loads get an offset instead of a slope (0.706).
+- **Wrong guess: medians over days resist a step.** With 5 days of history the band absorbed it within
+  26 hours, and the forecast fell back to 0.43 of the truth. Histories under 19 days now search for
+  episodes against their oldest days. Comparing working days with a first weekend then nearly tripled
+  the error of four industrial devices, so only working days vouch for working days.
+- **Solar.** A sunny weekend after cloudy ones left the band, and cost one group 2.9%. The band of a
+  load that exports now spans its consumption and its highest export.
+
+## The mean
+
+| Swiss total over the truth | Horizon 4 | Horizon 96 | Its last lead |
+|---|---|---|---|
+| Least squares on the median's features | -2.9% | -3.2% | -8.9% |
+| Recent weeks count more | -2.6% | -2.9% | -8.5% |
+| The last day's anomaly persists twice as much as fitted, and shifts fade | +0.3% | -0.7% | -5.8% |
+| Four times as much (three is kept) | +0.9% | +0.1% | -4.8% |
+| Yesterday's total | | | -3.5% |
+
+The held-out range has a cold spell in which the total rises by 90% in a week. The goal of 3% is
+**missed at the last lead**, by yesterday's total too. Full persistence gained only 0.7 points, since
+the last day's mean lies 36 hours before that target. Adding the hidden readings back gained 0.4.
+A fit on past days only gained 0.7, but cost `regional` 3% of its accuracy. Closing the gap needs a
+weather forecast.
+
+## Intervals
+
+Nominal levels of 10% and 90% covered 76.5% on the buildings and 79 to 80% elsewhere, so the levels
+are 9.2% and 90.8%. Scaling by the last day's mean change covered 75.5% on the buildings a day ahead;
+scaling by its mean absolute anomaly covers 78.3%.
+
+## Cost
+
+CPU time on a busy machine, 56 days of readings, with the residual layer:
+
+| | With a fit | Without, in a batch of 48 |
+|---|---|---|
+| d512fb0, which fits in every round and has no batches | 7.5 ms | 1,200 µs |
+| First version | 16 ms | 283 µs |
+| Analog search in chunks that fit the cache, fewer copies | 13 ms | 240 µs |
+| A fit on 2,688 steps instead of 5,184 (error +0.2 to +0.4%) | 9.4 ms | 243 µs |
+
+With one fit in 192 steps, a forecast costs about 290 µs (computed). The goal was 75 µs. The residual
+layer takes 85 µs, two baselines 35, the band 25 and the window 20. A single forecast costs 2 ms,
+nearly all of it NumPy call overhead, so a node keeps the newest ones.
