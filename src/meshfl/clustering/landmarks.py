@@ -111,6 +111,8 @@ def _add_rare_clusters(common: Landmarks, whole: Landmarks, weight: float) -> La
     is_rare = (np.bincount(labels, whole.nodes.counts) < compute_min_side_count(whole.nodes))[
         labels
     ]
+    # In a continuum that is mostly sampled, a rare cluster would be a chance valley in its tail.
+    is_rare &= not common.grouping.is_continuum or weight > 2
     # A cluster of the sample gives way if most of it lies in rare clusters.
     is_replaced = is_rare[find_nearest(common.nodes.centroids, whole.nodes.centroids)]
     replaced_counts = np.bincount(common.grouping.labels, common.nodes.counts * is_replaced)
