@@ -42,6 +42,10 @@ start. The cost is that versions jump after every fleet-wide restart.
 Rejected: a clock-based jump (13-digit versions, and a stated dependence on clocks), and an offset
 between version and epoch (a version would no longer name its epoch).
 
+A later run (`--beyond-model --seed 88`) forked although one intact disk was reachable. Its devices had
+accepted the newest record, but refused the restarted proposer's low ballot, and the old disks made a
+quorum without them. Without a confirmed majority, any refusal now repeats phase 1 with a higher ballot.
+
 ## Planned restarts
 
 With one of three nodes down, a clean restart of another left a connected majority with intact disks

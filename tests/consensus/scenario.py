@@ -194,4 +194,4 @@ class Scenario:
             parts.append(f"abandons {ready.abandoned.ballot}")
         outcomes = {"proposes": ready.proposed, "decides": ready.decided, "learns": ready.learned}
         parts += [f"{verb} {self._get_name(e.hash)}" for verb, e in outcomes.items() if e]
-        self._output.append(f"{name} {proposer.phase.name}: {', '.join(parts) or 'ignores it'}")
+        self._output.append(f"{name} {proposer.phase.name}: {', '.join(parts) or 'no output'}")

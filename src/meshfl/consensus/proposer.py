@@ -51,7 +51,7 @@ class Phase(Enum):
 
 
 class Ready(Struct, frozen=True, kw_only=True):
-    # The count of the votes that were received, unless they revealed a newer epoch.
+    # The count of the votes that were received, unless the phase must start again.
     tally: Tally | None = None
     # Phase 1 left the choice of record free: ProposeRecord will create the epoch with this number.
     next_number: int | None = None
@@ -138,6 +138,9 @@ class Proposer:
                 return Ready(tally=tally, abandoned=Abandoned(head.number, request.ballot))
         if phase is Phase.POLLING or not tally.has_quorum():
             return Ready(tally=tally)
+        if votes.refused != NO_BALLOT and not tally.has_confirmed_majority():
+            # The voter that refused may have the only intact disk, so its answer is needed.
+            return Ready()
         if votes.accepted is not None and votes.accepted[0] != votes.abandoned:
             recovered = open_bundle(votes.accepted[1], head)
             if recovered is None:
