@@ -20,6 +20,7 @@ class LinkedPair:
         self.random = Random(seed)
         self.loss, self.duplication, self.jitter_seconds = loss, duplication, jitter_seconds
         self.blocked_senders = set()
+        self.max_packet_bytes = math.inf
         self.now = 0.0
         self.packet_count = 0
         self.received, self.links = [[], []], [None, None]
@@ -49,8 +50,11 @@ class LinkedPair:
 
     def _transmit_packet(self, target, packet):
         envelope = (MAX_DEVICE_COUNT, MAX_DEVICE_COUNT, packet)
-        assert len(encode_message([envelope])) <= MAX_DATAGRAM_BYTES
+        size_bytes = len(encode_message([envelope]))
+        assert size_bytes <= MAX_DATAGRAM_BYTES
         self.packet_count += 1
+        if size_bytes > self.max_packet_bytes:
+            return
         draw = self.random.random
         if 1 - target not in self.blocked_senders and draw() >= self.loss:
             for _ in range(1 + (draw() < self.duplication)):
@@ -146,6 +150,15 @@ def test_a_one_way_link_stays_down(blocked_sender):
     pair.send_message(0, b"message")
     pair.run_for(3600)
     assert pair.received[0] == [DOWN]
+
+
+def test_a_link_that_passes_only_short_packets_goes_down():
+    pair = create_used_pair()
+    pair.max_packet_bytes, pair.packet_count = 500, 0
+    pair.send_message(0, bytes(1000))
+    pair.run_for(3600)
+    assert pair.received[0][0] is DOWN
+    assert pair.packet_count < 50
 
 
 def test_a_watched_link_reveals_a_restart_and_a_death():

@@ -1,8 +1,9 @@
 """One end of a reliable link: fragmentation, acknowledgment and retransmission.
 
 Each direction numbers its packets. Acknowledgments are cumulative and selective, and travel with
-data where possible. A packet is sent again when a later one is acknowledged, or after a timeout
-that follows the measured round-trip time (RFC 6298) and the bytes queued ahead of it.
+data where possible. A packet is sent again when a later one is acknowledged. A timeout sends only a
+short packet to provoke that (as in RFC 8985), so it can be tight: the mean round trip, plus one
+mean deviation, plus a little for the bytes queued ahead.
 """
 
 import math
@@ -18,6 +19,10 @@ _FRAGMENT_HEADER_BYTES = 3
 # Limits the distance between a link's oldest and newest unacknowledged packets. Three full
 # packets fill the round trip of a hop at 150 kbit/s.
 WINDOW_PACKET_COUNT = 4
+# Leaves room for the empty packets that follow timeouts.
+_RECEIVE_WINDOW_PACKET_COUNT = WINDOW_PACKET_COUNT + 2
+# Repeating a packet of up to this size costs no more than an empty one and its acknowledgment.
+_SHORT_PACKET_BYTES = 300
 # A longer sample comes from a pause or a clock jump rather than from a queue.
 _MAX_ROUND_TRIP_SECONDS = 8.0
 
@@ -42,7 +47,8 @@ class LinkOptions:
     # Timeouts grow by half per attempt up to this, so that the attempts outlast a burst of loss.
     backoff_ceiling_seconds: float = 4.0
     # Added to a timeout for each unacknowledged byte of the device, since they share one radio.
-    seconds_per_byte: float = 8 / 100_000
+    # It is less than their airtime, because the measured round trip already includes some queueing.
+    seconds_per_byte: float = 8 / 400_000
 
 
 @dataclass(slots=True)
@@ -52,6 +58,7 @@ class _Segment:
     size_bytes: int
     # The link's transmission count when the segment was last sent.
     transmission: int = 0
+    attempt_count: int = 0
 
 
 class Link:
@@ -139,6 +146,10 @@ class Link:
         self._lost = tuple(
             [key for key, other in in_flight.items() if other.transmission < newest_transmission]
         )
+        attempt_count = self._options.attempt_count
+        if self._lost and in_flight[self._lost[0]].attempt_count >= 2 * attempt_count:
+            # The link passes short packets only, so its acknowledgments would never let it fail.
+            self.timeout_count = attempt_count
         # The offset of 2 ms keeps a rounding error from wrapping around.
         elapsed_ticks = (int(now * 1000) + 2 - packet.echo_timestamp) % TIMESTAMP_MODULUS
         self._add_round_trip(min(elapsed_ticks / 1000, _MAX_ROUND_TRIP_SECONDS))
@@ -153,7 +164,7 @@ class Link:
         distance = packet.sequence - self.expected_sequence
         is_in_order = distance == 0 and not self._received
         self.ack_time = min(self.ack_time, now + is_in_order * self._options.ack_delay_seconds)
-        if 0 <= distance < WINDOW_PACKET_COUNT:
+        if 0 <= distance < _RECEIVE_WINDOW_PACKET_COUNT:
             self._received[packet.sequence] = packet
         messages = []
         while (next_packet := self._received.pop(self.expected_sequence, None)) is not None:
@@ -171,10 +182,16 @@ class Link:
         return messages
 
     def handle_timeout(self) -> None:
-        """Mark only the oldest packet as lost: the cause may be a full queue."""
+        """Send one short packet, whose acknowledgment tells which of the others were lost."""
         self.timeout_count += 1
         self.retry_time = math.inf
-        self._lost = (next(iter(self.in_flight)),)
+        sequence = next(reversed(self.in_flight))
+        has_room = self._next_sequence - next(iter(self.in_flight)) < _RECEIVE_WINDOW_PACKET_COUNT
+        if self.in_flight[sequence].size_bytes > _SHORT_PACKET_BYTES and has_room:
+            sequence = self._next_sequence
+            self._next_sequence += 1
+            self.in_flight[sequence] = _Segment((), False, 0)
+        self._lost = (sequence,)
 
     def take_packets(self, now: float, budget_bytes: int) -> list[Packet]:
         """Return the retransmissions, then new packets until they exceed `budget_bytes`."""
@@ -198,7 +215,7 @@ class Link:
         if self._round_trip_seconds is None:
             seconds += options.initial_timeout_seconds
         else:
-            seconds += self._round_trip_seconds + 3 * self._variation_seconds
+            seconds += self._round_trip_seconds + self._variation_seconds
             seconds += 1.5 * options.ack_delay_seconds
         ceiling_seconds = max(options.backoff_ceiling_seconds, seconds)
         self.retry_time = now + min(seconds * 1.5**self.timeout_count, ceiling_seconds)
@@ -239,6 +256,7 @@ class Link:
 
     def _build_data_packet(self, sequence: int, needs_immediate_ack: bool, now: float) -> Packet:
         segment = self.in_flight[sequence]
+        segment.attempt_count += 1
         segment.transmission = self._transmission_count = self._transmission_count + 1
         return Packet(
             *self._take_ack_fields(now),
