@@ -27,7 +27,7 @@ from meshfl.report.predictions import PredictionWriter
 GLOBAL_TRAINING_DEVICE_COUNT = 600
 # Work is counted in forecast leads. A reading costs its horizon, and about this many more.
 OVERHEAD_LEAD_COUNT = 12
-MIN_PARALLEL_LEAD_COUNT = 6_400_000
+MIN_PARALLEL_LEAD_COUNT = 19_200_000
 MAX_WORKER_COUNT = 12
 
 
