@@ -41,9 +41,12 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.protocol.wire import NO_DEVICE
 
 NO_TREE = 0
-# A starting device waits this long for the stream link to an uplink before it becomes a root. Less
-# lets nodes that start early build trees of their own, which merge into a deeper one.
+# In a new fleet, a device waits this long for the stream link to an uplink before becoming a root.
+# Less lets nodes that start early build trees of their own, which merge into a deeper one.
 UPLINK_TIMEOUT_SECONDS = 5.0
+# After a restart it waits only this many repair times, since the uplink may be gone for good; and
+# as long for its uplink to get a tree that another neighbor has offered.
+UPLINK_REPAIR_COUNT = 5
 # Only uplinks that form a cycle leave a device with a parent and no tree for this long.
 TREE_TIMEOUT_SECONDS = 900.0
 # Each candidate for a parent can cost a handshake on field links. With fewer, more orphans take the
@@ -239,7 +242,8 @@ class Tree:
             if beacon.is_flood and not self._has_flooded:
                 self._send_beacon(source)
             elif beacon.sequence > waves.sequence:
-                self._port.probe_link(waves.parent)
+                # The parent may be dead.
+                self._send_beacon(waves.parent)
             waves.remove_child(source)
         elif not self._is_better(beacon):
             self._send_beacon(source)
@@ -251,6 +255,8 @@ class Tree:
             self._join_tree(source, beacon)
         else:
             # A starting device waits for its uplink, which gives a shallower tree.
+            join_tree = partial(self._join_tree_unless_attached, source, beacon)
+            self._port.call_later(UPLINK_REPAIR_COUNT * waves.get_repair_seconds(), join_tree)
             waves.remove_child(source)
 
     def handle_path_request(self, source: int, request: PathRequest) -> None:
@@ -343,11 +349,15 @@ class Tree:
         if beacon.tree_id != self.tree_id:
             self._send_beacon(child)
             waves.add_child(child, beacon, sequence=0)
-        elif beacon.level > waves.level or self.tree_id == NO_TREE:
-            waves.add_child(child, beacon, beacon.sequence)
-        else:
+            return
+        if beacon.level <= waves.level and self.tree_id != NO_TREE:
+            # The child leaves again, unless its level has risen since.
             self._send_beacon(child)
-            waves.remove_child(child)
+        waves.add_child(child, beacon, beacon.sequence)
+
+    def _join_tree_unless_attached(self, neighbor: int, beacon: Beacon) -> None:
+        if self.tree_id == NO_TREE and neighbor in self.links:
+            self._join_tree(neighbor, beacon)
 
     def _join_next_uplink(self, previous: int) -> bool:
         """Return whether there is one."""
@@ -359,8 +369,13 @@ class Tree:
     def _join_uplink(self, previous: int = NO_DEVICE) -> None:
         if self._join_next_uplink(previous):
             return
-        may_connect = self._neighbors.list_uplinks() and not self._waves.has_field_links
-        delay_seconds = UPLINK_TIMEOUT_SECONDS if may_connect else 0
+        uplinks = set(self._neighbors.list_uplinks())
+        if self._waves.has_field_links or uplinks.isdisjoint(self._neighbors.spec.neighbors):
+            delay_seconds = 0.0
+        elif self._listener.get_head().number == 0:
+            delay_seconds = UPLINK_TIMEOUT_SECONDS
+        else:
+            delay_seconds = UPLINK_REPAIR_COUNT * self._waves.get_repair_seconds()
         self._port.call_later(delay_seconds, partial(self._end_start, False))
 
     def _end_start(self, is_final: bool) -> None:
