@@ -33,8 +33,10 @@ class SafetyChecker:
                 floor = self._get_floor(exchange.subject, exchange.start_time)
                 self._downloads.append((exchange.subject, response, floor))
             case "fleet":
-                first = self.epochs.setdefault(response["epoch"], response)
-                self._check("one_epoch", first == response, exchange.node, response["epoch"])
+                # `health` is not part of the epoch: its age differs in every response.
+                epoch_fields = response | {"health": None}
+                first = self.epochs.setdefault(response["epoch"], epoch_fields)
+                self._check("one_epoch", first == epoch_fields, exchange.node, response["epoch"])
                 for head in response["clusters"]:
                     self._add_link(head)
             case "versions" | "all_versions":

@@ -71,6 +71,12 @@ def test_correct_record_exercises_every_promise():
     assert check_record(build_record().values(), []).get_exit_code() == 2
 
 
+def test_health_may_differ_within_an_epoch():
+    record = build_record()
+    record[120, "fleet"].response["health"] = {"age_seconds": 100.0}
+    assert not check_record(record.values(), EVENTS).violations
+
+
 @pytest.mark.parametrize("promise", PROMISES)
 def test_defect_is_found(promise):
     record = build_record()
