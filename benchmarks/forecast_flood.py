@@ -20,12 +20,11 @@ from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.node.paced_workload import PACING_SECONDS
 
 
-async def measure_round_seconds(nodes: LocalFleet, seconds: float) -> float:
-    """Return the mean duration of the whole rounds in at least `seconds`."""
+async def measure_round_seconds(nodes: LocalFleet, round_count: int) -> float:
+    """Return the mean duration of the next whole rounds."""
     nodes.poll_nodes()
     rounds, first_index = nodes.observer.rounds, len(nodes.observer.rounds)
-    deadline = time.monotonic() + seconds
-    while time.monotonic() < deadline or len(rounds) < first_index + 2:
+    while len(rounds) <= first_index + round_count:
         await asyncio.sleep(0.2)
         nodes.poll_nodes()
     return float(np.diff([entry.elapsed_seconds for entry in rounds[first_index:]]).mean())
@@ -33,7 +32,7 @@ async def measure_round_seconds(nodes: LocalFleet, seconds: float) -> float:
 
 async def compare_phases(nodes: LocalFleet, arguments: argparse.Namespace) -> None:
     while nodes.observer.completed_round < arguments.warm_up_rounds:
-        await measure_round_seconds(nodes, 0)
+        await measure_round_seconds(nodes, 1)
     async with aiohttp.ClientSession(nodes.nodes[0].entry.api_url) as session:
         devices = itertools.cycle(await (await session.get("/v1/devices")).json())
         latencies = []
@@ -48,11 +47,11 @@ async def compare_phases(nodes: LocalFleet, arguments: argparse.Namespace) -> No
 
         for repeat in range(arguments.repeats):
             await asyncio.sleep(PACING_SECONDS if repeat else 0)
-            idle_seconds = await measure_round_seconds(nodes, arguments.seconds)
+            idle_seconds = await measure_round_seconds(nodes, arguments.rounds)
             latencies.clear()
             async with asyncio.TaskGroup() as group:
                 clients = [group.create_task(run_client()) for _ in range(arguments.clients)]
-                loaded_seconds = await measure_round_seconds(nodes, arguments.seconds)
+                loaded_seconds = await measure_round_seconds(nodes, arguments.rounds)
                 for client in clients:
                     client.cancel()
             print(
@@ -69,7 +68,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--clients", type=int, default=16)
     parser.add_argument("--path", default="/v1/devices/{device_id}/forecast")
-    parser.add_argument("--seconds", type=float, default=8, help="of each phase")
+    parser.add_argument("--rounds", type=int, default=16, help="per phase; costs repeat every 16")
     parser.add_argument("--warm-up-rounds", type=int, default=40, help="these differ in cost")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()

@@ -29,3 +29,16 @@ Not built:
 **A mistake.** The first version forgave the debt only when a request ended beside an idle host. A
 posted reading wakes the host, so a stream of posts would have built up a debt that blocked all
 requests during the next round. The debt now ends whenever a slice leaves the host idle.
+
+**Short requests behind listings.** With 14 first forecasts and half a device listing a second
+(`benchmarks/node_runtime.py --rate 14 --nodes 1`), listings kept the credit at zero, and the host's
+garbage collections were charged to requests. Listings now queue as one request and leave a reserve.
+One run each, at load averages of 40 to 90; without a gate the p99 was 30 to 55 ms.
+
+| Variant | Forecast p50 / p99 | Round ratio under 16 clients |
+|---|---|---|
+| One queue, share 0.25 | 714 / 2,192 ms | 1.12 to 1.37 |
+| Reserve, share 0.35 | 22 / 157 ms | 1.19 to 1.52 |
+| **Reserve, share 0.25** | 18 / 288 ms | 1.03 to 1.44 |
+
+Fifty first forecasts a second exceed the share, and their queue grew to 37 s.

@@ -73,11 +73,12 @@ class HostDriver:
             self._run_slice(send_frame)
             slice_seconds = time.monotonic() - start_time
             self.busy_seconds += slice_seconds
-            self.request_gate.record_slice(slice_seconds)
             if slice_seconds > LONG_SLICE_SECONDS:
                 # Allocations and frees balance in a round, so the young generations would grow
                 # for many slices without reaching their threshold, and then take 100 ms.
                 gc.collect(1)
+            self.request_gate.record_slice(time.monotonic() - start_time)
+            if slice_seconds > LONG_SLICE_SECONDS:
                 await _yield_until_idle(max(slice_seconds, MIN_IO_BUDGET_SECONDS))
             if self._has_work():
                 await asyncio.sleep(0)

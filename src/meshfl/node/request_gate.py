@@ -13,12 +13,16 @@ from collections.abc import Callable
 REQUEST_SECONDS_PER_HOST_SECOND = 0.25
 # A burst of requests that takes this long passes without waiting for slices.
 MAX_CREDIT_SECONDS = 0.05
+# A listing leaves this much credit to short requests, unless it has waited this many slices for it.
+RESERVED_SECONDS = 0.04
+MAX_DEFERRED_SLICE_COUNT = 8
 
 
 class RequestGate:
     def __init__(self, has_host_work: Callable[[], bool]) -> None:
         self._has_host_work = has_host_work
         self._lock = asyncio.Lock()
+        self._listing_lock = asyncio.Lock()
         self._slice_finished = asyncio.Event()
         self._credit_seconds = 0.0
         self._host_seconds = 0.0
@@ -32,7 +36,7 @@ class RequestGate:
         self._slice_finished.set()
 
     async def wait_for_turn(self) -> None:
-        """Call before each step of a request. The step lasts until the caller's next suspension."""
+        """Call before a request's first step, which lasts until the caller's next suspension."""
         await self._lock.acquire()
         try:
             while self._credit_seconds <= 0 and self._has_host_work():
@@ -43,6 +47,16 @@ class RequestGate:
             raise
         # The callback runs after the step, so that the charge includes sending the response.
         asyncio.get_running_loop().call_soon(self._end_turn, time.monotonic(), self._host_seconds)
+
+    async def wait_for_listing_turn(self) -> None:
+        """Call before each further step. All listings together queue as one request."""
+        async with self._listing_lock:
+            for _ in range(MAX_DEFERRED_SLICE_COUNT):
+                if self._credit_seconds >= RESERVED_SECONDS or not self._has_host_work():
+                    break
+                self._slice_finished.clear()
+                await self._slice_finished.wait()
+            await self.wait_for_turn()
 
     def _end_turn(self, start_time: float, start_host_seconds: float) -> None:
         host_seconds = self._host_seconds - start_host_seconds

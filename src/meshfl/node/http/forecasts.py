@@ -71,7 +71,7 @@ class ForecastHandlers:
         batch_size = 1
         for model, pending in groups.items():
             while pending:
-                await node.driver.request_gate.wait_for_turn()
+                await node.driver.request_gate.wait_for_listing_turn()
                 start_time = time.monotonic()
                 batch = [pair for pair in pending[:batch_size] if pair[0].index in node.host.specs]
                 del pending[:batch_size]

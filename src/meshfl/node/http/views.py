@@ -20,8 +20,8 @@ from meshfl.protocol.health import COUNT_NAMES, STATES
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import DeviceSpec
 
-# Each page takes about a millisecond.
-DEVICE_PAGE_SIZE = 200
+# Each page takes a few milliseconds at most.
+DEVICE_PAGE_SIZE = 1000
 VERSION_PAGE_SIZE = 100
 # The next write may be a round interval away, so little free space counts as a problem already.
 MIN_FREE_BYTES = 1 << 20
@@ -48,7 +48,7 @@ async def iterate_device_pages(node: Node) -> AsyncIterator[list[DeviceSpec]]:
     host = node.host
     specs = list(host.specs.values())
     for start in range(0, len(specs), DEVICE_PAGE_SIZE):
-        await node.driver.request_gate.wait_for_turn()
+        await node.driver.request_gate.wait_for_listing_turn()
         yield [spec for spec in specs[start : start + DEVICE_PAGE_SIZE] if spec.index in host.specs]
 
 
@@ -105,7 +105,7 @@ async def iterate_version_pages(
         selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
         limit -= len(selected)
         yield [build_saved_version(stored) for stored in selected]
-        await gate.wait_for_turn()
+        await gate.wait_for_listing_turn()
 
 
 def build_fleet_health(node: Node) -> schema.FleetHealth | None:
