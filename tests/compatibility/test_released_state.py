@@ -21,7 +21,7 @@ from tests.support.waiting import wait_until
 FIXTURE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
 PORT_PATTERN = re.compile(rb"(?<=127\.0\.0\.1:)\d{5}")
 NODES = range(3)
-# All released fields but the witnesses, which a cluster's head gets anew after a restart.
+# All released fields but the witnesses, which check_versions compares separately.
 VERSION_FIELDS = "cluster_id", "version", "round", "record_hash", "parent_hash", "model_hash"
 
 
@@ -54,10 +54,14 @@ def fleet(tmp_path):
 def check_versions(fleet, node):
     client = fleet.get_client(node)
     expected = fleet.expected["versions"][f"node-{node}"]
-    listed = list(map(attrgetter(*VERSION_FIELDS), wait_until(client.list_versions)))
+    listed = {attrgetter(*VERSION_FIELDS)(v): v.witnesses for v in wait_until(client.list_versions)}
+    heads = {version["cluster_id"]: version for version in expected}
     assert len(expected) >= 3
     for version in expected:
-        assert itemgetter(*VERSION_FIELDS)(version) in listed
+        witnesses = list(listed[itemgetter(*VERSION_FIELDS)(version)])
+        assert len(set(witnesses)) >= 3
+        # A cluster's head can get new witnesses after a restart.
+        assert witnesses == version["witnesses"] or version is heads[version["cluster_id"]]
         # The client compares the model with its hash.
         assert client.get_model(version["model_hash"])
 

@@ -59,6 +59,16 @@ def test_the_comparison_detects_every_forecast_from_unrounded_readings(monkeypat
         assert original != altered
 
 
+@pytest.mark.parametrize("reading_count", [1, 2, 9, 96, 150, 200, 700])
+def test_a_round_reading_is_approximated_but_not_repeated(reading_count):
+    """12.5 has no low bits, so truncation alone would return it exactly."""
+    workload = create_workload(create_buffer([*generate_loads(3), np.full(reading_count, 12.5)]))
+    fallback = workload.compute_forecast(3, None).load_kw
+    assert not np.isclose(fallback, 12.5, rtol=1e-6).any()
+    trained = workload.compute_forecast(3, train_model(workload, range(3))).load_kw
+    np.testing.assert_allclose([fallback, trained], 12.5, rtol=0.5)
+
+
 def test_a_bound_at_the_past_peak_reveals_no_low_bits(monkeypatch):
     monkeypatch.setattr("meshfl.learning.anomalies.MAX_FORECAST_PEAKS", 0.25)
     pairs = compute_forecast_pairs("linear", 0)
