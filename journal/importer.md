@@ -21,6 +21,10 @@ kW, and plain names without a unit (`North`, `South`) are meters. The summary st
 - **A rising series is a register.** Three rows of load often rise, and so does an interpolated day.
   The test needs 12 uneven rises, a rise over more than a day, a level of 100 times the rise, or a
   header such as `Zählerstand`. It only refuses; conversion always needs `--register-totals`.
+- **A register only rises.** A net register falls during export: one at 5,000 kWh was read as 20,000 kW,
+  and with the flag 42% of its intervals were dropped as resets. The test for it, a level of 500 mean
+  changes, refuses none of the 537 Swiss households or the campus buildings. The same check of 112 new
+  variants found 7 more silent errors, such as `U,I,P,Q` as four meters and `Peak surplus` as import.
 - **A period cell can be split by itself.** `08:00-08:30` is also ISO 8601 for 08:00 at UTC-8:30, and
   was read so. The column decides: a period's end moves with its start, and an offset does not.
 - **"Delivered" means import.** It depends on who wrote the file, so it gives no direction.

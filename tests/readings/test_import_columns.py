@@ -29,6 +29,7 @@ def build_series(header, values, minutes=60):
         ("Verbrauch in Kilowattstunden", "2", "", 4),
         ("Potencia (watts)", "2000", "", 2),
         ("Effekt kWh/h", "2", "", 2),
+        ("кВт·ч", "2", "", 4),
         ("Tüketim (kW h)", "2", "", 4),
         ("Spannung (V);Strom (A);Wirkleistung (W);Blindleistung (var)", "230;9;2000;50", "", 2),
         ("U [V];P [kW];Q [kvar];f [Hz]", "230;2;1;50", "", 2),
@@ -74,6 +75,7 @@ def test_columns_of_several_meters(tmp_path, header, flags, expected):
         ("Kind;Value", ["Active Import (kWh);2", "Active Export (kWh);0,5"], ""),
         ("OBIS;Wert;Einheit", ["1-1:1.29.0;2;kWh", "1-1:2.29.0;0,5;kWh", "1-1:3.29.0;9;kvarh"], ""),
         ("Sens;Valeur (kW)", ["Prélèvement;4", "Injection;1", "Energie réactive;9"], ""),
+        ("Channel;kW", ["Peak rate;2", "Off-peak rate;1"], ""),
         ("Channel;kW", ["1;4", "2;1"], "--subtract-channel 2"),
         ("Channel;kW", ["1;2", "2;1"], "--add-channel 1 --add-channel 2"),
         ("Channel;kW", ["import;4", "export;1", "solar;7"], "--ignore-channel solar"),
@@ -94,6 +96,9 @@ def test_channels_are_netted(tmp_path, header, rows, flags):
         ("Delivered (kWh);Received (kWh)", ["1;2"], "--subtract-column"),
         ("Tüketim (kWh);Üretim (kWh)", ["1;2"], "--meter-columns"),
         ("Import kWh;Export kWh;Solar kWh", ["1;2;3"], "--subtract-column"),
+        ("U;I;P;Q", ["230;9;2;1"], "--value-column"),
+        ("Power (mW)", ["2000"], "--value-column"),
+        ("Channel;kW", ["Peak usage;4", "Peak surplus;1"], "--subtract-channel"),
         ("Energy", ["1"], "--unit"),
         ("Channel;kW", ["1;1", "2;1"], "--subtract-channel"),
         ("Channel;kW", ["import;4", "export;1", "solar;7"], "--ignore-channel"),
@@ -163,3 +168,34 @@ def test_import_and_export_registers_are_netted(tmp_path):
     text = build_series("1.8.0 (kWh),2.8.0 (kWh)", ["900,40", "901,40", "901,42"], 15)
     rows = import_csv(tmp_path, text, f"{UTC} --register-totals")
     assert rows == build_rows("export", START, 15, [4, -8])
+
+
+@pytest.mark.parametrize("export_kw", [1, 5])
+def test_a_net_register_needs_the_flag_and_keeps_its_exports(tmp_path, export_kw):
+    loads = ([2] * 16 + [-export_kw] * 8) * 3
+    totals = 5000 + np.cumsum([0, *loads])
+    with pytest.raises(InputError, match="--register-totals"):
+        import_csv(tmp_path, build_series("kWh", totals), UTC)
+    rows = import_csv(tmp_path, build_series("kWh", [*totals, 0, 3]), f"{UTC} --register-totals")
+    assert rows == build_rows("export", START, 60, [*loads, None, 3])
+
+
+def test_a_nearly_constant_load_is_no_net_register(tmp_path):
+    loads = np.random.default_rng(0).normal(5000, 1, 500)
+    assert len(import_csv(tmp_path, build_series("kWh", loads), UTC)) == 500
+
+
+def test_a_constant_number_beside_a_load_is_no_meter(tmp_path):
+    text = build_series("Ref,Amount", [f"44120,{index * 7 % 20}" for index in range(20)])
+    with pytest.raises(InputError, match="--value-column"):
+        import_csv(tmp_path, text, UTC)
+
+
+def test_end_labels_in_a_compound_header_or_a_title(tmp_path):
+    text = build_series("kW", [1, 2])
+    with pytest.raises(InputError, match="--interval-label"):
+        import_csv(tmp_path, f"Timestamps mark the end of each interval\n{text}", UTC)
+    rows = import_csv(tmp_path, f"Billing period end: 2024-02-29\n{text}", UTC)
+    assert rows == build_rows("export", START, 60, [1, 2])
+    rows = import_csv(tmp_path, text.replace("time", "Endzeitpunkt"), f"{UTC} --overwrite")
+    assert rows == build_rows("export", "2024-02-19T23:00Z", 60, [1, 2])

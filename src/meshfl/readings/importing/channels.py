@@ -8,13 +8,7 @@ import numpy as np
 from meshfl.errors import InputError
 from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
 from meshfl.readings.importing.records import Channel, Meter, RawReadings
-from meshfl.readings.importing.vocabulary import (
-    PART_WORDS,
-    UNDIRECTED_WORDS,
-    Direction,
-    find_direction,
-    has_word,
-)
+from meshfl.readings.importing.vocabulary import Direction, find_direction, names_only_part
 
 # Tariff registers alternate, but both can have a row for the interval in which the tariff changes.
 _MAX_OVERLAP_SHARE = 0.1
@@ -60,12 +54,7 @@ def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) 
     """Return the channels to subtract. Options decide first, then the direction in a name."""
     unlisted = sorted(names.difference(options.subtract_channels, options.add_channels, [""]))
     directions = {name: find_direction(name) for name in unlisted}
-    unknown = [
-        name
-        for name in unlisted
-        if not directions[name]
-        and (has_word(name, UNDIRECTED_WORDS) or not has_word(name, PART_WORDS))
-    ]
+    unknown = [name for name in unlisted if not (directions[name] or names_only_part(name))]
     subtracted = {name for name in unlisted if directions[name] not in (None, Direction.IMPORT)}
     if unknown and len(names) > 1 and not options.subtract_channels:
         problem = f"the channel {unknown[0]!r} of unknown direction"

@@ -3,10 +3,11 @@
 import re
 from dataclasses import dataclass
 
+from meshfl.errors import InputError
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.headers import Columns, open_export
-from meshfl.readings.importing.options import ImportOptions, Unit
+from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
     take_time_columns,
@@ -65,6 +66,12 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
     if unit is None:
         unit = columns.take_single(_find_unit_columns(columns), "--ignore-column")
     times = take_time_columns(columns, timestamp, options)
+    end_remark = next(filter(_states_end_labels, title_lines), None)
+    if end_remark and times.label == IntervalLabel.START and not options.interval_label:
+        raise InputError(
+            f"{table.display_name} says {end_remark!r}; "
+            "pass --interval-label end or --interval-label start"
+        )
     if times.offsets:
         values = ValueColumns(list(times.offsets))
     else:
@@ -105,6 +112,15 @@ def _find_title_unit(line: str) -> Unit | None:
         return None
     # "Contracted power (kW);6" states an amount.
     return None if re.search(r"(?i)wh?\W+\d[\d.,]*\W*$", line) else unit
+
+
+def _states_end_labels(line: str) -> bool:
+    """Return whether `line` is like "Times are interval ending", not like "Period end: 2024-01"."""
+    return (
+        vocabulary.has_word(line, r"(interval+|period)?end(e|s|ing)?|fin")
+        and vocabulary.has_word(line, r"(time|interval|period|hour|zeit|horodat)\w*")
+        and not re.search(r"\d{4}|\d[./-]\d", line)
+    )
 
 
 def _states_fixed_zone(remark: str) -> bool:

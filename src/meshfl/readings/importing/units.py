@@ -31,13 +31,17 @@ _SPELLED_UNIT = re.compile(
     r"(?:(k)ilo|(m)ega|(?<![a-z]))[ -]?watt(?:s?[ _-]?(hours?|stunden?|heures?|ora|uur)|s?)",
     re.IGNORECASE,
 )
+_CYRILLIC_UNIT = re.compile(r"\b[кМ]?Вт([ .·*-]?ч)?\b")
+_LATIN_LETTERS = str.maketrans("кМВч", "kMWh", "т")
 # A symbol is a word, follows a lowercase word as in "energyWh", or has a prefix and ends the text.
 _UNIT_SYMBOL = re.compile(
     r"(?i:(?<![^\W_])[km]?wh?(?![^\W_])|[km]wh?$|[km]wh)|(?<=[a-z]{2})[kKM]?W[hH]?(?![a-z\d])"
 )
 _SUFFIX_PATTERN = re.compile(r"\s*[(\[][km]?wh?[)\]]$|[_ ][km]wh?$", re.IGNORECASE)
+# "mW" may be milliwatts, or megawatts in the wrong case.
 _OTHER_UNIT = re.compile(
-    r"(?<![^\W_])([km]?varh?|[km]vah?|gwh?|hz|m[3³]|therms?|ccf)(?![^\W_])|[%°€$£]|/\s*[km]wh",
+    r"(?<![^\W_])([km]?varh?|[km]vah?|gwh?|hz|m[3³]|therms?|ccf|(?-i:mWh?))(?![^\W_])"
+    r"|[%°€$£]|/\s*[km]wh",
     re.IGNORECASE,
 )
 # These also occur in names, so they count only in brackets and without a unit of load.
@@ -46,6 +50,7 @@ _SHORT_OTHER_UNIT = re.compile(r"[(\[](k?v|m?a|vah?)[)\]]", re.IGNORECASE)
 
 def find_unit(text: str) -> Unit | None:
     """Return the unit that a text such as "KWH/hh", "load_kw" or "in kilowatt-hours" names."""
+    text = _CYRILLIC_UNIT.sub(lambda match: match[0].translate(_LATIN_LETTERS), text)
     text = _SPELLED_UNIT.sub(lambda m: f" {m[1] or m[2] or ''}w{'h' if m[3] else ''} ", text)
     text = re.sub(r"(?i)\b([km]?w)[ .·*-]h\b", r"\1h", text)
     # Energy per hour is power.

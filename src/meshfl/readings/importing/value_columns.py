@@ -13,6 +13,8 @@ from meshfl.readings.importing.vocabulary import Direction, find_direction, fold
 _VALUE_FLAGS = "--value-column for the load, and --subtract-column for any export"
 # One meter has fewer quantities than this, so more columns are meters despite a name like "Solar".
 _MAX_QUANTITY_COLUMNS = 12
+# A constant column is suspect once another has this many values. In fewer rows, load may repeat.
+_MIN_VARYING_CELLS = 12
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,19 @@ def _holds_identifier(columns: Columns, index: int) -> bool:
     return all(re.fullmatch(pattern, cell) for cell in cells)
 
 
+def _are_quantity_symbols(names: list[str]) -> bool:
+    """Return whether `names` are like U, I, P and Q, and not like P1 and P2, or A, B and C."""
+    symbols = {fold_name(name).rstrip("123") for name in names}
+    return len(symbols & set("uvipqw")) > 1
+
+
+def _has_constant_identifier(columns: Columns, names: dict[int, str]) -> bool:
+    samples = list(map(columns.get_sample, names))
+    return max(map(len, samples)) >= _MIN_VARYING_CELLS and any(
+        len(cells) == 1 and re.fullmatch(r"[1-9]\d{2,}", cells[0]) for cells in samples
+    )
+
+
 def _are_meters(columns: Columns, names: dict[int, str]) -> bool:
     """Return whether the headers name meters, and not quantities of one meter."""
     if not names or any(_holds_identifier(columns, index) for index in names):
@@ -112,6 +127,8 @@ def _are_meters(columns: Columns, names: dict[int, str]) -> bool:
     )
     if len(names) > _MAX_QUANTITY_COLUMNS and not any(map(names_other_quantity, names.values())):
         return 2 * quantity_count < len(names)
+    if _are_quantity_symbols(stems) or _has_constant_identifier(columns, names):
+        return False
     # A plain word with a unit is more likely a quantity in an unknown language than a meter.
     has_only_words = all(
         find_unit(name) and not re.search(r"\d|[A-Z]{2}|(\b|_)[A-Za-z]$", stem)

@@ -41,8 +41,8 @@ START_WORDS = (
     r"|(interval+|period|time)(start|beginn?)"
 )
 END_WORDS = (
-    r"end(ing|e|s|time|date\w*|zeit|datum)?|(interval+|period|hour|time)end(e|ing)?|he|until|to"
-    r"|stop|bis|fin|fine|final|fim|hasta|tot|eind\w*|slut\w*|till?|loppu\w*|koniec"
+    r"end(ing|e|s|time\w*|date\w*|zeit\w*|datum)?|(interval+|period|hour|time)end(e|ing)?|he"
+    r"|until|to|stop|bis|fin|fine|final|fim|hasta|tot|eind\w*|slut\w*|till?|loppu\w*|koniec"
 )
 HOUR_WORDS = "hour(ending)?|hr|he|hora|ora|heure|stunde|uur|timme|godzina|tunti"
 TIME_WORDS = (
@@ -116,6 +116,14 @@ def has_word(name: str, *patterns: str) -> bool:
 
 def names_interval_end(name: str) -> bool:
     return has_word(name, END_WORDS) and not has_word(name, START_WORDS)
+
+
+def names_only_part(name: str) -> bool:
+    """Return whether `name` is a phase or tariff, without a word that may give a direction."""
+    neutral_words = rf"{PART_WORDS}|{LOAD_WORDS}|on|off|mid|super|rate|register|[km]?wh?|[a-c]|\d+"
+    return has_word(name, PART_WORDS) and all(
+        re.fullmatch(neutral_words, word) for word in split_words(name)
+    )
 
 
 def find_direction(name: str) -> Direction | None:
