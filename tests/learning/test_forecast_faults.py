@@ -85,15 +85,19 @@ def test_the_end_of_an_episode_is_followed_after_two_hours(
 
 
 @pytest.mark.parametrize(("source", "step_seconds"), [("local", 900), ("linear", 1800)])
-@pytest.mark.parametrize("days", [3, 5, 9, 14])
-def test_a_short_history_keeps_following_a_step_or_its_end(source, step_seconds, days):
+@pytest.mark.parametrize(("first_day", "days"), [(0, 3), (0, 5), (5, 8.5), (0, 9), (0, 14)])
+def test_a_short_history_keeps_following_a_step_or_its_end(source, step_seconds, first_day, days):
     hour_steps = 3600 // step_seconds
-    (usual,) = generate_loads(1, days=days + 14, step_seconds=step_seconds, seed=days)
-    start = (24 * days + 7) * hour_steps
+    (usual,) = generate_loads(1, days=days + 14, step_seconds=step_seconds, seed=int(days))
+    # Day 5 is a Saturday.
+    usual[: 24 * first_day * hour_steps] = np.nan
+    start = int(24 * days + 7) * hour_steps
     for factor, duration_hours in [(3, None), (0.3, None), (10, None), (0, 26)]:
         truth, change = usual.copy(), start + (duration_hours or 0) * hour_steps
         truth[start : duration_hours and change] *= factor
-        stops = [change + hours * hour_steps for hours in (2, 9, 20, 26, 50, 75, 120, 200, 280)]
+        stops = [
+            change + hours * hour_steps for hours in (2, 4, 9, 20, 24, 26, 50, 75, 120, 200, 280)
+        ]
         actual = forecast_histories([truth[:stop] for stop in stops], source, step_seconds)
         ratios = actual[:, 0].sum(axis=1) / [truth[stop : stop + 4].sum() for stop in stops]
         assert np.abs(ratios - 1).max() < 0.2, (factor, ratios.round(2))

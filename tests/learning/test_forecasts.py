@@ -141,6 +141,15 @@ def test_a_public_holiday_is_forecast_as_a_sunday(name):
     assert totals["ch-zh"] == pytest.approx([0.5] * 2, abs=0.1)
 
 
+def test_the_day_ahead_total_of_households_follows_a_cold_day():
+    loads = generate_loads(30, days=20)
+    loads *= np.random.default_rng(0).exponential(1, loads.shape)
+    loads[:, -96:] *= 1.4
+    forecasts = create_workload(create_buffer(loads), horizon=96).compute_forecasts(range(30), None)
+    total = sum(sum(forecast.load_kw[48:]) for forecast in forecasts)
+    assert total == pytest.approx(loads[:, -48:].sum(), rel=0.07)
+
+
 def test_work_on_a_public_holiday_is_no_step():
     # The readings end at noon on Ascension Day.
     loads = generate_loads(1, days=52.5, step_seconds=3600)

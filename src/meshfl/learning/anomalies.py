@@ -134,12 +134,14 @@ def _remove_episodes(loads: Floats, day_factors: Floats, calendar: Calendar) -> 
     """
     slot_count, (steps,) = calendar.slot_count, (loads == loads).nonzero()
     older_count = max(len(steps) - _MAX_EPISODE_DAYS * slot_count, _MIN_OLDER_DAYS * slot_count)
+    # A weekend does not show how high a working day may be, so the older days include a whole one.
+    working_counts = (calendar.step_day_types[steps] == 0).cumsum()
+    older_count = max(older_count, int(working_counts.searchsorted(slot_count)) + 1)
     if older_count >= len(steps):
         return loads
     split = steps[older_count]
     grid, day_types = _fold_days(loads[:split], calendar)
     profile = _compute_median_days(grid, day_types)
-    # A weekend does not show how high a working day may be.
     profile[0] = select_ranked(np.where(day_types[:, None], np.nan, grid), 0.5)
     usual = np.abs(calendar.unfold_grid(profile[calendar.day_types])[: len(loads)])
     floor = _LINEAR_RANGE * np.nanmean(np.abs(grid)) + np.float32(MIN_SCALE_KW)

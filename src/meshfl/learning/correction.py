@@ -105,6 +105,15 @@ class CorrectionInputs:
         """Return the mean of other days at the targets, as [device, lead, origin]."""
         return select_leads(self._seasonal[:, 0, 1:], blocks)
 
+    def repeat_last_day(self) -> Floats:
+        """Forecast that the last day's anomalies recur, each averaged over four hours."""
+        loads, slot_count = self._series.loads, self.window.calendar.slot_count
+        width = slot_count // 6 | 1
+        anomalies = compute_moving_mean(loads - self._terms.mean[:, : loads.shape[1]], width)
+        lags = slot_count - 1 - np.arange(self.window.horizon) % slot_count - width // 2
+        steps = np.arange(self._origins.start, self._origins.stop) - np.maximum(lags, 0)[:, None]
+        return np.asarray(self._seasonal[:, 0, 1:] + anomalies.take(steps, axis=1, mode="clip"))
+
     def fit_autoregression(self) -> tuple[Floats, Floats]:
         """Return each device's own blend and filters: stages 2 and 3 of the linear model."""
         series = self._series

@@ -30,6 +30,10 @@ from meshfl.readings.series import DAY_SECONDS, SeriesBatch
 # The cost of a baseline grows with the square of the days. This bound matters for steps over 1 h.
 MAX_WINDOW_DAYS = 224
 _MIN_LIFETIME_STEPS = 12
+# An irregular load's own regression cannot tell the weather from its noise, yet the weather is what
+# remains in a total. Between these leads, its mean therefore moves this far toward the last day.
+_LAST_DAY_LEAD_HOURS = (2, 12)
+MAX_LAST_DAY_SHARE = 0.8
 # Forecasts see the sign, the exponent and 7 fraction bits of a reading: an interval of 0.4% to
 # 0.8%. The other bits are set to a pattern near the middle, which no round number has.
 _KEPT_BITS = np.uint32(0xFFFF0000)
@@ -125,8 +129,13 @@ def forecast_loads(
         is_training=False,
         scale_step_count=batch.values.shape[1] - origin_count + 1,
     )
-    scaled = _predict_distribution(window, corrections, forecaster, origin_count)
-    loads = np.array(scaled) * window.scales[:, None, None]
+    inputs = CorrectionInputs(window, origin_count)
+    loads = np.array(_predict_distribution(inputs, corrections, forecaster, origin_count))
+    lead_hours = np.arange(1, settings.horizon + 1)[:, None] * settings.step_seconds / 3600
+    if (shares := np.interp(lead_hours, _LAST_DAY_LEAD_HOURS, (0, MAX_LAST_DAY_SHARE))).any():
+        is_irregular = ~bands["is_regular"][:, None, None]
+        loads[0] += is_irregular * shares * (inputs.repeat_last_day() - loads[0])
+    loads *= window.scales[:, None, None]
     if shift := screened.shift:
         shifted = shift.forecasts + shift.ratios * (loads - loads[1])
         # A few shifts last very long, which keeps the mean up longer than the quantiles.
@@ -137,9 +146,9 @@ def forecast_loads(
 
 
 def _predict_distribution(
-    window: LoadWindow, corrections: Records, forecaster: Forecaster | None, origin_count: int
+    inputs: CorrectionInputs, corrections: Records, forecaster: Forecaster | None, origin_count: int
 ) -> LoadDistribution:
-    inputs = CorrectionInputs(window, origin_count)
+    window = inputs.window
     if forecaster is None:
         return correction.apply_correction(corrections, inputs, None)
     forecasts = forecaster.predict_scaled_loads(window, origin_count)

@@ -61,7 +61,8 @@ def compute_day_factors(days: Floats) -> Floats:
 def find_episodes(log_ratios: Floats, min_step_count: int) -> list[slice]:
     """Return the range of steps in which the load was most clearly too high, and that of too low.
 
-    `log_ratios` compares each load with the usual one, and is NaN where either is unknown.
+    `log_ratios` compares each load with the usual one, and is NaN where either is unknown. A range
+    under `min_step_count` counts only if it has not ended.
     """
     episodes = []
     for sign in (1, -1):
@@ -69,7 +70,7 @@ def find_episodes(log_ratios: Floats, min_step_count: int) -> list[slice]:
         totals = np.concatenate([[0], evidence.cumsum()])
         stop = int((totals - np.minimum.accumulate(totals)).argmax())
         start = stop - int(totals[stop::-1].argmin())
-        if stop - start >= min_step_count:
+        if stop - start >= (1 if stop == len(evidence) else min_step_count):
             episodes.append(slice(start, stop))
     return episodes
 

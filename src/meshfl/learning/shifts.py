@@ -63,6 +63,7 @@ def forecast_shifts(
     lags = stack_lags(is_outside.astype(np.float32), max(slot_count, step_count))
     lags = lags[:, :, -origin_count:]
     shares = lags[:, :1] * lags[:, :step_count].mean(axis=1, keepdims=True)
+    outside_counts = np.maximum(lags.sum(axis=1, keepdims=True), 1)
     is_shifted = shares >= _MIN_SHIFT_SHARE
     if not is_shifted.any():
         return None
@@ -70,7 +71,6 @@ def forecast_shifts(
     slopes = np.where(is_shifted, slopes[origins], np.float32(1))
     is_step = (slopes > MIN_STEP_RATIO) | (slopes < 1 / MIN_STEP_RATIO)
     is_step &= is_regular[:, None, None] & (shares > _MIN_STEP_SHARE)
-    outside_counts = np.maximum(lags.sum(axis=1, keepdims=True), 1)
     decay_rates = ~is_step / (_REMAINING_DURATION * outside_counts)
     usual = stack_shifts(expected_loads[:, loads.shape[1] - origin_count + 1 :], origin_count).mT
     leads = np.arange(usual.shape[1], dtype=np.float32)[:, None]
@@ -94,6 +94,5 @@ def _fit_lines(
     # An irregular or idle load that rises has switched something on, rather than grown as a whole.
     is_scalable = is_regular[:, None] & (weights.mean(axis=1) > MIN_SCALABLE_LOAD**2)
     slopes = np.where(is_scalable, slopes, slopes.clip(0, 1))
-    count = (step_count - 1) | 1
-    residuals = stack_lags(loads, count) - slopes[:, None] * stack_lags(expected_loads, count)
+    residuals = stack_lags(loads, 3) - slopes[:, None] * stack_lags(expected_loads, 3)
     return slopes, np.nan_to_num(select_ranked(residuals.swapaxes(0, 1), 0.5))

@@ -15,7 +15,8 @@ from meshfl.readings.series import SeriesBatch
 
 # The replay fits the band after this many steps, about as often as a device.
 _BAND_LIFETIME_STEPS = 96
-# To save time, it fits the correction only after this many, or once the readings have doubled.
+# To save time, it fits the correction only after this many, or once the readings have doubled or
+# their mean has moved by a tenth.
 _CORRECTION_LIFETIME_STEPS = 10 * _BAND_LIFETIME_STEPS
 
 
@@ -29,7 +30,7 @@ def replay_served_loads(
     window_steps = pipeline.limit_step_count(WINDOW_STEPS, settings)
     history_steps = pipeline.limit_step_count(HISTORY_STEPS, settings)
     corrections: dict[int, Records] = {}
-    expiry_steps = [0] * len(series.values)
+    expiry_steps, units = [0] * len(series.values), np.zeros(len(series.values))
     for start in origins[::_BAND_LIFETIME_STEPS]:
         results = loads[..., start - origins.start :][..., :_BAND_LIFETIME_STEPS]
         origin_count = results.shape[-1]
@@ -43,7 +44,8 @@ def replay_served_loads(
             past = slice_batch(series, slice(row, row + 1), start - history_steps, start)
             history = pipeline.trim_history(past)
             bands[row] = band = pipeline.fit_band(settings, history)
-            if start >= expiry_steps[row]:
+            if start >= expiry_steps[row] or not np.isclose(band["unit"][0], units[row], rtol=0.1):
+                units[row] = band["unit"][0]
                 corrections[row] = pipeline.fit_correction(settings, history, band, forecaster)
                 expiry_steps[row] = start + min(reading_count, _CORRECTION_LIFETIME_STEPS)
         if rows := list(bands):
