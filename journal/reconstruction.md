@@ -35,7 +35,7 @@ since independent weights would add white noise to the series.
 
 ## The range of the secret weights
 
-It was 0.7 only because the forecast privacy test, which failed by chance, passed there.
+The range of 0.7 had not been measured.
 `python experiments/secret_weight_range.py FLEET` on the Swiss households with 7 days (measured):
 
 | Range | 0 | 0.35 | 0.7 | 0.85 | 1 |

@@ -64,6 +64,12 @@ the last day's mean lies 36 hours before that target. Adding the hidden readings
 A fit on past days only gained 0.7, but cost `regional` 3% of its accuracy. Closing the gap needs a
 weather forecast.
 
+With fits on 2,688 steps, the last lead fell to -6.4%, and was +6.4% in the warming ten days before.
+Moving the mean of irregular loads 80% toward the baseline plus the last day's smoothed anomalies
+gave -4.4% and +4.7% (kept). The total's error per step stayed at 13.8% and 11.9%, against 12.6% and
+9.3% for yesterday's total, and did not fall when regular loads moved too. Only mixing in yesterday's
+raw readings matched it. That was rejected: it would make a device's mean a copy of its readings.
+
 ## Intervals
 
 Nominal levels of 10% and 90% covered 76.5% on the buildings and 79 to 80% elsewhere, so the levels

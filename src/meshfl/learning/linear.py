@@ -123,7 +123,8 @@ class LinearModel(ForecastModel):
     ) -> Parameters:
         output = parameters["output"].astype(np.float32)
         sizes = self._list_stage_sizes(parameters)
-        if len(mean_update) not in self.list_update_sizes(parameters):
+        profile_size = baseline.count_profile_statistics(self._slot_count)
+        if len(mean_update) - sum(sizes) not in (0, profile_size):
             raise ValueError(f"update has {len(mean_update)} values, which fits no linear update")
         blend, autocovariances, *layers, profile = np.split(mean_update, np.cumsum(sizes))
 
@@ -147,11 +148,6 @@ class LinearModel(ForecastModel):
             moments[0] = max(np.abs(loads).max() / 127, 1e-9)
             quantized_profile = loads / moments[0]
         return {"profile": quantized_profile, "moments": moments, "output": output}
-
-    def list_update_sizes(self, parameters: Parameters) -> tuple[int, int]:
-        """Return the number of values in an update without a profile, and in one with it."""
-        size = sum(self._list_stage_sizes(parameters))
-        return size, size + baseline.count_profile_statistics(self._slot_count)
 
     def _list_stage_sizes(self, parameters: Parameters) -> list[int]:
         group_count, lead_count, feature_count = parameters["output"].shape
