@@ -234,6 +234,8 @@ class Tree:
                 self._accept_reversal(source, beacon)
             elif self._is_loop(beacon):
                 self._drop_parent()
+                if beacon.parent == self._port.index:
+                    self._handle_join(source, beacon)
             elif not is_same_tree:
                 self._join_tree(source, beacon)
         elif beacon.parent == self._port.index:
@@ -438,8 +440,6 @@ class Tree:
         is_exhausted = self._reversal_count >= MAX_REVERSAL_COUNT
         if has_lost_root or is_exhausted or device_count < MIN_REVERSING_DEVICE_COUNT:
             return False
-        del waves.children[child]
-        waves.pending.discard(child)
         self._set_parent(child, self._reversal_count + 1)
         return True
 
@@ -455,6 +455,8 @@ class Tree:
         """Move within the tree, with the subtree and its part in the current wave."""
         waves = self._waves
         former_parent, waves.parent, self._has_searched = waves.parent, parent, False
+        waves.children.pop(parent, None)
+        waves.pending.discard(parent)
         self._port.multicast((parent, former_parent), self._build_beacon(reversal_count))
         if self._monitor is not None:
             self._monitor.confirm_parent()
