@@ -32,6 +32,10 @@ its previous boot, and then saw a gap without a link event. A gap now is one. In
 device receives an older message after a newer one, with a link event between them. That is left: order is
 promised only while a link stays up.
 
+The fault campaign then showed that this was not harmless. A delayed first packet of a former boot replaced
+the live incarnation, and the link ignored its peer for 16 s. A known incarnation now yields only to a packet
+that names the receiver's, which costs a restarted device one more round trip.
+
 ## Settings
 
 Simulated with `python experiments/link_variants.py [--link-profile wisun-50]`: 250 devices, the time until

@@ -161,6 +161,25 @@ def test_a_link_that_passes_only_short_packets_goes_down():
     assert pair.packet_count < 50
 
 
+def test_a_delayed_first_packet_of_a_former_boot_changes_nothing():
+    former_boot = Links(LinkOptions(), 0, lambda *_: None)
+    former_boot.send_message(1, b"delayed", 0.0)
+    [(_, packet)] = former_boot.take_packets(0.0)
+    pair = create_used_pair()
+    pair.links[1].receive_packet(0, packet, pair.now)
+    pair.send_message(0, b"current")
+    pair.run_for(1)
+    assert pair.received == [[], [b"current"]]
+
+
+def test_a_restarted_device_is_heard_without_a_timeout():
+    pair = create_used_pair()
+    pair.restart_device(0)
+    pair.send_message(0, b"restarted")
+    pair.run_for(0.3)
+    assert pair.received == [[], [DOWN, UP, b"restarted"]]
+
+
 def test_a_watched_link_reveals_a_restart_and_a_death():
     pair = create_used_pair()
     pair.links[0].watch_link(1, 30, pair.now)

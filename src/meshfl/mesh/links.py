@@ -112,13 +112,21 @@ class Links:
         link = self._get_link(neighbor, now)
         if packet.incarnation == link.retired_incarnation:
             return
-        is_first_contact = packet.peer_incarnation == NO_INCARNATION and link.is_up
+        # A delayed first packet of a former incarnation must not replace the current one.
+        is_first_contact = (
+            packet.peer_incarnation == NO_INCARNATION
+            and link.is_up
+            and link.peer_incarnation in (NO_INCARNATION, packet.incarnation)
+        )
         if packet.peer_incarnation != link.incarnation and not is_first_contact:
             if packet.sequence or packet.needs_immediate_ack:
                 self._control.append((neighbor, Packet(link.incarnation, packet.incarnation)))
             return
         if packet.incarnation != link.peer_incarnation:
             self._adopt_incarnation(neighbor, link, packet.incarnation, now)
+            if link.in_flight and not (packet.sequence or packet.expected_sequence):
+                # The peer refused the packets that did not name it.
+                link.retry_time = now
         if not link.is_up:
             link.is_up, link.probe_interval_seconds = True, math.inf
             self._deliver(neighbor, LinkEvent.UP)
