@@ -1,5 +1,7 @@
 # The spanning tree and its repair
 
+This describes release 0.1.0. The [sparse tree](sparse-tree.md) replaced its flood, depths and leases.
+
 ## Problem
 
 At 400,000 devices and 1.25% churn per round, a path to the root loses about 2 relays each round.
