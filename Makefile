@@ -1,5 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST_OPTIONS := --numprocesses auto --maxprocesses 12
 # Together these use every dependency. The protocol's own tests would only double the time.
 LOWEST_TESTS ?= tests/readings tests/report tests/compatibility tests/end_to_end/test_demo.py \
 	tests/admin/test_placement.py tests/node/test_api.py tests/node/test_field_transport.py \
@@ -24,7 +25,7 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 12
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest $(PYTEST_OPTIONS)
 
 # Pins each dependency to its lower bound.
 .venv-lowest/.installed: pyproject.toml
@@ -34,4 +35,4 @@ test: lint
 	touch $@
 
 test-lowest: .venv-lowest/.installed
-	.venv-lowest/bin/pytest --numprocesses auto --maxprocesses 12 $(LOWEST_TESTS)
+	OPENBLAS_NUM_THREADS=1 .venv-lowest/bin/pytest $(PYTEST_OPTIONS) $(LOWEST_TESTS)
