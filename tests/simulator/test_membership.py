@@ -1,5 +1,6 @@
 """The roster and the member counts fall only against evidence."""
 
+from meshfl.clustering.member_counts import MemberCounter
 from meshfl.consensus.roster import RosterPlan, RosterPlanner
 from meshfl.faults.actions import ReplaceDevice
 from meshfl.simulator.light_fleet import LightFleet
@@ -11,6 +12,7 @@ from tests.support.simulated_fleet import (
     find_smallest_cluster,
     get_cluster_entry,
     get_newest_epoch,
+    group_members,
     set_running,
     start_simulation,
 )
@@ -103,3 +105,26 @@ def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
         set_running(simulation, members, False)
         simulation.run_for(12)
     assert check.violations.keys() == {"fleet_minority", "cluster_minority", "deleted_cluster"}
+
+
+def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monkeypatch):
+    def count_answers(counter, head, attendance):
+        return [attendance.answered_counts[index] for index in range(len(head.record.clusters))]
+
+    # Without a repartition, the drifting devices move into an existing cluster.
+    monkeypatch.setattr("meshfl.clustering.drift.may_repartition", lambda *_: False)
+    with start_simulation(LightFleet(200, 4, 5, drift_epoch=5)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(0.9)
+        initial_entries = get_newest_epoch(simulation).record.clusters
+        simulation.run_for(10)
+        clusters = group_members(simulation)
+        grown = max(
+            initial_entries, key=lambda e: len(clusters[e.head.cluster_id]) / e.member_count
+        )
+        members = clusters[grown.head.cluster_id]
+        assert len(members) > grown.member_count + 2 and not check.violations
+        monkeypatch.setattr(MemberCounter, "count_members", count_answers)
+        set_running(simulation, members[: len(members) // 2 + 1], False)
+        simulation.run_for(8)
+    assert check.violations.keys() == {"cluster_minority"}

@@ -32,12 +32,17 @@ def get_cluster_entry(simulation, cluster_id):
     return epoch.record.clusters[epoch.cluster_indexes[cluster_id]]
 
 
-def find_smallest_cluster(simulation):
-    """Return its identifier and its members."""
+def group_members(simulation):
+    """Return the indexes of the running devices, by cluster identifier."""
     clusters = defaultdict(list)
     for index, status in simulation.get_statuses().items():
         clusters[status.cluster_id].append(index)
-    return min(clusters.items(), key=lambda item: len(item[1]))
+    return clusters
+
+
+def find_smallest_cluster(simulation):
+    """Return its identifier and its members."""
+    return min(group_members(simulation).items(), key=lambda item: len(item[1]))
 
 
 def set_running(simulation, indexes, is_running):

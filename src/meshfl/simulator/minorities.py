@@ -20,7 +20,8 @@ class MinorityCheck:
         self._proposals: dict[str, Propose] = {}
         # Each device's newest commit as a confirmed member.
         self._commits: dict[int, Commit] = {}
-        # Moves into each cluster. A fault can lose their reports, so a proposer may not count them.
+        # Moves into each cluster since its recorded count last covered all of its members. A fault
+        # can lose their reports, so a proposer may not count them.
         self._join_counts: Counter[str] = Counter()
         # By partition hash, the clusters whose members a later partition may have reassigned.
         self._reassigned: set[tuple[str, str | None]] = set()
@@ -70,6 +71,7 @@ class MinorityCheck:
             member_counts[commit.cluster_id] += count
             absent_counts[commit.cluster_id] += count * (commit.epoch < parent.epoch)
         rounds = {head.cluster_id: head.round for head in record.heads}
+        recorded_counts = {head.cluster_id: head.member_count for head in record.heads}
         for head in parent.heads:
             absent_count = absent_counts[head.cluster_id] - self._replacement_count
             member_count = member_counts[head.cluster_id]
@@ -86,3 +88,5 @@ class MinorityCheck:
                     f"epoch {record.epoch} changes cluster {head.cluster_id}, although "
                     f"{absent_count} of its {member_count} members lack epoch {parent.epoch}",
                 )
+            if min(head.member_count, recorded_counts.get(head.cluster_id, 0)) >= member_count:
+                del self._join_counts[head.cluster_id]
