@@ -49,3 +49,20 @@ a deflated vote set, checked a receipt's nonces or the exact shortfall. With tho
 | 2 | `()` or `False` to `None` | The core uses only the truth value; mypy rejects both |
 | 2 | The size thresholds for deflating and for batching move by one byte | Either choice is valid |
 | 1 | No base epoch for a newer record | Its bundle is complete |
+
+## The minority check and moves
+
+The first check compared each proposal with the devices' true clusters. Seed 1295 fails that: devices
+commit an epoch that moves them into a cluster and are cut off before they report it, so 30 of 66
+members train under a recorded count of 59. No proposer can know of these moves.
+
+The second check excused every move for the rest of the run. It then missed a planted bug, counts that
+follow the answers, in a cluster that had grown by drift. Now a move is excused only until the recorded
+count has covered all members again.
+
+## Faults above the link layer
+
+The link layer repairs the campaign's loss, duplication and reordering, so devices no longer see them.
+With 1% of the messages delayed or lost and 1% duplicated above it, 268 seeds gave no violation of a
+safety rule of P1 to P4. Some counted an update twice or got stuck: weights and liveness do rely on
+exactly-once delivery. `tests/simulator/test_unreliable_delivery.py` keeps the safety part.

@@ -9,7 +9,7 @@ from random import Random
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.random_schedule import draw_duel, draw_schedule
 from meshfl.faults.schedule import Fault, FaultSchedule, PowerLoss
-from meshfl.protocol.history import Entry, Propose
+from meshfl.protocol.history import Entry, Propose, Provision
 from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, plan_light_fleet
@@ -151,9 +151,12 @@ def run_case(simulation: Simulation) -> CaseResult:
     except Exception:
         result.failures.append(("exception", traceback.format_exc()))
         return result
+    # A node applies a replacement later than it is issued. The checker would take the retired
+    # device's Stop after `faults_end_time` for the final shutdown of a running device.
+    provision_times = (e.time for e in simulation.entries if isinstance(e.event, Provision))
     verdict = verify_entries(
         simulation.entries,
-        faults_end_time=result.faults_end_time if is_live else None,
+        faults_end_time=max(result.faults_end_time, *provision_times) if is_live else None,
         assume_complete=True,
     )
     result.saved_version_count = verdict.saved_version_count
