@@ -8,6 +8,7 @@ python benchmarks/long_churn.py --hours 48
 
 import argparse
 import sys
+from collections import deque
 from dataclasses import dataclass
 from random import Random
 
@@ -17,7 +18,8 @@ from threadpoolctl import threadpool_limits
 from meshfl.checker.verify import Verdict, verify_entries
 from meshfl.faults.actions import ReplaceDevice, SetCuts
 from meshfl.faults.churn import NOMINAL_ROUND_SECONDS, ROUNDS_PER_HOUR
-from meshfl.faults.schedule import DeviceChurn, FaultSchedule, Partition
+from meshfl.faults.schedule import FaultSchedule, Partition
+from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
 from meshfl.protocol.history import Propose, Save
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -28,6 +30,8 @@ from meshfl.synthetic.geometry import label_components
 
 REQUIRED_SHARE = 0.95
 CUT_INTERVAL_HOURS = 3
+# The first rounds run back to back in about this time. Each gets a whole round's churn.
+WARM_UP_SECONDS = 60
 
 
 @dataclass
@@ -63,6 +67,19 @@ def draw_cuts(hours, node_count, seed):
     return cuts
 
 
+def draw_replacements(device_count, hours, churn_per_hour, seed):
+    """Return (time, site) in order of time. Their number depends on neither `seed` nor the run."""
+    random, replacements = Random(f"{seed}/replacements"), []
+    count_per_round = churn_per_hour * device_count / ROUNDS_PER_HOUR
+    periods = (WARM_UP_SECONDS, WARM_UP_ROUND_COUNT), (3600 * hours, ROUNDS_PER_HOUR * hours)
+    for end_seconds, round_count in periods:
+        replacements += [
+            (random.uniform(0, end_seconds), random.randrange(device_count))
+            for _ in range(round(count_per_round * round_count))
+        ]
+    return sorted(replacements)
+
+
 def has_majority(placement, blocked_pairs):
     device_count = len(placement.device_ids)
     sources = np.repeat(np.arange(device_count), np.diff(placement.neighbor_offsets))
@@ -72,8 +89,8 @@ def has_majority(placement, blocked_pairs):
 
 
 def simulate_churn(device_count, node_count, hours, churn_per_hour, seed):
-    churn = DeviceChurn(fraction_per_hour=churn_per_hour, permanent=True)
-    faults = FaultSchedule((churn, *draw_cuts(hours, node_count, seed)))
+    replacements = deque(draw_replacements(device_count, hours, churn_per_hour, seed))
+    faults = FaultSchedule(tuple(draw_cuts(hours, node_count, seed)))
     fleet = LightFleet(
         device_count, node_count, group_count=4, round_interval_seconds=NOMINAL_ROUND_SECONDS
     )
@@ -86,7 +103,12 @@ def simulate_churn(device_count, node_count, hours, churn_per_hour, seed):
     with simulation:
         for round_number in range(1, hours * ROUNDS_PER_HOUR + 1):
             observed.clear()
-            simulation.run_for(NOMINAL_ROUND_SECONDS)
+            end_time = round_number * NOMINAL_ROUND_SECONDS
+            while replacements and replacements[0][0] < end_time:
+                time, site = replacements.popleft()
+                simulation.run_for(time - simulation.time)
+                simulation.apply_action(ReplaceDevice(site))
+            simulation.run_for(end_time - simulation.time)
             cuts = cuts[-1:] + [cut.blocked_pairs for cut in observed if isinstance(cut, SetCuts)]
             saved_ids = {save.cluster_id for save in observed if isinstance(save, Save)}
             for proposal in (event for event in observed if isinstance(event, Propose)):

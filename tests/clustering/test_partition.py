@@ -80,7 +80,7 @@ def test_a_few_noisy_sensors_do_not_form_a_cluster(noisy_count, cluster_count):
 def test_heterogeneous_continuum_is_cut_once():
     partition = plan_fleet(draw_continuum(0))
     actual_counts = Counter(assign_devices(partition, draw_continuum(0)))
-    assert 2 <= len(actual_counts) <= 10
+    assert 2 <= len(actual_counts) <= 9
     assert actual_counts == pytest.approx(get_counts(partition), rel=0.2)
     assert "heterogeneous" in {cut.verdict for cut in decode_partition(partition).certificates}
     assert plan_fleet(draw_continuum(1), partition) is None
