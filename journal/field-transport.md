@@ -83,3 +83,15 @@ without them gave 86.6 MB.
 At 40 nodes the simulator first gave 0.93 of the real bytes until the first model, but only 0.71 of the
 time. The cause was the start: real nodes boot over a few seconds, so hellos go unanswered and the root
 repeats its census. With the real boot times replayed, the ratios were 0.96 and 0.97.
+
+Staggered boots also exposed a stall that the simulated run of the same fleet missed. A starting device
+entered the tree through another neighbor and waited for an answer from its first uplink, which never
+sent one. Waves then took up to 195 s instead of about 10 s, at 250 nodes on the slow radio.
+
+## Fault runs
+
+The promise check allows 15 s for a fault to be noticed, which assumes keepalives. The testbed passes
+90 s, because giving up one silent link takes 13 to 22 s. Its first run, with 40 nodes, failed the
+progress check. One-way links delayed an epoch to 82 s, and the load client's readings had by then moved
+all but 3 members out of a cluster. The same run took 95 s to replace a killed root. After the tree
+began to act on stalled links, 250 nodes passed with the same limits.
