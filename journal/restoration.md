@@ -27,8 +27,10 @@ sent 1.7 kB of restored versions.
   now names the devices that the validation found. Its requests cost 25 bytes per device at 250 devices.
 - **Stable witnesses.** They were the first to reply, and so changed in most rounds, which would fill the
   filter. They are now the lowest identifiers of the sample.
-- **The first list wins.** A new proposer certifies a head again. Overwriting the list left the first
-  witnesses unaware of each other.
+- **Merged lists.** A new proposer certifies a head again. Overwriting the list left the first
+  witnesses unaware of each other. Keeping the first list failed on real machines: two versions were
+  announced on nodes {1,3,5} and then {1,2,5}, and after node 2's disk was replaced, nobody supplied
+  them to it. Stores and restore replies now take the union, up to 32 witnesses.
 
 **Bug found by the test.** A node reported ready when its last reply had arrived, before that was
 durable.

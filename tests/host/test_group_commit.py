@@ -4,8 +4,11 @@ from msgspec.structs import replace
 from meshfl.host import archive
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
 from meshfl.protocol.answers import SavedHeads
+from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
+from meshfl.protocol.witness_filter import may_contain
+from meshfl.rounds.witnesses import MAX_LISTED_WITNESS_COUNT
 from meshfl.simulator.store import MemoryStore
 
 
@@ -13,6 +16,10 @@ def build_state(number):
     model = open_model(b"model %d" % number)
     entry = ClusterEntry(Version("c1", number, number, model.hash), 3)
     return DurableState(build_epoch(number, range(3), b"rule", (entry,)), models=frozenset({model}))
+
+
+def build_saved_state(witnesses):
+    return replace(build_state(1), saved=SavedHeads(((0, tuple(witnesses)),)))
 
 
 def open_storage():
@@ -63,10 +70,40 @@ def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witnes
 
 def test_a_replaced_state_still_archives_its_saved_version():
     store, storage = open_storage()
-    storage.queue_state(0, replace(build_state(1), saved=SavedHeads(((0, ("a", "b", "c")),))))
+    storage.queue_state(0, build_saved_state("abc"))
     storage.queue_state(0, build_state(2))
     write_queued_states(store, storage)
     assert [v.witnesses for v in archive.list_versions(store)] == [("a", "b", "c"), ()]
+
+
+@pytest.mark.parametrize("case", ["same_batch", "next_batch", "restart", "restored"])
+def test_the_witnesses_of_both_certifications_can_restore_a_version(case):
+    store, storage = open_storage()
+    storage.queue_state(0, build_saved_state("ace"))
+    if case != "same_batch":
+        write_queued_states(store, storage)
+    if case == "restart":
+        storage = GroupCommit(store)
+    if case == "restored":
+        version = archive.list_versions(store)[0].version
+        storage.archive.add_versions([ArchivedVersion(version, tuple("abe"), None, b"model 1")])
+    storage.queue_state(0, build_state(2) if case == "restored" else build_saved_state("abe"))
+    write_queued_states(store, storage)
+    for supplier in (storage.archive, GroupCommit(store).archive):
+        for device_id in "bce":
+            assert may_contain(supplier.witness_filters["a"], device_id)
+            [supplied] = supplier.read_versions("a", RestoreRequest(0, device_id, (0, ""), 9, 2))
+            assert sorted(supplied.witnesses) == list("abce")
+
+
+def test_a_version_lists_only_its_newest_witnesses_past_the_limit():
+    store, storage = open_storage()
+    device_ids = [f"d{index}" for index in range(60)]
+    for start in range(0, 60, 3):
+        storage.queue_state(0, build_saved_state(device_ids[start : start + 3]))
+        write_queued_states(store, storage)
+    [stored] = archive.list_versions(store)
+    assert list(stored.witnesses) == device_ids[-MAX_LISTED_WITNESS_COUNT:]
 
 
 def test_a_failed_write_is_not_durable_and_is_retried():

@@ -1,5 +1,8 @@
 """Saved versions survive the replacement of every disk, one node at a time."""
 
+from types import SimpleNamespace
+from unittest.mock import Mock
+
 import pytest
 
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
@@ -74,6 +77,24 @@ def test_every_witness_holds_its_versions_again_after_all_disks_were_replaced(fl
     assert list_missing_copies(simulation, saves) == []
 
 
+def test_the_witnesses_of_a_second_certification_restore_the_version_too():
+    with create_simulation(LightFleet(90, 6, 3)) as simulation:
+        run_to_round(simulation, 4)
+        simulation.run_for(0.3)
+        [node] = [node for node, host in simulation.get_hosts().items() if host.get_proposers()]
+        simulation.apply_action(StopNode(node, "power_loss"))
+        run_to_round(simulation, 6)
+        simulation.apply_action(StartNode(node))
+        run_to_round(simulation, 8)
+        saves = list_saves(simulation, 7)
+        for node in range(6):
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+    certifications = {(save.cluster_id, save.version, save.witnesses) for save in saves}
+    assert len(certifications) > len({(save.cluster_id, save.version) for save in saves})
+    assert list_missing_copies(simulation, saves) == []
+
+
 def test_an_old_disk_gets_the_versions_since_its_backup():
     with create_simulation(LightFleet(50, 5, 1)) as simulation:
         run_to_round(simulation, 3)
@@ -129,6 +150,17 @@ def test_only_witnesses_ask_for_versions(received_messages):
     requesters = {m.device_id for *_, m in received_messages if isinstance(m, RestoreRequest)}
     witnesses = {witness for save in list_events(simulation, Save) for witness in save.witnesses}
     assert set() < requesters <= witnesses
+
+
+def test_a_search_merges_the_witnesses_that_the_suppliers_know():
+    version = Version("c1", 1, 1, compute_hash(b"model"))
+    first, second = (ArchivedVersion(version, tuple(w), 0.5, b"model") for w in ("ace", "abe"))
+    archive, replies = WitnessArchive(MemoryStore(encode_version(first))), []
+    tree = SimpleNamespace(parent=7, children={})
+    search = restoration.ArchiveSearch(Mock(), tree, archive, "c")
+    search.start_search(1, RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
+    search.handle_reply(7, RestoreReply(0, (second,)))
+    assert [sorted(archived.witnesses) for archived in replies[0].versions] == [list("abce")]
 
 
 def test_a_version_whose_model_is_lost_does_not_hide_the_others():

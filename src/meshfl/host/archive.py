@@ -8,11 +8,11 @@ host/part/model/<hash>      a candidate, or a model that is only served; deleted
 host/model/<hash>           an archived model; never deleted
 host/version/<number><id>   a committed version whose model is archived; never deleted
 host/loss/<number><id>      that version's validation loss, if it has one
-host/saved/<number><id>     that version's witnesses, once it is known to be saved
+host/saved/<number><id>     the witnesses of all known certifications of that version
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from functools import cache
+from functools import cache, lru_cache
 
 import msgspec
 from msgspec import Struct, msgpack
@@ -190,7 +190,7 @@ def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:
     if archived.validation_loss is not None:
         rows[_LOSS_PREFIX + name] = msgpack.encode(archived.validation_loss)
     if archived.witnesses:
-        rows[SAVED_PREFIX + name] = msgpack.encode(archived.witnesses)
+        rows[SAVED_PREFIX + name] = encode_witnesses(archived.witnesses)
     return rows
 
 
@@ -205,6 +205,12 @@ def read_saved_version(store: Store, name: bytes) -> ArchivedVersion:
     )
 
 
+def encode_witnesses(witnesses: tuple[str, ...]) -> bytes:
+    return msgpack.encode(witnesses)
+
+
+# Few distinct lists exist, so the versions in an index share them.
+@lru_cache(maxsize=1024)
 def decode_witnesses(value: bytes) -> tuple[str, ...]:
     return msgpack.decode(value, type=tuple[str, ...])
 

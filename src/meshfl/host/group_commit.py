@@ -84,8 +84,12 @@ class GroupCommit:
         blobs: dict[bytes, bytes] = {}
         # Several devices share the cost of a complete chain. A field device cannot afford it.
         has_several_devices = max(len(self._durable), len(states)) > 1
-        for state in self._superseded | rows:
-            blobs |= archive.list_blobs(state, archives_all_heads=has_several_devices)
+        state_blobs = [
+            archive.list_blobs(state, archives_all_heads=has_several_devices)
+            for state in self._superseded | rows
+        ]
+        for blob_rows in state_blobs:
+            blobs |= blob_rows
         self._superseded = {}
         batch: dict[bytes, bytes | None] = {
             key: blobs[key] for key in sorted(blobs.keys() - self._blob_keys)
@@ -103,7 +107,7 @@ class GroupCommit:
         sequences = [sequence] if is_snapshot else [*self._sequences, sequence]
         self._in_flight = Write(states, groups, self._blob_keys | blobs.keys(), sequences, seal)
         self.health.start_write(now)
-        self.archive.extend_batch(batch)
+        self.archive.extend_batch(batch, state_blobs)
         return batch
 
     def complete_write(self, succeeded: bool, now: float) -> Write:

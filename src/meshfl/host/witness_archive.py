@@ -3,7 +3,7 @@
 import heapq
 import logging
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import reduce
 from itertools import groupby, islice
 from operator import or_
@@ -13,6 +13,7 @@ from meshfl.host import archive
 from meshfl.host.store import Store
 from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
 from meshfl.protocol.witness_filter import build_filter
+from meshfl.rounds.witnesses import merge_witnesses
 
 _logger = logging.getLogger(__name__)
 
@@ -25,7 +26,8 @@ class WitnessArchive:
         self.witness_filters: dict[str, int] = {}
         # By list of witnesses, the sorted names of their versions. Few distinct lists exist.
         self._names: dict[tuple[str, ...], list[bytes]] = {}
-        self._saved_names: set[bytes] = set()
+        # By key in the store.
+        self._stored_witnesses: dict[bytes, tuple[str, ...]] = {}
         self._restored_rows: dict[bytes, bytes] = {}
         # The rows of the batch in flight.
         self._batch: dict[bytes, bytes | None] = {}
@@ -42,7 +44,7 @@ class WitnessArchive:
             for witnesses, names in self._names.items()
             if device_id in witnesses and request.device_id in witnesses
         ]
-        # A restored version can be listed twice.
+        # A version whose witnesses were merged is listed more than once.
         versions = (self._read_version(name) for name, _ in groupby(heapq.merge(*ranges)))
         return list(islice(filter(None, versions), request.max_count))
 
@@ -50,15 +52,26 @@ class WitnessArchive:
         for version in versions:
             self._restored_rows |= archive.encode_version(version)
 
-    def extend_batch(self, batch: dict[bytes, bytes | None]) -> None:
-        """Add the restored rows, and keep `batch` from replacing a version's witnesses.
+    def extend_batch(
+        self, batch: dict[bytes, bytes | None], state_blobs: Iterable[Mapping[bytes, bytes]]
+    ) -> None:
+        """Add the restored rows, and merge the witnesses in `state_blobs` with the stored ones.
 
-        A new proposer certifies a head again. Its first witnesses must still know each other.
+        A new proposer certifies a head again, possibly with other witnesses. Those of either
+        certification must be able to restore the version.
         """
-        for key in [key for key in batch if key.startswith(archive.SAVED_PREFIX)]:
-            if key.removeprefix(archive.SAVED_PREFIX) in self._saved_names:
-                del batch[key]
         batch |= self._restored_rows
+        merged: dict[bytes, tuple[str, ...]] = {}
+        for rows in (self._restored_rows, *state_blobs):
+            for key, value in rows.items():
+                if key.startswith(archive.SAVED_PREFIX):
+                    known = merged.get(key) or self._stored_witnesses.get(key, ())
+                    merged[key] = merge_witnesses(known, archive.decode_witnesses(value))
+        for key, witnesses in merged.items():
+            if witnesses == self._stored_witnesses.get(key) and key not in self._restored_rows:
+                batch.pop(key, None)
+            else:
+                batch[key] = archive.encode_witnesses(witnesses)
         self._batch = batch
 
     def complete_batch(self) -> None:
@@ -85,4 +98,4 @@ class WitnessArchive:
             filters |= {device_id: filters.get(device_id, 0) | bits for device_id in witnesses}
         names = self._names[witnesses]
         names[bisect_left(names, name) : bisect_right(names, name)] = [name]
-        self._saved_names.add(name)
+        self._stored_witnesses[key] = witnesses

@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
 
+from msgspec.structs import replace
+
 from meshfl.protocol.archive_messages import (
     MAX_RESTORE_COUNT,
     Archive,
@@ -25,6 +27,7 @@ from meshfl.protocol.records import compute_hash
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.witness_filter import may_contain
 from meshfl.protocol.workload import Platform
+from meshfl.rounds.witnesses import merge_witnesses
 
 # On field links, a device fetches this much per round interval. Its relays then stay within 5
 # times the 10 kB that a mean device sends in a round.
@@ -96,7 +99,11 @@ class ArchiveSearch:
         search = self._searches.get(reply.nonce)
         if search is not None and source in search.pending:
             search.pending.remove(source)
-            versions = {version.key: version for version in (*reply.versions, *search.versions)}
+            versions = {version.key: version for version in search.versions}
+            for version in reply.versions:
+                known = versions.get(version.key, version)
+                witnesses = merge_witnesses(known.witnesses, version.witnesses)
+                versions[version.key] = replace(known, witnesses=witnesses)
             search.versions = [versions[key] for key in sorted(versions)[: search.max_count]]
             self._finish_if_complete(reply.nonce)
 

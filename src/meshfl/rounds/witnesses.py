@@ -7,6 +7,9 @@ from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.round_messages import Certification
 from meshfl.protocol.tree_view import Children
 
+# Each certification names up to 5 witnesses, so this holds at least 6 of one version.
+MAX_LISTED_WITNESS_COUNT = 32
+
 
 def select_witnesses(witnesses: Iterable[Witness]) -> tuple[Witness, ...]:
     """Keep WITNESS_COUNT members in as many domains as possible, and non-members to add domains.
@@ -21,6 +24,14 @@ def select_witnesses(witnesses: Iterable[Witness]) -> tuple[Witness, ...]:
     members = [witness for witness in selected if witness.is_member]
     members += [witness for witness in distinct if witness.is_member and witness not in members]
     return (*members[:WITNESS_COUNT], *(w for w in selected if not w.is_member))
+
+
+def merge_witnesses(known: tuple[str, ...], announced: tuple[str, ...]) -> tuple[str, ...]:
+    """Return the union of two lists of one version's witnesses. Past the limit, drop the oldest."""
+    if set(announced).issubset(known):
+        return known
+    others = (device_id for device_id in known if device_id not in announced)
+    return (*others, *announced)[-MAX_LISTED_WITNESS_COUNT:]
 
 
 def has_enough_witnesses(witnesses: Sequence[Witness], available_domain_count: int) -> bool:
