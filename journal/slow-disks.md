@@ -26,3 +26,9 @@ writes, waves do not even wait for the timeout.
 **What it broke.** A slow device's commit now became durable only after the next epoch had replaced
 the model in its cache, so it served nothing new (campaign seed 495). It now serves the model that was
 written with the commit.
+
+**A really full disk.** The injected fault fails both stores at once. On a full ext4 disk,
+`state.sqlite` kept writing inside its existing write-ahead log, so posts got 503 for 22 s while the
+devices said `training`. The status now covers both stores. The devices keep voting, since their votes
+are durable. Nothing retries a refused post, so the node probes the store. The probe is larger than
+the failed write, because a small one could fit in the log too.

@@ -187,6 +187,50 @@ def test_node_starts_on_a_full_disk(create_fleet):
             assert read_identity(store).node == "node-0"
 
 
+def test_devices_pause_while_only_the_store_of_readings_is_full(create_fleet, tmp_path):
+    fleet, marker_path = create_fleet(4, 1), tmp_path / "is-full"
+    script = """if True:
+        import sys
+        from pathlib import Path
+        from meshfl.errors import StorageError
+        from meshfl.node.process import NodeOptions, run_node
+
+        config, marker = map(Path, sys.argv[1:])
+
+        def inject_fault(node):
+            store = node.readings_writer.store
+            write_batch = store.write_batch
+
+            def write_or_refuse_batch(batch):
+                if marker.exists() and any(batch.values()):
+                    marker.with_name("probed" if b"node/probe" in batch else "posted").touch()
+                    raise StorageError("the disk is full (injected fault)")
+                write_batch(batch)
+
+            store.write_batch = write_or_refuse_batch
+
+        sys.exit(run_node(NodeOptions(config), None, inject_fault))
+    """
+    fleet.start_process(0, [sys.executable, "-c", script, fleet.get_entry(0).config, marker_path])
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    wait_until(client.list_versions)
+    wait_until(lambda: client.get_device(device_id).state == "training")
+    was_stale = client.get_forecast(device_id).stale
+    marker_path.touch()
+    with pytest.raises(NodeError, match="503"):
+        post_next_reading(client, device_id)
+    assert client.get_device(device_id).state == "paused"
+    wait_until((tmp_path / "probed").exists)
+    device, forecast = client.get_device(device_id), client.get_forecast(device_id)
+    assert (device.state, forecast.stale) == ("paused", True)
+    assert "disk is full" in device.reason
+    assert "disk is full" in forecast.stale_reason
+
+    marker_path.unlink()
+    wait_until(lambda: client.get_device(device_id).state == "training")
+    assert client.get_forecast(device_id).stale == was_stale
+
+
 def test_node_runs_another_workload_with_churn_and_a_capture(create_fleet, tmp_path):
     fleet = create_fleet(4, 1)
     script = """if True:

@@ -1,6 +1,7 @@
 """Decides from the outcome and duration of a host's writes whether waves wait for its disk."""
 
 import math
+from collections.abc import Callable
 
 from meshfl.protocol.votes import INITIAL_WRITE_TIMEOUT_MILLISECONDS
 
@@ -14,6 +15,9 @@ class DiskHealth:
         self.timeout_seconds = INITIAL_WRITE_TIMEOUT_MILLISECONDS / 1000
         # Writes fail or exceed the timeout.
         self.is_failing = False
+        # Whether writes outside the group commit fail, such as those of readings. This is only
+        # reported: the devices still vote.
+        self.has_other_write_failure: Callable[[], bool] = lambda: False
         self._failing_since = 0.0
         self._has_write_failed = False
         # Of the write in flight.
@@ -45,7 +49,7 @@ class DiskHealth:
         return self.is_failing and not was_failing
 
     def describe_problem(self, now: float) -> str | None:
-        if self._has_write_failed:
+        if self._has_write_failed or self.has_other_write_failure():
             return "the disk is full or failing: writes return an error"
         if self.is_failing and now - self._failing_since >= REPORT_DELAY_SECONDS:
             return "the disk is slow or frozen: writes take longer than a round waits"

@@ -15,6 +15,7 @@ import msgspec
 from meshfl.consensus.acceptor import ConflictError
 from meshfl.device.device import Device
 from meshfl.device.reporting import build_status
+from meshfl.host.disk_health import DiskHealth
 from meshfl.host.field_router import FieldRouter
 from meshfl.host.group_commit import GroupCommit, Write, group_devices
 from meshfl.host.health import HostHealth
@@ -128,6 +129,10 @@ class Host:
     @property
     def newest_epoch(self) -> Epoch:
         return self._storage.newest_epoch
+
+    @property
+    def disk_health(self) -> DiskHealth:
+        return self._storage.health
 
     @property
     def disk_problem(self) -> str | None:

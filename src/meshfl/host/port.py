@@ -119,8 +119,10 @@ class DevicePort:
 
     def assess_health(self, head: Epoch, is_relay: bool) -> Health:
         spec = self._queues.router.specs[self.index]
+        disk_health = self._queues.storage.health
+        has_failing_disk = disk_health.is_failing or disk_health.has_other_write_failure()
         return self._queues.health.assess_device(
-            spec, head, self.sent_bytes, is_relay, self.is_storage_failing()
+            spec, head, self.sent_bytes, is_relay, has_failing_disk
         )
 
     def record_health(self, health: Health, epoch_number: int) -> None:

@@ -75,6 +75,7 @@ class Node:
             self.forecasting = self._load_readings(options, specs, stores)
             workload = self.forecasting.workload
         self.host = self._create_host(options, specs, workload)
+        self.host.disk_health.has_other_write_failure = self._has_write_failure
         flush_functions = [recorder.flush for recorder in self._recorders]
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
         if self.forecasting:
@@ -101,6 +102,7 @@ class Node:
             for store in self._stores:
                 store.are_checkpoints_paused = is_being_copied(store.path)
             await self.store_changes()
+            await self.readings_writer.probe_failing_store()
 
     async def follow_reading_files(self, forecasting: Forecasting) -> None:
         while True:
@@ -165,6 +167,9 @@ class Node:
         result = self.state_writer.submit_batch(batch)
         result.add_done_callback(forget_stored)
         return result
+
+    def _has_write_failure(self) -> bool:
+        return self.state_writer.is_failing or self.readings_writer.is_failing
 
     def _is_stale(self, index: int, status: DeviceStatus) -> bool:
         assert self.forecasting is not None

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,11 @@ from functools import partial
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import Store, WriteBatch
+
+# A crash can leave this row behind. Nothing reads it, and the next probe deletes it.
+PROBE_KEY = b"node/probe"
+# Besides its rows, the failed write may have needed a few 4 kB pages for splits and the index.
+PROBE_MARGIN_BYTES = 64 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -20,6 +26,7 @@ class StoreWriter:
         self.store = store
         self.commit_seconds = 0.0
         self.is_failing = False
+        self._failed_batch_bytes = 0
         self._fail_node = fail_node
         self._loop = asyncio.get_running_loop()
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="store-writer")
@@ -38,6 +45,18 @@ class StoreWriter:
         self._start_commit()
         return result
 
+    async def probe_failing_store(self) -> None:
+        """Clear `is_failing` once the store accepts a write as large as the one that failed.
+
+        A smaller write can succeed on a full disk, inside the existing write-ahead log.
+        """
+        if not self.is_failing:
+            return
+        # The value is random, because SQLite does not rewrite an identical row.
+        value = os.urandom(self._failed_batch_bytes + PROBE_MARGIN_BYTES)
+        if await self.submit_batch({PROBE_KEY: value}):
+            await self.submit_batch({PROBE_KEY: None})
+
     def close(self) -> None:
         """Wait for the commit in progress. Queued batches are never written nor acknowledged."""
         self._is_closed = True
@@ -46,7 +65,9 @@ class StoreWriter:
     def _start_commit(self) -> None:
         if self._queued_results and not self._is_busy and not self._is_closed:
             commit = self._loop.run_in_executor(self._executor, self._write_rows, self._queued_rows)
-            commit.add_done_callback(partial(self._finish_commit, self._queued_results))
+            commit.add_done_callback(
+                partial(self._finish_commit, self._queued_rows, self._queued_results)
+            )
             self._queued_rows, self._queued_results, self._is_busy = {}, [], True
 
     def _write_rows(self, rows: WriteBatch) -> None:
@@ -55,7 +76,7 @@ class StoreWriter:
         self.commit_seconds += time.monotonic() - start_time
 
     def _finish_commit(
-        self, results: list[asyncio.Future[bool]], commit: asyncio.Future[None]
+        self, rows: WriteBatch, results: list[asyncio.Future[bool]], commit: asyncio.Future[None]
     ) -> None:
         error = commit.exception()
         if isinstance(error, CorruptStoreError) or (error and not isinstance(error, StorageError)):
@@ -64,6 +85,8 @@ class StoreWriter:
             logger.error("a write failed: %s", error)
         elif not error and self.is_failing:
             logger.info("writes succeed again")
+        if error:
+            self._failed_batch_bytes = sum(len(key) + len(rows[key] or b"") for key in rows)
         self._is_busy, self.is_failing = False, error is not None
         for result in results:
             if not result.cancelled():
