@@ -22,6 +22,7 @@ from meshfl.learning.short_history import count_required_readings, forecast_rece
 from meshfl.learning.training import retain_heap
 from meshfl.learning.window import (
     HISTORY_STEPS,
+    MAX_FIT_LIFETIME_STEPS,
     MAX_PLAUSIBLE_LOAD_KW,
     WINDOW_STEPS,
     find_readings,
@@ -66,6 +67,14 @@ class _Fit(NamedTuple):
     correction: Records
 
 
+def get_fit_phase(device: int) -> int:
+    """Return the offset that spreads a node's fits evenly over the steps.
+
+    Consecutive fits with one phase share their cached calendar, kernels and taper.
+    """
+    return device % MAX_FIT_LIFETIME_STEPS
+
+
 class ForecastService:
     def __init__(
         self, model: ForecastModel, aggregation: ModelAggregation, buffer: ReadingBuffer
@@ -74,6 +83,7 @@ class ForecastService:
         self._model = model
         self._aggregation = aggregation
         self._buffer = buffer
+        self.fits_depend_on_model = model.equivalent_history_days is None
         self._fits: dict[int, _Fit] = {}
         # From the least to the most recently used.
         self._recent_forecasts: dict[_ForecastKey, Forecast] = {}
@@ -85,7 +95,7 @@ class ForecastService:
 
         Without `model`, or with too short a history for it, a device uses its readings alone.
         """
-        retain_heap(max(len(devices), _FIT_HEAP_DEVICE_COUNT))
+        retain_heap(len(devices))
         self._buffer.load_histories(devices)
         groups: defaultdict[int, dict[int, Series]] = defaultdict(dict)
         forecasts: dict[int, Forecast] = {}
@@ -106,6 +116,16 @@ class ForecastService:
             if len(self._recent_forecasts) > MAX_RECENT_FORECASTS:
                 del self._recent_forecasts[next(iter(self._recent_forecasts))]
         return [forecasts.get(device) for device in devices]
+
+    def refresh_fit(self, device: int, model: bytes | None) -> bool:
+        """Cache the fit for the device's next forecast. Return whether one had to be computed."""
+        if (history := self._read_history(device)) is None:
+            return False
+        step_count = pipeline.limit_step_count(WINDOW_STEPS, self._settings)
+        reading_count = int(np.count_nonzero(find_readings(history.values[-step_count:])))
+        if reading_count < count_required_readings(self._settings):
+            return False
+        return self._update_fit(device, history, reading_count, model)
 
     def get_sensor_status(self, device: int) -> SensorStatus | None:
         """Return None if the device has no readings."""
@@ -134,9 +154,6 @@ class ForecastService:
     ) -> dict[int, Forecast]:
         """Forecast for the devices whose `histories` all end at `end_step`."""
         settings = self._settings
-        forecaster = (
-            Forecaster(self._model, self._aggregation.decode_model(model)) if model else None
-        )
         step_count = pipeline.limit_step_count(WINDOW_STEPS, settings)
         values = np.full((len(histories), step_count), np.nan, np.float32)
         for row, history in enumerate(histories.values()):
@@ -151,16 +168,7 @@ class ForecastService:
                 loads = forecast_recent_level(settings, values[row])
                 (forecasts[device],) = self._list_forecasts(loads, end_step, "local")
                 continue
-            # A fit excludes the newest step, which may still change. The offset by device index
-            # spreads a node's fits evenly over the steps.
-            lifetime = pipeline.count_lifetime_steps(int(counts[row]), settings)
-            key = (
-                end_step - 1 - (end_step + device) % lifetime,
-                self._buffer.get_revision(device),
-                model if pipeline.is_corrected_directly(forecaster) else None,
-            )
-            if device not in self._fits or self._fits[device].key != key:
-                self._fits[device] = _Fit(key, *self._fit_history(history, key[0], forecaster))
+            self._update_fit(device, history, int(counts[row]), model)
             rows.append(row)
             fits[device] = self._fits[device]
         if rows:
@@ -169,15 +177,33 @@ class ForecastService:
                 self._build_batch(values[rows], end_step - step_count),
                 stack_records([fit.band for fit in fits.values()]),
                 stack_records([fit.correction for fit in fits.values()]),
-                forecaster,
+                self._build_forecaster(model),
             )
             listed = self._list_forecasts(loads, end_step, "cluster" if model else "local")
             forecasts.update(zip(fits, listed, strict=True))
         return forecasts
 
+    def _update_fit(
+        self, device: int, history: Series, reading_count: int, model: bytes | None
+    ) -> bool:
+        # A fit excludes the newest step, which may still change.
+        lifetime = pipeline.count_lifetime_steps(reading_count, self._settings)
+        end_step = history.end_step - 1 - (history.end_step + get_fit_phase(device)) % lifetime
+        model = model if self.fits_depend_on_model else None
+        key = end_step, self._buffer.get_revision(device), model
+        if device in self._fits and self._fits[device].key == key:
+            return False
+        forecaster = self._build_forecaster(model)
+        self._fits[device] = _Fit(key, *self._fit_history(history, end_step, forecaster))
+        return True
+
+    def _build_forecaster(self, model: bytes | None) -> Forecaster | None:
+        return Forecaster(self._model, self._aggregation.decode_model(model)) if model else None
+
     def _fit_history(
         self, series: Series, end_step: int, forecaster: Forecaster | None
     ) -> tuple[Records, Records]:
+        retain_heap(_FIT_HEAP_DEVICE_COUNT)
         step_count = pipeline.limit_step_count(HISTORY_STEPS, self._settings)
         first_step, values = series.copy_range(end_step - step_count, end_step)
         history = pipeline.trim_history(self._build_batch(round_readings(values)[None], first_step))

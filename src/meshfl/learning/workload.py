@@ -36,6 +36,7 @@ class ForecastWorkload:
         self.aggregation = ModelAggregation(self._model)
         self.batch_size = self._model.batch_size
         self._service = ForecastService(self._model, self.aggregation, buffer)
+        self.fits_depend_on_model = self._service.fits_depend_on_model
 
     def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
         retain_heap(len(devices))
@@ -108,6 +109,9 @@ class ForecastWorkload:
         self, devices: Sequence[int], model: bytes | None
     ) -> list[Forecast | None]:
         return self._service.compute_forecasts(devices, model)
+
+    def refresh_fit(self, device: int, model: bytes | None) -> bool:
+        return self._service.refresh_fit(device, model)
 
     def get_sensor_status(self, device: int) -> SensorStatus | None:
         return self._service.get_sensor_status(device)

@@ -7,16 +7,12 @@ from collections.abc import Callable, Sequence
 
 from meshfl.host.host import SLICE_EVENT_COUNT, Host
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
+from meshfl.node.event_loop import IO_BUDGET_SECONDS, yield_until_idle
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.store_writer import StoreWriter
 
 PACED_EVENT_COUNT = 100
 LONG_SLICE_SECONDS = 0.002
-# A request on a new connection takes about seven iterations of the event loop, and would wait for
-# a slice between each two. So after a long slice, the loop runs until it is idle, within a budget.
-IDLE_ITERATION_COUNT = 8
-IDLE_ITERATION_SECONDS = 0.0001
-MIN_IO_BUDGET_SECONDS = 0.02
 # About the time of one fsync.
 SEAL_POLL_SECONDS = 0.005
 
@@ -55,7 +51,7 @@ class HostDriver:
         self.is_pacing: Callable[[], bool] = lambda: False
         self._writer, self._flush_functions = writer, flush_functions
         self._wakeup = asyncio.Event()
-        self.request_gate = RequestGate(self._has_work)
+        self.request_gate = RequestGate(self._has_work, len(host.specs))
         self._write_result: asyncio.Future[bool] | None = None
         self._epoch_number: int | None = None
 
@@ -79,7 +75,7 @@ class HostDriver:
                 gc.collect(1)
             self.request_gate.record_slice(time.monotonic() - start_time)
             if slice_seconds > LONG_SLICE_SECONDS:
-                await _yield_until_idle(max(slice_seconds, MIN_IO_BUDGET_SECONDS))
+                await yield_until_idle(max(slice_seconds, IO_BUDGET_SECONDS))
             if self._has_work():
                 await asyncio.sleep(0)
             else:
@@ -125,11 +121,3 @@ class HostDriver:
         await self._wakeup.wait()
         if timer:
             timer.cancel()
-
-
-async def _yield_until_idle(budget_seconds: float) -> None:
-    deadline, idle_count = time.monotonic() + budget_seconds, 0
-    while idle_count < IDLE_ITERATION_COUNT and (start_time := time.monotonic()) < deadline:
-        await asyncio.sleep(0)
-        is_idle = time.monotonic() - start_time < IDLE_ITERATION_SECONDS
-        idle_count = idle_count + 1 if is_idle else 0

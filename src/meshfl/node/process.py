@@ -16,6 +16,7 @@ from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
+from meshfl.node.background_fits import run_background_fits
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
 from meshfl.node.http.api import serve_api
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
@@ -123,6 +124,10 @@ async def _serve(
         ]
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
+            workload, settings = node.forecasting.workload, config.settings
+            if settings.round_interval_seconds and not workload.fits_depend_on_model:
+                fits = run_background_fits(node.driver, workload, settings.step_seconds)
+                tasks.append(asyncio.create_task(fits))
         done, _ = await asyncio.wait(
             [*mesh_tasks, *tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED
         )

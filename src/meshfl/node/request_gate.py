@@ -2,64 +2,87 @@
 
 Requests pass one at a time, in order of arrival, so that a frame or a timer waits for one request
 and not for all. While the host is idle, they may take all the time. While it has work, they spend
-a credit that its slices earn. journal/request-gate.md has the measurements.
+the credit of a token bucket, which refills whenever no request runs. Listings have a lower priority
+than short requests. journal/request-gate.md has the measurements.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
 
+from meshfl.node.event_loop import yield_until_idle
+
 # Request time per second of the host's time. Clients then slow a round by a factor of about 1.25.
 REQUEST_SECONDS_PER_HOST_SECOND = 0.25
-# A burst of requests that takes this long passes without waiting for slices.
-MAX_CREDIT_SECONDS = 0.05
-# A listing leaves this much credit to short requests, unless it has waited this many slices for it.
-RESERVED_SECONDS = 0.04
-MAX_DEFERRED_SLICE_COUNT = 8
+# The bucket holds about a quarter of a round's CPU time, and at least 25 first forecasts.
+BURST_SECONDS_PER_DEVICE = 0.00012
+MIN_BURST_SECONDS = 0.25
+# Listings leave this fraction of the bucket to short requests.
+RESERVED_FRACTION = 0.5
+# A listing's step of 10 ms ignores the reserve after this delay: a quarter of the requests' share.
+MAX_LISTING_DELAY_SECONDS = 0.2
+# After this much request time, a listing lets new connections reach the gate before its next step.
+YIELD_INTERVAL_SECONDS = 0.002
 
 
 class RequestGate:
-    def __init__(self, has_host_work: Callable[[], bool]) -> None:
+    def __init__(self, has_host_work: Callable[[], bool], device_count: int = 1) -> None:
         self._has_host_work = has_host_work
         self._lock = asyncio.Lock()
         self._listing_lock = asyncio.Lock()
         self._slice_finished = asyncio.Event()
-        self._credit_seconds = 0.0
+        self._burst_seconds = max(BURST_SECONDS_PER_DEVICE * device_count, MIN_BURST_SECONDS)
+        self._credit_seconds = self._burst_seconds
+        self._refill_time = time.monotonic()
         self._host_seconds = 0.0
+        self._seconds_since_yield = 0.0
 
     def record_slice(self, slice_seconds: float) -> None:
         self._host_seconds += slice_seconds
-        credit_seconds = self._credit_seconds + REQUEST_SECONDS_PER_HOST_SECOND * slice_seconds
         if not self._has_host_work():
-            credit_seconds = max(credit_seconds, 0.0)
-        self._credit_seconds = min(credit_seconds, MAX_CREDIT_SECONDS)
+            self._credit_seconds = max(self._credit_seconds, 0.0)
         self._slice_finished.set()
 
     async def wait_for_turn(self) -> None:
         """Call before a request's first step, which lasts until the caller's next suspension."""
         await self._lock.acquire()
         try:
-            while self._credit_seconds <= 0 and self._has_host_work():
-                self._slice_finished.clear()
-                await self._slice_finished.wait()
+            await self._wait_for_credit(0.0)
         except asyncio.CancelledError:
             self._lock.release()
             raise
+        self._credit_seconds, self._refill_time = self._compute_credit(), time.monotonic()
         # The callback runs after the step, so that the charge includes sending the response.
-        asyncio.get_running_loop().call_soon(self._end_turn, time.monotonic(), self._host_seconds)
+        asyncio.get_running_loop().call_soon(self._end_turn, self._host_seconds)
 
     async def wait_for_listing_turn(self) -> None:
         """Call before each further step. All listings together queue as one request."""
         async with self._listing_lock:
-            for _ in range(MAX_DEFERRED_SLICE_COUNT):
-                if self._credit_seconds >= RESERVED_SECONDS or not self._has_host_work():
-                    break
-                self._slice_finished.clear()
-                await self._slice_finished.wait()
+            deadline = time.monotonic() + MAX_LISTING_DELAY_SECONDS
+            if self._seconds_since_yield >= YIELD_INTERVAL_SECONDS:
+                await yield_until_idle(get_excluded_seconds=lambda: self._host_seconds)
+                self._seconds_since_yield = 0.0
+            await self._wait_for_credit(RESERVED_FRACTION * self._burst_seconds, deadline)
             await self.wait_for_turn()
 
-    def _end_turn(self, start_time: float, start_host_seconds: float) -> None:
-        host_seconds = self._host_seconds - start_host_seconds
+    async def _wait_for_credit(self, credit_seconds: float, deadline: float = float("inf")) -> None:
+        while (
+            self._compute_credit() <= credit_seconds
+            and self._has_host_work()
+            and time.monotonic() < deadline
+        ):
+            self._slice_finished.clear()
+            await self._slice_finished.wait()
+
+    def _compute_credit(self) -> float:
+        refill_seconds = REQUEST_SECONDS_PER_HOST_SECOND * (time.monotonic() - self._refill_time)
+        return min(self._credit_seconds + refill_seconds, self._burst_seconds)
+
+    def _end_turn(self, start_host_seconds: float) -> None:
+        now, host_seconds = time.monotonic(), self._host_seconds - start_host_seconds
+        request_seconds = now - self._refill_time - host_seconds
+        self._seconds_since_yield += request_seconds
         if host_seconds or self._has_host_work():
-            self._credit_seconds -= time.monotonic() - start_time - host_seconds
+            self._credit_seconds -= request_seconds
+        self._refill_time = now - host_seconds
         self._lock.release()

@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from meshfl.client import schema
-from meshfl.learning.serving import Forecast
+from meshfl.learning.serving import Forecast, get_fit_phase
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
 from meshfl.node.http.requests import DEVICE_PATH, build_json, find_device, get_forecasting
@@ -68,21 +68,27 @@ class ForecastHandlers:
             for spec in specs:
                 status = node.get_status(spec)
                 groups[_select_model(status)].append((spec, status))
-        batch_size = 1
+        gate, batch_size = node.driver.request_gate, 1
         for model, pending in groups.items():
+            pending.sort(key=lambda pair: get_fit_phase(pair[0].index))
             while pending:
-                await node.driver.request_gate.wait_for_listing_turn()
+                await gate.wait_for_listing_turn()
+                # One fit costs as much as a batch, so each is a step of its own.
+                for spec, _ in pending[:batch_size]:
+                    if workload.refresh_fit(spec.index, model):
+                        await gate.wait_for_listing_turn()
                 start_time = time.monotonic()
                 batch = [pair for pair in pending[:batch_size] if pair[0].index in node.host.specs]
                 del pending[:batch_size]
                 forecasts = workload.compute_forecasts([spec.index for spec, _ in batch], model)
-                growth = min(TARGET_BATCH_SECONDS / (time.monotonic() - start_time + 1e-9), 2)
-                batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
-                yield [
+                bodies = [
                     self._build_body(spec, status, forecast)
                     for (spec, status), forecast in zip(batch, forecasts, strict=True)
                     if forecast
                 ]
+                growth = min(TARGET_BATCH_SECONDS / (time.monotonic() - start_time + 1e-9), 2)
+                batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
+                yield bodies
 
     def _build_body(
         self, spec: DeviceSpec, status: DeviceStatus, forecast: Forecast

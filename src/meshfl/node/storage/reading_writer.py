@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from meshfl.errors import StorageError
+from meshfl.node.event_loop import yield_until_idle
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import Entries, ReadingLog, build_clock_row, build_journal_key
@@ -77,7 +78,7 @@ class ReadingWriter:
             count = devices.searchsorted(devices[:ENTRIES_PER_SLICE][-1], side="right")
             self._buffer.apply_entries(entries[:count])
             if len(entries := entries[count:]):
-                await asyncio.sleep(0)
+                await yield_until_idle()
 
     def _finish_commit(
         self, entries: Entries, clock_bound: int, commit: asyncio.Future[bool]
