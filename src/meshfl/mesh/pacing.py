@@ -181,6 +181,9 @@ class Pacer:
         has_doubled = 2 * growth >= self._present_count
         self._expects_quorum = shortfall is None or self._waves.sequence == 1 or has_doubled
         self._notable_count = max(1, missing_count // 2)
+        if growth >= max(self._notable_count, RESTARTED_SHARE * tally.roster_size):
+            # The new devices may border another tree, which only a search finds.
+            self._retry_seconds = self._min_delay_seconds
         self.retry_later(0.0 if growth >= self._notable_count else limit_seconds)
         return False
 
