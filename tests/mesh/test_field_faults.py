@@ -24,6 +24,6 @@ def draw_field_case(seed, round_seconds=900):
     return Case(fleet, SimulationOptions(seed, profile, faults))
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", [*range(6), 1105])
 def test_promises_hold_and_the_fleet_recovers(seed):
     assert run_case(draw_field_case(seed).build_simulation()).failures == []

@@ -257,7 +257,8 @@ class Tree:
             self._join_tree(source, beacon)
         else:
             # A starting device waits for its uplink, which gives a shallower tree.
-            join_tree = partial(self._join_tree_unless_attached, source, beacon)
+            was_child = source in waves.children
+            join_tree = partial(self._join_tree_unless_attached, source, beacon, was_child)
             self._port.call_later(UPLINK_REPAIR_COUNT * waves.get_repair_seconds(), join_tree)
             waves.remove_child(source)
 
@@ -357,9 +358,12 @@ class Tree:
             self._send_beacon(child)
         waves.add_child(child, beacon, beacon.sequence)
 
-    def _join_tree_unless_attached(self, neighbor: int, beacon: Beacon) -> None:
+    def _join_tree_unless_attached(self, neighbor: int, beacon: Beacon, was_child: bool) -> None:
         if self.tree_id == NO_TREE and neighbor in self.links:
             self._join_tree(neighbor, beacon)
+        elif was_child:
+            # A former child waits for an answer in every wave.
+            self._send_beacon(neighbor)
 
     def _join_next_uplink(self, previous: int) -> bool:
         """Return whether there is one."""

@@ -155,6 +155,8 @@ class Waves:
             self._request = request
             self.pending = {_OWN_ANSWER, *self.children}
             if self._invited:
+                # An invited neighbor that has become the parent waits for this device.
+                self._invited.discard(self.parent)
                 self.pending |= self._invited
             if self.children:
                 # The slowest subtree goes first, since sends share one radio.
