@@ -48,6 +48,25 @@ day. What remains is the price of following steps: 0.7% at four hours and 1% a d
 - **Solar.** A sunny weekend after cloudy ones left the band, and cost one group 2.9%. The band of a
   load that exports now spans its consumption and its highest export.
 
+### Single households
+
+The goal of 20% after two hours is **missed** for single households, on which two hours at several
+times the usual load are an appliance more often than a step. `experiments/household_steps.py` gives,
+for the fallback on every sixth Swiss meter, the median forecast over the expected one:
+
+| Design | 3 times | 0.3 times | 10 times | Error without a step |
+|---|---|---|---|---|
+| The band (kept) | 0.47 | 2.85 | 0.44 | |
+| A narrower band, margin 0.6, and no fading | 0.55 | 2.65 | 0.66 | +23% |
+| The same, margin 0.3 | 0.66 | 1.36 | 0.75 | +68% |
+| Scale the mean day when the last two hours are among the device's most extreme 2% | 0.87 | 2.20 | 0.96 | +6% |
+| The same, 20% | 0.95 | 1.04 | 0.97 | +25% |
+| That test as a second trigger of the shift, at 1.5 times the usual daily extreme | 0.48 | 2.85 | 0.67 | +0.2% |
+| The same, at the usual extreme | 0.49 | 2.75 | 0.77 | +1.2% |
+
+Only one design meets the goal, and it raises the error of every household by a quarter. The last two
+rows were built in the product and removed: they still miss, and failed the test of intermittent loads.
+
 ## The mean
 
 | Swiss total over the truth | Horizon 4 | Horizon 96 | Its last lead |
@@ -69,6 +88,11 @@ Moving the mean of irregular loads 80% toward the baseline plus the last day's s
 gave -4.4% and +4.7% (kept). The total's error per step stayed at 13.8% and 11.9%, against 12.6% and
 9.3% for yesterday's total, and did not fall when regular loads moved too. Only mixing in yesterday's
 raw readings matched it. That was rejected: it would make a device's mean a copy of its readings.
+
+Extrapolating half of the change between the last two days gave -2.8% on the held-out range, which
+meets the goal. On the ten days before, it raised the bias to +5.0% and the error per step to 13.1%.
+On yesterday's total over the whole training range it raised that error from 9.6% to 10.0%. It suits
+this cold spell only, and was rejected.
 
 ## Intervals
 
