@@ -1,6 +1,6 @@
 """Two ways to follow a step on single households sooner, and what they cost without a step.
 
-For each design, the output is the median of forecast / (gain * undisturbed forecast) two hours after
+Each design prints the median of forecast / (gain * undisturbed forecast) two hours after
 a step by each gain, and the held-out error of the median over that of the product.
 """
 
@@ -35,7 +35,7 @@ def forecast_with_narrow_band(margin, settings, series, origins):
 
 
 def forecast_with_energy_test(share, settings, series, origins):
-    """Scale the mean day wherever the last two hours are among the device's most extreme `share`."""
+    """Scale the mean day where the last two hours are among the device's most extreme `share`."""
     loads, slot_count = series.values, count_slots(settings.step_seconds)
     days = loads[0, : origins.start // slot_count * slot_count].reshape(-1, slot_count)
     usual = np.resize(days[-28:].mean(axis=0), loads.shape)
