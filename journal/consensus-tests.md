@@ -60,6 +60,11 @@ The second check excused every move for the rest of the run. It then missed a pl
 follow the answers, in a cluster that had grown by drift. Now a move is excused only until the recorded
 count has covered all members again.
 
+Seed 1785 is the same case for devices that missed the bootstrap: 14 join a cluster of 51, and faults
+keep the answers under 51 until 28 train. A device on a blank disk cannot tell whether it was counted.
+Counting every unattributed voter in every cluster would pause small clusters for good whenever 1% of a
+large fleet never starts. So a late first commit is excused like a move.
+
 ## Faults above the link layer
 
 The link layer repairs the campaign's loss, duplication and reordering, so devices no longer see them.

@@ -20,7 +20,7 @@ class MinorityCheck:
         self._proposals: dict[str, Propose] = {}
         # Each device's newest commit as a confirmed member.
         self._commits: dict[int, Commit] = {}
-        # Moves into each cluster since its recorded count last covered all of its members. A fault
+        # Joins of each cluster since its recorded count last covered all of its members. A fault
         # can lose their reports, so a proposer may not count them.
         self._join_counts: Counter[str] = Counter()
         # By partition hash, the clusters whose members a later partition may have reassigned.
@@ -35,17 +35,24 @@ class MinorityCheck:
         event = entry.event
         if isinstance(event, Commit) and event.cluster_id is not None:
             for device in entry.devices:
-                previous = self._commits.get(device, event)
-                self._join_counts[event.cluster_id] += (
-                    previous.cluster_id != event.cluster_id
-                    and self._get_partition_hash(previous) == self._get_partition_hash(event)
-                )
+                self._join_counts[event.cluster_id] += self._is_join(device, event)
                 self._commits[device] = event
         elif isinstance(event, Propose) and event.epoch_hash not in self._proposals:
             self._proposals[event.epoch_hash] = event
             self._check_roster(event)
             if parent := self._proposals.get(event.parent_hash):
                 self._check_clusters(event, parent)
+
+    def _is_join(self, device: int, commit: Commit) -> bool:
+        """Return whether `commit` adds `device` to a cluster other than by a new partition."""
+        partition_hash = self._get_partition_hash(commit)
+        if previous := self._commits.get(device):
+            has_moved = previous.cluster_id != commit.cluster_id
+            return has_moved and self._get_partition_hash(previous) == partition_hash
+        # The device may have missed the bootstrap. Replacements have their own allowance.
+        parent = self._proposals.get(self._proposals[commit.epoch_hash].parent_hash)
+        is_late = parent is not None and parent.partition_hash == partition_hash
+        return is_late and device < self._device_count
 
     def _get_partition_hash(self, commit: Commit) -> str:
         return self._proposals[commit.epoch_hash].partition_hash
@@ -75,6 +82,8 @@ class MinorityCheck:
         for head in parent.heads:
             absent_count = absent_counts[head.cluster_id] - self._replacement_count
             member_count = member_counts[head.cluster_id]
+            if min(head.member_count, recorded_counts.get(head.cluster_id, 0)) >= member_count:
+                del self._join_counts[head.cluster_id]
             if 2 * absent_count <= member_count + self._join_counts[head.cluster_id]:
                 if record.partition_hash != parent.partition_hash:
                     self._reassigned.update(
@@ -88,5 +97,3 @@ class MinorityCheck:
                     f"epoch {record.epoch} changes cluster {head.cluster_id}, although "
                     f"{absent_count} of its {member_count} members lack epoch {parent.epoch}",
                 )
-            if min(head.member_count, recorded_counts.get(head.cluster_id, 0)) >= member_count:
-                del self._join_counts[head.cluster_id]
