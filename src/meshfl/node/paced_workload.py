@@ -1,5 +1,6 @@
 """Shortens training batches while clients wait for forecasts."""
 
+import math
 import time
 from collections.abc import Sequence
 
@@ -11,7 +12,10 @@ from meshfl.readings.buffer import ReadingBuffer
 TARGET_BATCH_SECONDS = 0.008
 # Small batches cost more per device, so full ones return this long after the last forecast.
 PACING_SECONDS = 10.0
-MIN_BATCH_FRACTION = 0.125
+# In a round of the residual layer, one sampled device alone exceeds TARGET_BATCH_SECONDS.
+MIN_BATCH_FRACTION = 0.05
+# The others cost almost nothing in that round, so one quick batch must not restore the full size.
+MAX_BATCH_GROWTH = 1.25
 
 
 class PacedWorkload(ForecastWorkload):
@@ -40,6 +44,7 @@ class PacedWorkload(ForecastWorkload):
             self.batch_size = self._full_batch_size
         elif len(devices) == self.batch_size:
             size = len(devices) * TARGET_BATCH_SECONDS / (time.monotonic() - start_time)
+            size = min(size, math.ceil(MAX_BATCH_GROWTH * len(devices)))
             size = max(size, MIN_BATCH_FRACTION * self._full_batch_size, 1)
             self.batch_size = min(round(size), self._full_batch_size)
         return updates

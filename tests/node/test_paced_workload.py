@@ -1,0 +1,28 @@
+from types import SimpleNamespace
+
+import numpy as np
+
+from meshfl.learning.workload import ForecastWorkload
+from meshfl.node import paced_workload
+from meshfl.protocol.settings import FleetSettings
+from tests.learning.support import create_buffer, generate_loads
+
+
+def test_paced_batches_stay_short_when_few_devices_are_expensive(monkeypatch):
+    device_seconds = np.random.default_rng(0).choice([0.02, 0.0001], 3000, p=[1 / 8, 7 / 8])
+    batch_seconds = []
+
+    def compute_updates(self, devices, *_):
+        batch_seconds.append(device_seconds[devices].sum())
+
+    monkeypatch.setattr(ForecastWorkload, "compute_updates", compute_updates)
+    clock = SimpleNamespace(monotonic=lambda: sum(batch_seconds))
+    monkeypatch.setattr(paced_workload, "time", clock)
+    buffer = create_buffer(generate_loads(1))
+    workload = paced_workload.PacedWorkload(FleetSettings(fleet_id="test"), buffer)
+    workload.compute_forecast(0, None)
+    stop_index = 0
+    while stop_index < 2900:
+        start_index, stop_index = stop_index, stop_index + workload.batch_size
+        workload.compute_updates(range(start_index, stop_index), None, 4)
+    assert np.percentile(batch_seconds, 95) < 0.05
