@@ -54,6 +54,7 @@ in 6 of 18 seeds when a parent counted as alive for 1 s, and in none at 0.3 s.
 | Fragments changed trees repeatedly after a cut | They rejoined idle parts of their former tree, which had no root | A large fragment first verifies the path |
 | A relay sent 95 kB in a round | Its children kept polling through the pause | A missing update of the watches |
 | Subtrees stayed outside their own tree (campaign seed 1575; cyclic uplinks) | The parent ignored a join that the child had no reason to repeat | A beacon that names the parent always joins |
+| A wave never ended (campaign seeds 70 and 4831) | A device waited for its former parent's beacon, and had moved back under it or got none; a clock jump postponed the flush | The parent is never awaited, a starting device answers, and the flush interval has a limit |
 | Churn of over 100% an hour in the first rounds | Each epoch stood for 15 minutes | On radio, churn follows the clock |
 
 Letting a dead root's successor skip its census was tried once and removed: its collect wave had to be

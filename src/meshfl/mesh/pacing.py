@@ -39,6 +39,8 @@ EARLY_ROUND_DUTY_CYCLE = 0.04
 # Leaves then probe their parents this many times in a round, at 0.3 kB each.
 UNSTABLE_SHARE = 0.04
 UNSTABLE_POLL_COUNT = 4
+# Stands in for the duration of a round until one has been measured.
+MIN_FIRST_POLL_SECONDS = 30
 # The first delay before a retry on stream links; it then doubles. A census is cheap there.
 MIN_RETRY_SECONDS = 0.02
 # On field links a census costs each device 0.5 kB, so the delays are 1, 3, 9 s and so on: 7 waves
@@ -100,6 +102,8 @@ class Pacer:
         self._start_census = start_census
         self._start_round = start_round
         if waves.has_field_links:
+            poll_seconds = max(MIN_FIRST_POLL_SECONDS, math.ceil(round_interval_seconds))
+            runner.poll_seconds = min(poll_seconds, MAX_POLL_SECONDS)
             self._min_delay_seconds = MIN_FIELD_RETRY_SECONDS
             self._max_delay_seconds = max(MIN_FIELD_CEILING_SECONDS, round_interval_seconds)
         else:

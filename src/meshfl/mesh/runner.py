@@ -133,7 +133,9 @@ class WaveRunner:
         """Have all devices reply with what they have. It repeats at doubling intervals."""
         self._is_flushed = True
         elapsed_seconds = self._port.get_time() - self.start_time
-        self.schedule_step(max(MIN_TIMEOUT_SECONDS, elapsed_seconds), self.flush_wave)
+        # The limit keeps a clock jump from postponing the next flush by hours.
+        delay_seconds = min(elapsed_seconds, MAX_BACKOFF * self._compute_initial_timeout())
+        self.schedule_step(max(MIN_TIMEOUT_SECONDS, delay_seconds), self.flush_wave)
         self._waves.flush_wave(Flush(self._waves.wave_id))
 
     def handle_progress(self, is_complete: bool) -> None:
