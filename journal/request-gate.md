@@ -42,3 +42,37 @@ One run each, at load averages of 40 to 90; without a gate the p99 was 30 to 55 
 | **Reserve, share 0.25** | 18 / 288 ms | 1.03 to 1.44 |
 
 Fifty first forecasts a second exceed the share, and their queue grew to 37 s.
+
+## The gate throttled light traffic
+
+**Problem.** The p99 above was eight times that of d512fb0, and 2.5 s during `GET /v1/forecasts`.
+
+| Cause | Change |
+|---|---|
+| The credit held 50 ms, or five first forecasts, and an idle host earned none | A token bucket of a quarter of a round, which refills whenever no request runs |
+| A listing ignored the reserve after eight slices, which earn less than its step costs | It does so after 0.2 s |
+| A listing ran one batch per iteration of the event loop, and a new connection needs several iterations | Listings and bulk posts run the loop until it is idle between steps |
+| A batch sized for cached fits could meet 64 missing ones | Each fit is a step of its own |
+| Fits waited for the first request | `node/background_fits.py` computes them between rounds |
+| In a round of the residual layer, one quick batch restored the full batch size: slices of 75 to 180 ms | A paced batch grows by at most a quarter, and may shrink to two devices |
+
+Measured in alternation or side by side, at load averages of 30 to 50 on 32 cores. Each value is one run.
+The first five changes were not measured separately.
+
+| Figure and script | Before | First five changes | All six |
+|---|---|---|---|
+| Forecast p99, `time_to_model.py --devices 25000 --nodes 2 --rounds 3` | 29, 613, 263 ms | 34, 33, 29 ms | 31 ms |
+| Forecast p99, `node_runtime.py --rate 14 --nodes 1 --seconds 20` | 70, 267 ms | | 37, 34 ms |
+| Single forecast p99, `live_cycle.py --devices 4500 --nodes 3 --round-interval 8` | 108 ms | 96 ms | 28 ms |
+| The same with `--round-interval 20 --cycles 1`, which times only rounds of the residual layer | 84 ms | | 53 ms |
+| First listing in that run | 15.2 s | | 0.48 s |
+| Round ratio, `forecast_flood.py` | See above | 0.99, 1.25, 1.01 | 1.29, 1.27, 1.18 |
+
+**A wrong guess: batching fits.** A fit takes 8 ms, and has 50 features at 2,688 origins, so the call
+overhead is a small part. Its vectorizable half took 3.7 to 3.9 ms per device alone, 3.1 to 3.3 in
+batches of 4 and 2.8 to 3.8 in batches of 16. Only one device in 192 shares a fit's time range. Fits
+now run in the order of that range, which reuses the cached calendar: 6.2 to 7.2 ms against 7.4 to 8.3.
+
+**Still open.** Fifty first forecasts a second need 40% of a node, and a ratio of 1.5 allows 33%. During
+back-to-back rounds, which leave no time for background fits, their p99 was 12 s after 20 s.
+Fitting in a second process would need a spare core.
