@@ -78,7 +78,9 @@ class SimilarityEdges:
 
     def _measure_weights(self, epoch: Epoch) -> EdgeWeights:
         signature, cluster_id = self._membership.signature, self._membership.cluster_id
-        if signature is None or cluster_id is None or not self._signatures:
+        # A device that still trains for `epoch` may have joined a cluster of a later partition.
+        is_member = cluster_id in epoch.cluster_indexes
+        if signature is None or cluster_id is None or not is_member or not self._signatures:
             return EdgeWeights(0.0, 0.0, ())
         neighbors = list(self._signatures)
         cut_weight, volume, peer_indexes = measure_edges(
