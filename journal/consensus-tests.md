@@ -63,7 +63,8 @@ count has covered all members again.
 Seed 1785 is the same case for devices that missed the bootstrap: 14 join a cluster of 51, and faults
 keep the answers under 51 until 28 train. A device on a blank disk cannot tell whether it was counted.
 Counting every unattributed voter in every cluster would pause small clusters for good whenever 1% of a
-large fleet never starts. So a late first commit is excused like a move.
+large fleet never starts. So a first commit is excused like a move, and the allowance never exceeds
+the members that the recorded count has lacked ever since.
 
 ## Faults above the link layer
 

@@ -14,7 +14,7 @@ from meshfl.faults.actions import (
     StopNode,
 )
 from meshfl.faults.schedule import FaultSchedule, Pause
-from meshfl.protocol.history import Decide, Propose, Save
+from meshfl.protocol.history import Decide, Propose, Save, Stop
 from meshfl.simulator.campaign import draw_case
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -61,6 +61,14 @@ def test_radio_trace_depends_on_the_seed_only():
     trace = record_trace(FLEET, options, 30)
     assert trace == record_trace(FLEET, replace(options, worker_count=2), 30)
     assert trace != record_trace(FLEET, replace(options, seed=2), 30)
+
+
+def test_radio_trace_under_churn_does_not_depend_on_the_worker_count():
+    # Churn follows the clock on radio, so this rate stops a third of the devices in 120 s.
+    options = SimulationOptions(1, LINK_PROFILES["wisun-50"], churn_per_hour=10)
+    trace = record_trace(FLEET, options, 120)
+    assert any(isinstance(entry.event, Stop) for entry in trace[0])
+    assert trace == record_trace(FLEET, replace(options, worker_count=2), 120)
 
 
 @pytest.mark.parametrize(

@@ -20,8 +20,7 @@ class MinorityCheck:
         self._proposals: dict[str, Propose] = {}
         # Each device's newest commit as a confirmed member.
         self._commits: dict[int, Commit] = {}
-        # Joins of each cluster since its recorded count last covered all of its members. A fault
-        # can lose their reports, so a proposer may not count them.
+        # Joins of each cluster that its recorded count has never covered. Faults can lose reports.
         self._join_counts: Counter[str] = Counter()
         # By partition hash, the clusters whose members a later partition may have reassigned.
         self._reassigned: set[tuple[str, str | None]] = set()
@@ -44,15 +43,13 @@ class MinorityCheck:
                 self._check_clusters(event, parent)
 
     def _is_join(self, device: int, commit: Commit) -> bool:
-        """Return whether `commit` adds `device` to a cluster other than by a new partition."""
+        """Return whether `commit` adds `device` to a cluster other than by a repartition."""
         partition_hash = self._get_partition_hash(commit)
         if previous := self._commits.get(device):
             has_moved = previous.cluster_id != commit.cluster_id
             return has_moved and self._get_partition_hash(previous) == partition_hash
-        # The device may have missed the bootstrap. Replacements have their own allowance.
-        parent = self._proposals.get(self._proposals[commit.epoch_hash].parent_hash)
-        is_late = parent is not None and parent.partition_hash == partition_hash
-        return is_late and device < self._device_count
+        # The device may have missed the bootstrap's survey. Replacements have their own allowance.
+        return device < self._device_count
 
     def _get_partition_hash(self, commit: Commit) -> str:
         return self._proposals[commit.epoch_hash].partition_hash
@@ -82,9 +79,11 @@ class MinorityCheck:
         for head in parent.heads:
             absent_count = absent_counts[head.cluster_id] - self._replacement_count
             member_count = member_counts[head.cluster_id]
-            if min(head.member_count, recorded_counts.get(head.cluster_id, 0)) >= member_count:
-                del self._join_counts[head.cluster_id]
-            if 2 * absent_count <= member_count + self._join_counts[head.cluster_id]:
+            recorded_count = min(head.member_count, recorded_counts.get(head.cluster_id, 0))
+            uncounted_count = max(0, member_count - recorded_count)
+            join_count = min(self._join_counts[head.cluster_id], uncounted_count)
+            self._join_counts[head.cluster_id] = join_count
+            if 2 * absent_count <= member_count + join_count:
                 if record.partition_hash != parent.partition_hash:
                     self._reassigned.update(
                         (p.partition_hash, head.cluster_id)
