@@ -24,9 +24,9 @@ from meshfl.protocol.wire import NO_DEVICE
 # A candidate that is silent for this many repair times is overtaken by the next one. Less opens
 # more sessions; more lets a dead candidate delay the repair.
 STAGGER_REPAIR_COUNT = 3
-# A search ends this long after its last request, since a candidate can die silently before it
-# replies. Giving up early costs only time: the orphan becomes a root, and merges later.
-REPLY_TIMEOUT_SECONDS = 8.0
+# A search ends this many repair times after its last request (8 s on radio), since a candidate can
+# die silently before it replies. Giving up early costs only time: the orphan becomes a root.
+REPLY_REPAIR_COUNT = 11
 # A device takes this share of the gap between its parent's level and the limit, and leaves the rest
 # to the path below it. At 1/8, a float has room for a path of 200 devices.
 GAP_SHARE = 1 / 8
@@ -65,6 +65,9 @@ class Repair:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.level, load)
         self._search = _Search(candidates[::-1], request)
+        # A reversal lowers the level, perhaps below limits for which other orphans are waiting.
+        for limit in [limit for limit in self._deferred if limit >= request.level_limit]:
+            self._answer_deferred(limit, is_broken=not load)
         for _ in range(parallel_count):
             self._ask_next_candidate(self._search)
 
@@ -135,7 +138,7 @@ class Repair:
         if search.candidates:
             delay_seconds *= STAGGER_REPAIR_COUNT
         elif search.awaited:
-            delay_seconds += REPLY_TIMEOUT_SECONDS
+            delay_seconds *= REPLY_REPAIR_COUNT
         search.step += 1
         self._port.call_later(delay_seconds, partial(self._handle_timeout, search, search.step))
 
