@@ -1,8 +1,10 @@
 """Construction, election, repair and merging of the tree."""
 
+from dataclasses import replace
 from itertools import product
 
 import pytest
+from msgspec import structs
 from pyroaring import BitMap
 
 from meshfl.admin.placement import Placement
@@ -97,6 +99,21 @@ def test_a_silent_cut_pauses_the_minority_quietly_and_its_heal_merges_the_trees(
         simulation.apply_action(SetCuts(frozenset()))
         wait_until_served(simulation, 5, 600)
         wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 10)
+
+
+def test_with_short_rounds_a_minority_reports_its_pause_before_it_has_a_root():
+    plan = plan_fleet(200)
+    plan = replace(plan, settings=structs.replace(plan.settings, round_interval_seconds=20))
+    with Simulation(plan) as simulation:
+        wait_until_served(simulation, 4, 200)
+        root_node = int(plan.placement.device_nodes[list_roots(simulation)[0]])
+        minority = [0, 1] if root_node > 1 else [3, 4]
+        majority = set(range(5)) - set(minority)
+        simulation.apply_action(SetCuts(frozenset(product(minority, majority))))
+        simulation.run_for(90)
+        statuses = simulation.get_statuses()
+        indexes = [index for node in minority for index in plan.placement.node_ranges[node]]
+        assert {statuses[index].state for index in indexes} == {"paused"}
 
 
 def test_a_fleet_without_a_quorum_backs_off_and_resumes_when_devices_return():

@@ -70,7 +70,7 @@ def _describe_missing_quorum(device: Device) -> str | None:
         if not device.get_head().partition:
             return f"{counts}; {remedy}"
         return f"{counts}{cause}; {remedy}, or if they are lost run `meshfl recover`"
-    if device.tree.term == 0:
+    if device.tree.term == 0 or device.tree.is_wave_overdue():
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
         return f"electing a proposer: 1 voter present, {int(share * roster_size) + 1} required"
     return None

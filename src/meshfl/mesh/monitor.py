@@ -39,6 +39,10 @@ HOLD_SECONDS = 8.0
 MAJOR_HOLD_SECONDS = 16.0
 # The other end of a link waits this much longer, so it hears those probes and sends none itself.
 PASSIVE_FACTOR = 1.3
+# With short rounds, an election after a cut can take many of them. A device then reports a pause
+# once a wave is this many poll intervals late, which exceeds any gap between a round's waves.
+OVERDUE_POLL_COUNT = 3
+MIN_OVERDUE_SECONDS = 60.0
 # Time for the link layer to give up on a dead parent, and for the repair. More costs polls.
 CHECK_IN_LEAD_SECONDS = 22.0
 # A parent leaves its children this long to check in before it probes them.
@@ -69,6 +73,7 @@ class LinkMonitor:
         "_watches_children",
         "_watches_parent",
         "_waves",
+        "overdue_time",
         "poll_seconds",
         "roster_size",
     )
@@ -80,6 +85,7 @@ class LinkMonitor:
         self._intervals: dict[int, float] = {}
         self.poll_seconds = MAX_POLL_SECONDS
         self.roster_size = MAX_DEVICE_COUNT
+        self.overdue_time = math.inf
         self._pause_count = 0
         self._watches_parent = self._watches_children = True
         # For each neighbor whose link has stalled, the wave that stopped waiting for it, or 0.
@@ -91,6 +97,10 @@ class LinkMonitor:
     def start_wave(self, pause_seconds: float) -> None:
         """A request has arrived, and the next one is due `pause_seconds` later."""
         self._outbox, self._fresh_seconds = (), FRESH_SECONDS
+        self.overdue_time = math.inf
+        if self.poll_seconds < MAX_POLL_SECONDS:
+            overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_POLL_COUNT * self.poll_seconds)
+            self.overdue_time = self._port.get_time() + pause_seconds + overdue_seconds
         self._pause_count += 1
         delay_seconds = pause_seconds - CHECK_IN_LEAD_SECONDS
         self._watches_parent = self._watches_children = delay_seconds <= 0

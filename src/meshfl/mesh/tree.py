@@ -148,6 +148,9 @@ class Tree:
             return self.links
         return [link for link in (waves.parent, *waves.children) if link in self.links]
 
+    def is_wave_overdue(self) -> bool:
+        return self._monitor is not None and self._port.get_time() > self._monitor.overdue_time
+
     def draw_nonce(self) -> int:
         self._nonce += 1
         return self._nonce
