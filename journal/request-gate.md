@@ -68,6 +68,10 @@ The first five changes were not measured separately.
 | First listing in that run | 15.2 s | | 0.48 s |
 | Round ratio, `forecast_flood.py` | See above | 0.99, 1.25, 1.01 | 1.29, 1.27, 1.18 |
 
+One run of `live_cycle.py --devices 37500 --nodes 3 --round-interval 25 --cycles 2`, while the load
+average fell from 45 to 7, had a p99 of 56 ms against a target of 25 ms, and a first listing of 116 s.
+posted-readings.md has the earlier run, on a busier machine and with a year of stored readings.
+
 **A wrong guess: batching fits.** A fit takes 8 ms, and has 50 features at 2,688 origins, so the call
 overhead is a small part. Its vectorizable half took 3.7 to 3.9 ms per device alone, 3.1 to 3.3 in
 batches of 4 and 2.8 to 3.8 in batches of 16. Only one device in 192 shares a fit's time range. Fits
