@@ -75,7 +75,10 @@ class MinorityCheck:
             member_counts[commit.cluster_id] += count
             absent_counts[commit.cluster_id] += count * (commit.epoch < parent.epoch)
         rounds = {head.cluster_id: head.round for head in record.heads}
-        recorded_counts = {head.cluster_id: head.member_count for head in record.heads}
+        # Members that report leaving lower a count, but none leaves in the first partition's epoch.
+        grandparent = self._proposals.get(parent.parent_hash)
+        counted_heads = record.heads if grandparent and grandparent.heads else parent.heads
+        recorded_counts = {head.cluster_id: head.member_count for head in counted_heads}
         for head in parent.heads:
             absent_count = absent_counts[head.cluster_id] - self._replacement_count
             member_count = member_counts[head.cluster_id]
