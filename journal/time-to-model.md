@@ -49,3 +49,23 @@ device-rounds per second:
 
 None is a gain. Not tried: a compiled kernel (33% of the time), and training during the propose wave,
 which P3 forbids.
+
+## After the rewrite of the protocol
+
+The pure consensus core, the flat epoch path and the sparse tree, together, against d512fb0 on a quiet
+machine, three alternating runs each:
+
+| Figure | d512fb0 | After | Commit |
+|---|---|---|---|
+| Time to model, 400,000 devices | 29.4 s (26.3 to 39.7) | 26.6 s (24.3 to 28.1) | 91634fb |
+| The same, contended host | 38.9 s (28.2 to 49.1) | 31.3 s (28.3 to 42.8) | 505cebc |
+| The same | 26.3 s (26.1 to 37.5) | 24.8 s (24.6 to 25.5) | 177639e |
+| Peer workload, device-rounds per second | 11,408 (11,013 to 12,704) | 16,036 (15,722 to 18,831) | 9498723 |
+
+Only the last row is a gain beyond the spread. Cutting the Python calls per device-epoch from 237 to 100 was
+expected to show in time to model, and hardly did: a collect wave still takes 6.7 s, and startup grew by
+0.6 s. The 42.8 s run had an additional collect wave, which is not diagnosed.
+
+On radio, 400,000 devices take 530 s at 76dd74f, where the lossless simulator of d512fb0 reported 406 s.
+The busiest device sends 55 times the mean, against 17 at 20,000 devices. Its messages have not been
+broken down at that size, which is the next step.
