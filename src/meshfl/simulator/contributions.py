@@ -55,7 +55,7 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
     # A later version may repeat a model, so each is judged by the first epoch that committed it.
     decided = [records[event.epoch_hash] for event in events if isinstance(event, Decide)]
     first_records = {
-        head.model_hash: record
+        (head.cluster_id, head.model_hash): record
         for record in reversed(decided)
         for head in record.heads
         if head.version == record.epoch
@@ -67,7 +67,7 @@ def find_wrong_weights(simulation: Simulation) -> Iterator[str]:
             continue
         weights = Counter(np.frombuffer(model, np.uint32, offset=_DIGEST_BYTES).tolist())
         [(device, weight)] = weights.most_common(1)
-        record = first_records[save.model_hash]
+        record = first_records[save.cluster_id, save.model_hash]
         heads = record.heads + records[record.parent_hash].heads
         member_count = max(h.member_count for h in heads if h.cluster_id == save.cluster_id)
         name = f"{save.cluster_id} version {save.version}"
