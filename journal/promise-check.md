@@ -56,6 +56,99 @@ surviving machines. `meshfl verify` could not recount 90 quorums and 666 version
 lost readings, 1,654 missing models and 3,491 missing versions. Each of the 19 checks also fails on a
 scripted defect in `tests/checker/test_promise_check.py`.
 
+## After the rewrite of the protocol, links, transport and storage
+
+Checked again by someone who wrote none of the new code, on virtual machines with a separate client.
+The 19 checks and their limits are unchanged, except that `one_epoch` now ignores the new `health`
+field of `/v1/fleet`, whose age differs in every response.
+
+### Stream transport
+
+9 one-core machines, 1,800 devices, round interval 1 s, MTU 1500. Two seeded schedules drew faults
+2.5 s apart: power loss on one machine or all, kills, clean restarts, pauses (also of the proposer),
+two-way, three-way, one-way and bridged partitions, lossy links with slow disks, full disks, and old
+and empty disks on two machines, including old copies of a sealed disk. A 60 s cut and a blackout
+followed. No machine was destroyed.
+
+| | Run 5 | Run 6 |
+|---|---|---|
+| Commit | 5cdface | 1ccd309 |
+| Faults (the same seeds; run 6 swapped the schedules' order) | 98 | 98 |
+| Requests | 427,104 | 358,450 |
+| Saved versions, none lost | 4,979 | 3,151 |
+| Devices that changed cluster | 85 | 60 |
+| Acknowledged readings on surviving disks, all present | 133,405 | 101,569 |
+| Copies that a witness with a replaced disk did not restore | 9 | 1 |
+| Time until within 3 rounds: after the long cut / the last blackout | 0.7 / **16.4 s** | 0.6 / **15.1 s** |
+| Failed checks (`meshfl verify` passed) | `lag`, `available` | `lag`, `available` |
+
+**Run 5 failed `lag` and `available`.** After the last blackout, no device served a model for 16.4 s;
+the limit is 15 s. The first epoch was decided after 3.8 s, but the next collect wave took 13.1 s.
+About half of the devices on the proposer's node logged their commit 12 s after they had persisted it,
+while that node acknowledged 181 posts within 0.18 s each. So neither its disk nor its event loop was
+blocked. The suspected cause is that a host runs jobs, such as signatures, only in a slice without
+messages or timers. That is unproven. A file copy to the machines was suspected too, but run 6
+stalled for 12.5 s without one. The stall is intermittent: an earlier blackout of run 6 took 6.3 s.
+
+### Disks and planned restarts
+
+6 one-core machines, 1,200 devices, round interval 1 s, under the same load. Round times are the
+gaps between the first responses that showed each epoch. Each disk fault lasted 20 to 25 s.
+
+| | 199b072 | 1ccd309 |
+|---|---|---|
+| Requests; violations (no cut was exercised) | 100,283; 0 | 174,883; 0 |
+| Mean / longest round without a fault | 1.02 / 1.48 s | 1.03 / 1.55 s |
+| One disk at 10 IOPS | 1.01 / 1.36 s | 1.02 / 1.53 s |
+| Another at 20 IOPS | 0.99 / 1.42 s | 1.00 / 1.37 s |
+| One disk frozen with `fsfreeze` | 1.04 / 1.94 s | 1.06 / 1.83 s |
+| Until a slow or frozen disk's devices said `paused`; their forecasts were stale too | 2.1 to 2.7 s | 2.4 to 3.8 s |
+| The same for a full ext4 disk | Not in 25 s | 3.8 s |
+| All 6 disks replaced in turn, waiting for `/readyz`: versions lost | 0 of 2,097 | 0 of 3,786 |
+| Versions that one witness did not restore | 2 | 0 |
+| 2 nodes down, the other 4 restarted cleanly in turn: longest gap between epochs | 3.0 s | 2.9 s |
+
+The first run found two bugs. On a full disk only `readings.sqlite` failed, so posts got 503 while
+the devices said `training` (fixed in 3f50d5d). And a version that was announced with two sets of
+witnesses was restored only to the first (89f385e). In that run, the disk at 20 IOPS also paused a
+cluster for lack of members, as documented.
+
+### Field transport
+
+200 one-device DTLS nodes on 20 two-core machines, default settings except a round interval of 20 s.
+Between machines: MTU 1500, a round trip of 130 ms plus up to 40 ms, 5% loss each way, 2% reordering,
+1% duplication and no bandwidth limit. 109 of the 2,000 links lay inside a machine and had none of
+these. Faults: a 60/40 cut, the same in one direction only, the proposer and 20 nodes killed for 60 s
+and returned on the same, old or empty disks, and a blackout. Run 7 also made 538 links one-way. The
+settling time is the radio testbed's, 90 s.
+
+| | Run 7 | Run 8 | Run 9 (cuts only) |
+|---|---|---|---|
+| Commit | 5cdface | 1ccd309 | 8bc21e6 |
+| Requests | 624,298 | 613,253 | 207,256 |
+| Time to model on all nodes, from exec | 40 s | Over 38 s | Over 47 s |
+| Saved versions, each on all its witnesses | 395 | 391 | 133 |
+| Acknowledged readings on surviving disks, all present | 60,697 | 59,377 | 20,835 |
+| Until the minority began to say `paused`: two-way / one-way cut | **122 / 173 s** | 71 / **136 s** | 41 / 59 s |
+| Time until within 3 rounds: after a cut / kills / the blackout | 6.3 / 60 / 79 s | 3.4 / 42 / 61 s | 3.4 s |
+| The round in which the proposer was killed | 95 s | 63 s | |
+| Failed checks (`meshfl verify` passed) | `minority_reason` | `minority_reason`, `available` | `available` |
+
+Consecutive runs overlapped on the same machines.
+
+**Run 7 failed `minority_reason`.** The minority committed nothing, but all of its 80 devices said
+`training` for 6 to 8 round intervals. The majority noticed each cut within 30 s. 41460cb reports a
+pause once waves are overdue, and run 9 passed that check.
+
+**Runs 8 and 9 failed `available`** because their schedule began the first cut at a fixed time, before
+any model existed, and requests for a model then got the documented 503. They were not repeated, so no
+field run has passed all 19 checks. Start faults only once every device serves a model.
+
+### Promises that these runs do not check
+
+Update weights, the validation bound, cuts that last hours, revocation and replacement, clock skew,
+corrupt disks, errors in a model's code, and P5 on the wire. Simulated or local tests cover them.
+
 ## Found by review instead
 
 - A retried POST rewrites an identical row, which SQLite need not sync. After a kill between write
@@ -84,7 +177,7 @@ scripted defect in `tests/checker/test_promise_check.py`.
 - The client posts a lost timestamp again, so its probe can still get 409. Such a loss shows instead
   as a forecast whose origin went back, which is why both checks are needed.
 - A restored old disk excuses everything acknowledged on that machine before, also what the copy held.
-- The runs are shorter than the eviction timeout, so only the simulator tests roster changes.
+- No run changes the roster: runs 1 to 4 were shorter than the eviction timeout of that time.
 - HTTP shows nothing about the wire; P5 is left to `meshfl audit`.
 - gzip's window is smaller than one device listing, so run 1's record took 128 MB; xz takes 32 MB.
   Concurrent probes cut the final sweep from 169 s to 85 s.
