@@ -86,9 +86,12 @@ followed. No machine was destroyed.
 the limit is 15 s. The first epoch was decided after 3.8 s, but the next collect wave took 13.1 s.
 About half of the devices on the proposer's node logged their commit 12 s after they had persisted it,
 while that node acknowledged 181 posts within 0.18 s each. So neither its disk nor its event loop was
-blocked. The suspected cause is that a host runs jobs, such as signatures, only in a slice without
-messages or timers. That is unproven. A file copy to the machines was suspected too, but run 6
-stalled for 12.5 s without one. The stall is intermittent: an earlier blackout of run 6 took 6.3 s.
+blocked. A file copy to the machines was a wrong guess: run 6 stalled for 12.5 s without one.
+
+Restarting run 6's disks with a count of messages by type showed the cause. After a fleet-wide
+restart every witness starts a restoration, and a node delivered over 30,000 `RestoreRequest` and
+`RestoreReply` messages a second; the sampled replies were empty. A host runs jobs only in a slice
+without messages or timers, so its 16 queued batches waited meanwhile.
 
 ### Disks and planned restarts
 
