@@ -70,3 +70,7 @@ repeated, and the round took 115 s instead of 102 s.
 - **Twice the normal bytes in a storm:** up to 4 times, largely handshakes for repairs and extra waves.
 - **A first round in 900 s with 24 clusters at horizon 96 on wisun-50** held at 2,000 devices, at about
   500 s, but the models were accurate only after round 2, at 1,184 s. Larger fleets were not run.
+
+On 250 real nodes at 50 kbit/s, an unanswered invitation to a former uplink made one relay wait in every
+wave: 197 s to a model at cb57e98, where the simulator gave 0.55 of that. With the fix, the same seed took
+121 s, and 122 s simulated.

@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
@@ -95,6 +95,13 @@ class PacketExchange:
     def remove_device(self, index: int) -> None:
         self.links.pop(index, None)
         self.changed_links.pop(index, None)
+
+    def discard_delayed(self, source: int, targets: Container[int]) -> None:
+        if self._delayed:
+            self._delayed[:] = [
+                entry for entry in self._delayed if entry[2] != source or entry[3] not in targets
+            ]
+            heapq.heapify(self._delayed)
 
     def release_delayed(self, now: float) -> None:
         delayed, route_packet = self._delayed, self._router.route_packet

@@ -47,6 +47,7 @@ class StreamRouter(Router):
 
     def stop_device(self, index: int) -> None:
         super().stop_device(index)
+        self.packets.discard_delayed(index, self.specs[index].neighbors)
         for neighbor in self.specs[index].neighbors:
             self._drop_link(neighbor, index)
             self._send_to_peer((index, neighbor, LinkDown()))
@@ -79,6 +80,11 @@ class StreamRouter(Router):
                 frames += [(name, frame) for frame in encode_frames(list(peer.outbox))]
                 peer.outbox.clear()
         return frames
+
+    def _drop_link(self, local: int, neighbor: int) -> None:
+        """A delayed packet would reset the link's successor at one end only."""
+        self.packets.discard_delayed(local, (neighbor,))
+        super()._drop_link(local, neighbor)
 
     def _receive_envelope(self, peer: Peer, envelope: WireEnvelope, now: float) -> None:
         source, target, message = envelope
