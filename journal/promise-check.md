@@ -184,3 +184,6 @@ corrupt disks, errors in a model's code, and P5 on the wire. Simulated or local 
 - HTTP shows nothing about the wire; P5 is left to `meshfl audit`.
 - gzip's window is smaller than one device listing, so run 1's record took 128 MB; xz takes 32 MB.
   Concurrent probes cut the final sweep from 169 s to 85 s.
+
+After these runs, a queued computation waits for at most 16 slices of messages. That removes the
+starvation in a test, but the blackout has not been repeated on machines, and restoration is still unpaced.

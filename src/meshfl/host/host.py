@@ -36,6 +36,9 @@ from meshfl.protocol.workload import Platform, Workload
 
 # Events per call of advance. Fewer pass a wave to other nodes sooner, at more system calls.
 SLICE_EVENT_COUNT = 1000
+# A computation waits for at most this many slices of events, so that constant traffic, such as
+# restoration after a blackout, cannot starve it. Fewer delay waves, and make batches smaller.
+MAX_DEFERRED_SLICE_COUNT = 16
 _BOOT_NONCE_BITS = 62
 _DEVICE_ERRORS = (ConflictError, ValueError, msgspec.DecodeError)
 
@@ -113,6 +116,7 @@ class Host:
         self._reported_bytes: dict[int, int] = {}
         self._is_shutting_down = False
         self._commit_count = self._failure_count = self._invalid_count = 0
+        self._deferred_slice_count = 0
 
     @property
     def specs(self) -> Mapping[int, DeviceSpec]:
@@ -324,7 +328,10 @@ class Host:
                 device.refresh_signature()
         budget = self._deliver_messages(event_count)
         budget = self._fire_timers(budget, now)
-        if budget == event_count and not self._completions and self._jobs.batches:
+        is_idle = budget == event_count and not self._completions
+        self._deferred_slice_count = self._deferred_slice_count + 1 if self._jobs.batches else 0
+        if self._deferred_slice_count > (0 if is_idle else MAX_DEFERRED_SLICE_COUNT):
+            self._deferred_slice_count = 0
             for index, callback, result in self._jobs.run_batch():
                 self._completions.append((self._devices[index], callback, result))
         self._deliver_messages(self._deliver_completions(budget))
