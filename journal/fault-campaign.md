@@ -59,3 +59,13 @@ Seed 2031 stopped failing before its cause was fixed, so it does not confirm tha
 Only 2 of the 33 forks halted a device. With the random skip, the same 300 schedules still fork 33
 times, and 7 halt a device. Two (seeds 3 and 109) serve two models under one version number. In
 both, the old disks date from before the bootstrap, which skips no numbers.
+
+## 20,000 schedules on the rewritten protocol
+
+| Commit | Schedules | Failures |
+|---|---|---|
+| eb67579 | 19,000; a bug in the weight check ended the other 1,000 | 2 stuck, 2 lagging, 1 device error, 7 cluster minorities |
+| 8bc21e6, with that check fixed | 20,000 | Seed 7065 stuck, fixed in 42aad1c. Seed 8765 lagging, not diagnosed |
+
+The 7 minorities went away by a change of the check, not of the protocol: members that miss the bootstrap
+are in no count until they are heard, so a minority of the true members can train. That gap is open.
