@@ -43,6 +43,20 @@ and 0.887 and 0.938 after 40.
   after 80 s. With an eighth of the members it takes 4.7 s, against 1.5 s for other rounds. More rounds
   with shorter steps keep the accuracy on the buildings (0.0553).
 
+## Every counted update comes from its member's readings
+
+A version needs the updates of over half of its cluster. In the layer's rounds, members outside the
+sample first sent zeros, so a version of a small cluster could rest on one device.
+
+| Design | Cost | Result |
+|---|---|---|
+| Every member replays one origin | 175 µs for the forecast, and 6.7 ms where no correction is cached (measured) | Rejected: one origin's statistics also expose its error |
+| Every member adds a whole linear update | 11.3 kB per round (simulated) | Rejected |
+| Every member sends the blend and the autocovariances | 48 more values; 125 µs against 190 µs for a linear update (measured); at most 7.1 kB per round on 1,000 devices (simulated) | Chosen |
+
+The update also counts the layer's contributors. With fewer than 3 the layer stays as it is, and
+the step's length follows the true count instead of the expected one.
+
 ## Still open
 
 - LightGBM remains up to 5% better on the buildings and the profiles. On the profiles, the gap comes mostly from

@@ -33,6 +33,10 @@ def replay_loads(loads, origins, model, horizon=4, time_zone="UTC"):
     return replay_served_loads(settings, series, origins, load_forecaster(settings, "c1", model))
 
 
+def has_layer_statistics(update):
+    return decode_update(update)[-100:].any()
+
+
 def test_the_layer_lowers_the_held_out_error_of_repeating_programs():
     loads = generate_appliance_loads(8, 25)
     workload = create_workload(create_buffer(loads[:, :2000]))
@@ -69,16 +73,45 @@ def test_the_replay_equals_what_a_node_serves_right_after_a_fit():
     np.testing.assert_allclose(replayed, expected, rtol=1e-5)
 
 
-def test_only_a_sample_of_a_large_cluster_contributes_and_only_in_some_rounds():
+def test_only_a_sample_of_a_large_cluster_trains_the_layer_and_only_in_some_rounds():
     workload = create_workload(create_buffer(generate_loads(120, days=5)))
     model = train_model(workload, range(8))
     sizes = [len(workload.compute_updates([0], model, number)[0]) for number in range(2, 17)]
     assert [number for number, size in enumerate(sizes, 2) if size != sizes[0]] == [4, 5, 6, 10, 14]
-    assert max(sizes) == sizes[0]
+    assert max(sizes) < 1.11 * sizes[0]
     member_count = 8 * refined.MAX_CONTRIBUTOR_COUNT
     updates = workload.compute_updates(range(120), model, 4, member_count)
-    assert 7 <= sum(decode_update(update)[1:].any() for update in updates) <= 25
+    assert 7 <= sum(has_layer_statistics(update) for update in updates) <= 25
     assert updates == [workload.compute_updates([i], model, 4, member_count)[0] for i in range(120)]
+
+
+@pytest.mark.parametrize("member_count", [16, 65_536])
+def test_every_member_changes_the_version_in_every_round(member_count):
+    workload = create_workload(create_buffer(generate_loads(16)))
+    aggregation, model = workload.aggregation, None
+    for round_number in range(1, 11):
+        updates = workload.compute_updates(range(16), model, round_number, member_count)
+        *without_each, complete = (
+            aggregation.build_candidate(
+                model, aggregation.merge_updates(updates[:index] + updates[index + 1 :])
+            )
+            for index in range(17)
+        )
+        moments = [aggregation.decode_model(other)["moments"] for other in without_each]
+        changes = np.abs(moments - aggregation.decode_model(complete)["moments"])
+        assert changes.max(axis=1).min() > 1e-4
+        model = complete
+
+
+def test_the_layer_changes_only_with_three_contributors():
+    workload = create_workload(create_buffer(generate_loads(32, days=5)))
+    aggregation, model = workload.aggregation, train_model(workload, range(8))
+    updates = sorted(workload.compute_updates(range(32), model, 4, 32), key=has_layer_statistics)
+    first = list(map(has_layer_statistics, updates)).index(True)
+    for count in range(4):
+        total = aggregation.compact_update(aggregation.merge_updates(updates[: first + count]))
+        layer = aggregation.decode_model(aggregation.build_candidate(model, total))["residual"]
+        assert layer.any() == (count == 3)
 
 
 def test_a_model_without_the_layer_serves_and_trains_on():

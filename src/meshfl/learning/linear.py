@@ -49,9 +49,16 @@ _CORRELATIONS = slice(_BLEND.stop, None)
 
 @dataclass(frozen=True, slots=True)
 class _Stages:
-    builder: FeatureBuilder
+    segment: Segment
+    expected_loads: Floats
+    anomalies: Floats
+    filters: Floats
     # Of the blend and the autoregression; empty in a forecast with a trained model.
     statistics: list[Floats]
+
+    def create_builder(self) -> FeatureBuilder:
+        anomaly_forecasts = autoregression.apply_filters(self.filters, self.anomalies)
+        return FeatureBuilder(self.segment, self.expected_loads, self.anomalies, anomaly_forecasts)
 
 
 class LinearModel(ForecastModel):
@@ -81,7 +88,7 @@ class LinearModel(ForecastModel):
     def predict_newest_loads(
         self, parameters: Parameters, window: LoadWindow, origin_count: int
     ) -> Floats:
-        builder = _run_stages(parameters, select_tail(window, origin_count)).builder
+        builder = _run_stages(parameters, select_tail(window, origin_count)).create_builder()
         changes = np.empty((len(window.loads), window.horizon, origin_count), np.float32)
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
             for block in blocks:
@@ -101,14 +108,14 @@ class LinearModel(ForecastModel):
         # Secret weights keep the difference of two rounds' updates from isolating a new reading.
         segment, secret_weights = draw_segment(window, round_number, member_count)
         stages = _run_stages(parameters, segment, secret_weights)
-        statistics, series = stages.statistics, segment.series
+        statistics, series, builder = stages.statistics, segment.series, stages.create_builder()
         targets, is_target = series.get_targets()
         origin_weights = segment.layout.training_origins[segment.parts] * secret_weights
         origin_weights *= series.observed
         # The statistics of a part vary more than those of a whole window.
         max_norm = MAX_OUTPUT_NORM * len(segment.layout.starts) ** 0.5
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
-            features = stages.builder.build_features(blocks)
+            features = builder.build_features(blocks)
             errors = select_leads(targets, blocks) - series.loads[:, None]
             errors -= weights.astype(np.float32) @ features
             errors *= select_leads(is_target, blocks)
@@ -117,6 +124,13 @@ class LinearModel(ForecastModel):
         if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
             statistics.append(baseline.compute_profile_statistics(window))
         return np.concatenate(statistics, axis=1)
+
+    def _compute_moment_statistics(
+        self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
+    ) -> Floats:
+        """Return the start of an update: the statistics of the blend and the autoregression."""
+        stages = _run_stages(parameters, *draw_segment(window, round_number, member_count))
+        return np.concatenate(stages.statistics, axis=1)
 
     def apply_update(
         self, parameters: Parameters, mean_update: Floats, device_count: float
@@ -208,10 +222,7 @@ def _run_stages(
         statistics.append(clip_rows(own * device_weights, MAX_AUTOCOVARIANCE_NORM))
         if is_initial:
             filters = autoregression.solve_filters(own)
-    anomaly_forecasts = autoregression.apply_filters(filters, anomalies)
-    return _Stages(
-        FeatureBuilder(segment, expected_loads, anomalies, anomaly_forecasts), statistics
-    )
+    return _Stages(segment, expected_loads, anomalies, filters, statistics)
 
 
 def decode_profile(parameters: Parameters) -> Floats:

@@ -2,14 +2,16 @@
 
 The layer trains by Newton steps on summed statistics. A contribution replays the device's serving
 path, which costs about 30 ordinary updates. So only a few rounds train the layer, and in each only
-a sample of the cluster contributes. The linear stages pause in those rounds, so that no update
-is larger than theirs.
+a sample of the cluster contributes to it. Its statistics replace those of the output layer, so
+every member still trains the blend and the autoregression:
+
+    blend, autocovariances | 1 if the device is in the sample | the layer's statistics
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning import correction, regression, residual
+from meshfl.learning import baseline, correction, regression, residual
 from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.codec import RESIDUAL_TENSOR, Parameters
 from meshfl.learning.correction import CorrectionInputs, LoadDistribution
@@ -21,6 +23,7 @@ from meshfl.learning.window import (
     draw_private_noise,
     slice_batch,
 )
+from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.readings.series import SeriesBatch
 
 # The layer waits for the linear stages, which settle in a cluster's first three rounds. After
@@ -30,7 +33,7 @@ INTERVAL_ROUNDS = 16
 # The expected share of contributors, which keeps a node's round within about three times its usual
 # duration, and the bounds on their number.
 CONTRIBUTOR_FRACTION = 1 / 8
-MIN_CONTRIBUTOR_COUNT = 4
+MIN_CONTRIBUTOR_COUNT = 6
 MAX_CONTRIBUTOR_COUNT = 128
 # A contribution covers this many runs of consecutive origins, at secret positions.
 RUN_COUNT = 3
@@ -68,7 +71,10 @@ class RefinedLinearModel(LinearModel):
         if round_number not in FIRST_ROUNDS and (round_number - FIRST_ROUNDS[-1]) % INTERVAL_ROUNDS:
             return super().compute_minibatch_updates(parameters, window, round_number, member_count)
         device_count = len(window.loads)
-        statistics = np.zeros((device_count, _count_statistics(parameters)), np.float32)
+        moments = self._compute_moment_statistics(parameters, window, round_number, member_count)
+        updates = np.zeros((device_count, self._count_layer_update_values(parameters)), np.float32)
+        updates[:, : moments.shape[1]] = moments
+        _, is_contributor, statistics = self._split_layer_update(parameters, updates)
         secrets = np.column_stack([window.loads, np.full(device_count, round_number, np.float32)])
         # Three bytes give a uniform number below 1.
         draws = (draw_private_noise(secrets, 3) + 1) * 127.5 @ 256.0 ** np.arange(-3, 0)
@@ -83,19 +89,37 @@ class RefinedLinearModel(LinearModel):
                 features, errors, shares = self._replay_runs(parameters, window, row, stops)
                 shares *= 1 + SECRET_WEIGHT_RANGE * noise[RUN_COUNT:]
                 statistics[row] = _compute_statistics(parameters, features, errors, shares)
-        return statistics
+                is_contributor[row] = 1
+        return updates
 
     def apply_update(
         self, parameters: Parameters, mean_update: Floats, device_count: float
     ) -> Parameters:
-        if len(mean_update) != _count_statistics(parameters):
+        if len(mean_update) != self._count_layer_update_values(parameters):
             return {**parameters, **super().apply_update(parameters, mean_update, device_count)}
+        moments, fraction, statistics = self._split_layer_update(parameters, mean_update)
+        # Statistics of zero leave the output layer as it is.
+        padded = np.pad(moments, (0, sum(self._list_stage_sizes(parameters)) - len(moments)))
+        parameters = {**parameters, **super().apply_update(parameters, padded, device_count)}
+        count = round(fraction.item() * device_count)
+        if count < min(WITNESS_COUNT, device_count):
+            return parameters
         weights = parameters[RESIDUAL_TENSOR].astype(np.float32)
-        count = _count_contributors(device_count)
         size = regression.RELAXATION * count / (count + HALF_STEP_CONTRIBUTOR_COUNT)
-        for lead_weights, means in zip(weights, mean_update.reshape(len(weights), -1), strict=True):
+        for lead_weights, means in zip(weights, statistics.reshape(len(weights), -1), strict=True):
             lead_weights += size * _solve_layer_step(means * device_count, lead_weights)
         return {**parameters, RESIDUAL_TENSOR: weights}
+
+    def _count_layer_update_values(self, parameters: Parameters) -> int:
+        """Return the size that identifies the update of a round that trains the layer."""
+        sizes = self._list_stage_sizes(parameters)
+        count = sum(sizes[:2]) + 1 + _count_statistics(parameters)
+        profile_size = baseline.count_profile_statistics(self._slot_count)
+        return count + (count - sum(sizes) in (0, profile_size))
+
+    def _split_layer_update(self, parameters: Parameters, updates: Floats) -> list[Floats]:
+        sizes = sum(self._list_stage_sizes(parameters)[:2]), 1, _count_statistics(parameters)
+        return np.split(updates, np.cumsum(sizes), axis=-1)[:-1]
 
     def _replay_runs(
         self, parameters: Parameters, window: LoadWindow, row: int, stops: NDArray[np.intp]
