@@ -85,8 +85,6 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
 def describe_disk_problem(node: Node) -> str | None:
     if node.host.disk_problem:
         return node.host.disk_problem
-    if node.state_writer.is_failing or node.readings_writer.is_failing:
-        return "the disk is full or failing"
     try:
         free_bytes = shutil.disk_usage(node.store.path).free
     except OSError as error:
