@@ -27,6 +27,9 @@ STAGGER_REPAIR_COUNT = 3
 # A search ends this many repair times after its last request (8 s on radio), since a candidate can
 # die silently before it replies. Giving up early costs only time: the orphan becomes a root.
 REPLY_REPAIR_COUNT = 11
+# On stream links, an orphan asks this many further candidates after each refusal. One at a time, an
+# orphan whose 20 neighbors are all descendants needs 20 long round trips to learn that.
+STREAM_FAN_OUT = 4
 # A device takes this share of the gap between its parent's level and the limit, and leaves the rest
 # to the path below it. At 1/8, a float has room for a path of 200 devices.
 GAP_SHARE = 1 / 8
@@ -127,7 +130,9 @@ class Repair:
             search.candidates.remove(neighbor)
         if neighbor in search.awaited:
             search.awaited.remove(neighbor)
-            self._ask_next_candidate(search)
+            is_cheap = not (self._waves.has_field_links or search.request.load)
+            for _ in range(STREAM_FAN_OUT if is_cheap else 1):
+                self._ask_next_candidate(search)
 
     def _ask_next_candidate(self, search: _Search) -> None:
         # Even without a candidate, a link that just went down may come back within this time.
