@@ -1,6 +1,7 @@
 """Run seeded fault schedules in the simulator, and check every promise and liveness in each.
 
 python benchmarks/fault_campaign.py --count 20000
+python benchmarks/fault_campaign.py --radio --min-devices 2000
 python benchmarks/fault_campaign.py --seed 17 --history case.jsonl
 """
 
@@ -25,10 +26,16 @@ from meshfl.simulator.light_fleet import compute_signature_pool
 PROGRESS_INTERVAL = 1000
 
 
+def get_case_options(arguments):
+    return {
+        "beyond_model": arguments.beyond_model,
+        "min_device_count": arguments.min_devices,
+        "on_radio": arguments.radio,
+    }
+
+
 def explain_seed(arguments):
-    case = draw_case(
-        arguments.seed, beyond_model=arguments.beyond_model, min_device_count=arguments.min_devices
-    )
+    case = draw_case(arguments.seed, **get_case_options(arguments))
     simulation = case.build_simulation()
     result = run_case(simulation)
     print(case.fleet, case.options.profile, sep="\n")
@@ -91,14 +98,7 @@ def run_campaign(arguments):
     logging.disable()
     compute_signature_pool()
     with ProcessPoolExecutor(arguments.workers) as executor:
-        for result in executor.map(
-            partial(
-                run_seed,
-                beyond_model=arguments.beyond_model,
-                min_device_count=arguments.min_devices,
-            ),
-            seeds,
-        ):
+        for result in executor.map(partial(run_seed, **get_case_options(arguments)), seeds):
             results.append(result)
             for rule, description in result.failures:
                 if rule not in failed_seeds:
@@ -125,6 +125,7 @@ def main():
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--beyond-model", action="store_true", help="add mass disk loss")
     parser.add_argument("--min-devices", type=int, default=0, help="enlarge smaller fleets")
+    parser.add_argument("--radio", action="store_true", help="use lossy field links")
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")
     arguments = parser.parse_args()

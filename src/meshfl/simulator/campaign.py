@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 from functools import partial
 from random import Random
+from typing import Any
 
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.random_schedule import draw_duel, draw_schedule
@@ -16,7 +17,7 @@ from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, pla
 from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.minorities import MinorityCheck
 from meshfl.simulator.plan import SimulationOptions
-from meshfl.simulator.profiles import LinkProfile
+from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
 from meshfl.simulator.simulation import Simulation
 from meshfl.synthetic.scenarios import Territory
 
@@ -26,6 +27,11 @@ SIZE_SHARES = {(20, 40): 0.80, (41, 120): 0.17, (121, 500): 0.025, (501, 2000): 
 LARGE_FLEET_STRIDE = 5
 LARGE_FLEET_SIZES = (200, 300)
 TERRITORIES: tuple[Territory, ...] = ("square", "square", "line", "towns", "city")
+# On radio. In short intervals, more faults hit a running wave; the long one is the default.
+RADIO_ROUND_SECONDS = (300.0, 900.0)
+RADIO_PROFILES = ("wisun-150", "wisun-150", "wisun-50")
+# A field link is down after this much silence.
+RADIO_DETECTION_SECONDS = 30.0
 FAULT_START_ROUNDS = 8
 # Limits of the two phases, in round intervals.
 FAULT_PHASE_ROUNDS = 24
@@ -67,14 +73,16 @@ class CaseResult:
     rival_record_count: int = 0
 
 
-def draw_case(seed: int, *, beyond_model: bool = False, min_device_count: int = 0) -> Case:
+def draw_case(
+    seed: int, *, beyond_model: bool = False, min_device_count: int = 0, on_radio: bool = False
+) -> Case:
     random = Random(f"{seed}/case")
     [size_range] = random.choices(list(SIZE_SHARES), list(SIZE_SHARES.values()))
     device_count, node_count = random.randint(*size_range), random.randint(3, 12)
     if seed % LARGE_FLEET_STRIDE == 0:
         device_count = max(device_count, Random(f"{seed}/size").randint(*LARGE_FLEET_SIZES))
     device_count = max(device_count, min_device_count)
-    round_seconds = random.choice([1.0, 2.0, 4.0])
+    round_seconds = random.choice(RADIO_ROUND_SECONDS if on_radio else (1.0, 2.0, 4.0))
     faults = draw_schedule(
         seed,
         device_count,
@@ -104,15 +112,19 @@ def draw_case(seed: int, *, beyond_model: bool = False, min_device_count: int = 
         fsync_seconds=random.choice([0.0005, 0.005, 0.05]),
         keepalive_timeout_seconds=random.choice([0.5, 3.0]),
     )
+    detection_seconds = profile.keepalive_timeout_seconds
+    if on_radio:
+        profile = LINK_PROFILES[random.choice(RADIO_PROFILES)]
+        detection_seconds = RADIO_DETECTION_SECONDS
     if has_duel and not beyond_model:
-        duel = draw_duel(seed, round_seconds, hop_seconds, profile.keepalive_timeout_seconds)
+        duel = draw_duel(seed, round_seconds, profile.hop_seconds, detection_seconds)
         faults = FaultSchedule(faults.faults + duel)
     return Case(fleet, SimulationOptions(seed, profile, faults))
 
 
-def run_seed(seed: int, *, beyond_model: bool = False, min_device_count: int = 0) -> CaseResult:
+def run_seed(seed: int, *, beyond_model: bool = False, **case_options: Any) -> CaseResult:
     """Beyond the fault model, only safety is required, and only with a reachable intact disk."""
-    case = draw_case(seed, beyond_model=beyond_model, min_device_count=min_device_count)
+    case = draw_case(seed, beyond_model=beyond_model, **case_options)
     result = run_case(case.build_simulation())
     if beyond_model:
         rules = {rule for rule, _ in result.failures} - {"exception", "device_error"}
