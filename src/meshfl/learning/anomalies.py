@@ -6,6 +6,7 @@ spike or placeholder zero therefore has no effect, and neither has an outage tha
 shifts.py forecasts a load that stays outside the band.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -57,6 +58,8 @@ MAX_VISIBLE_WIDTHS = 2.0
 # A regular load deviates from its median day by under this fraction of its mean. Feeders and
 # buildings do; single households deviate by about 0.6.
 MAX_REGULAR_DEVIATION = 0.35
+# The limits of this many whole windows fit the processor's cache.
+_CHUNK_DEVICE_COUNT = 16
 
 
 class ScreenedReadings(NamedTuple):
@@ -195,23 +198,28 @@ def _compute_limits(grid: Floats, day_types: NDArray[np.intp], profile: Floats) 
 
 def remove_anomalies(bands: Records, values: Floats, calendar: Calendar) -> Floats:
     """Return `values` at today's level, with NaN for all that a model should not learn from."""
-    loads, _, is_anomalous = _compare_with_band(bands, values, calendar)
-    return np.where(is_anomalous, np.nan, loads)
+    loads = _rescale_days(bands, values, calendar)
+    loads[_find_hidden_steps(bands, _decode_limits(bands, calendar), loads, calendar)] = np.nan
+    return loads
 
 
 def screen_readings(
     bands: Records, values: Floats, calendar: Calendar, origin_count: int
 ) -> ScreenedReadings:
     """Prepare forecasts from the last `origin_count` steps of `values`, [device, step]."""
-    loads, limits, is_hidden = _compare_with_band(bands, values, calendar)
-    expected, step_count = limits[:, 0], values.shape[1]
+    loads, limits = _rescale_days(bands, values, calendar), _decode_limits(bands, calendar)
+    is_hidden = _find_hidden_steps(bands, limits, loads, calendar)
+    cells, step_count = _find_limit_cells(calendar), values.shape[1]
+    limits = limits.reshape(*limits.shape[:2], -1)
     recent = slice(max(step_count - origin_count - calendar.slot_count - 2, 0), step_count)
-    stretched = expected[:, recent] + MAX_VISIBLE_WIDTHS * (loads[:, recent] - expected[:, recent])
-    is_outside = (stretched < limits[:, 1, recent]) | (stretched > limits[:, 2, recent])
+    recent_limits = limits.take(cells[recent.start :], axis=2)
+    expected, lowest, highest = recent_limits[:, :, : step_count - recent.start].swapaxes(0, 1)
+    stretched = expected + MAX_VISIBLE_WIDTHS * (loads[:, recent] - expected)
+    is_outside = (stretched < lowest) | (stretched > highest)
     units = bands["unit"][:, None]
     shift = forecast_shifts(
         loads[:, recent] / units,
-        expected[:, recent.start :] / units,
+        recent_limits[:, 0] / units,
         is_outside | is_hidden[:, recent],
         bands["is_regular"],
         calendar.slot_count,
@@ -219,46 +227,82 @@ def screen_readings(
     )
     if shift:
         shift = shift._replace(forecasts=shift.forecasts * units[:, None])
-    newest = np.nan_to_num(loads[:, -origin_count - 2 :])
+    newest = loads[:, -origin_count - 2 :]
+    newest = np.where(newest == newest, newest, np.float32(0))
     lasting_loads = compute_median_of_three(newest)[:, None, -origin_count:]
     growth = np.maximum(shift.ratios, 1) if shift else 1
     troughs, peaks = (bands[name][:, None, None] * growth for name in ("trough", "peak"))
     return ScreenedReadings(
-        loads=_replace_anomalies(loads, expected, is_hidden),
+        loads=_replace_anomalies(loads, limits[:, 0], cells, is_hidden),
         min_loads=MAX_FORECAST_PEAKS * np.minimum(troughs, lasting_loads),
         max_loads=MAX_FORECAST_PEAKS * np.maximum(peaks, lasting_loads),
         shift=shift,
     )
 
 
-def _compare_with_band(
-    bands: Records, values: Floats, calendar: Calendar
-) -> tuple[Floats, Floats, NDArray[np.bool_]]:
-    """Return a copy of `values` at today's level, their limits, and the steps beyond the limits.
-
-    The limits are [device, expected or lowest or highest visible load, step of `calendar`].
-    """
-    loads, step_count = values.copy(), values.shape[1]
+def _rescale_days(bands: Records, values: Floats, calendar: Calendar) -> Floats:
+    """Return a copy of `values` at today's level."""
+    loads = values.copy()
     for row in np.flatnonzero((bands["day_factors"] != 1).any(axis=1)):
         stop = bands["end_step"][row] - calendar.first_step
         loads[row, :stop] *= bands["day_factors"][row].repeat(calendar.slot_count)[-stop:]
-    profiles = bands["profiles"] * bands["unit"][:, None, None, None]
-    profiles[:, 1:] += (MAX_VISIBLE_WIDTHS - 1) * (profiles[:, 1:] - profiles[:, :1])
-    grid = profiles.take(calendar.day_types, axis=2)
-    for day in calendar.holidays:
-        # A device may or may not observe a holiday.
-        grid[:, 1, day], grid[:, 2, day] = profiles[:, 1].min(axis=1), profiles[:, 2].max(axis=1)
-    limits = calendar.unfold_grid(grid)
-    is_hidden = (loads < limits[:, 1, :step_count]) | (loads > limits[:, 2, :step_count])
-    is_hidden |= (loads == 0) > bands["is_zero_usual"][:, None]
-    return loads, limits, is_hidden
+    return loads
 
 
-def _replace_anomalies(loads: Floats, expected: Floats, is_anomalous: NDArray[np.bool_]) -> Floats:
-    """Overwrite anomalies with the expected load. The first of a run keeps the last deviation."""
+def _decode_limits(bands: Records, calendar: Calendar) -> Floats:
+    """Return [device, expected or lowest or highest visible load, day type, slot] in kW.
+
+    If `calendar` has holidays, they are a further day type.
+    """
+    limits: Floats = bands["profiles"].astype(np.float32)
+    limits *= bands["unit"][:, None, None, None]
+    limits[:, 1:] += (MAX_VISIBLE_WIDTHS - 1) * (limits[:, 1:] - limits[:, :1])
+    if not calendar.holidays:
+        return limits
+    # A device may or may not observe a holiday.
+    holiday = limits[:, 0, -1], limits[:, 1].min(axis=1), limits[:, 2].max(axis=1)
+    return np.concatenate([limits, np.stack(holiday, axis=1)[:, :, None]], axis=2)
+
+
+@lru_cache(maxsize=4)
+def _find_limit_types(calendar: Calendar) -> NDArray[np.intp]:
+    """Return each day's index on the day type axis of the limits."""
+    day_types = calendar.day_types.copy()
+    day_types[calendar.holidays] = DAY_TYPE_COUNT
+    return day_types
+
+
+@lru_cache(maxsize=4)
+def _find_limit_cells(calendar: Calendar) -> NDArray[np.intp]:
+    """Return each step's flat index into the [day type, slot] axes of the limits."""
+    days, slots = np.divmod(calendar.cells, calendar.slot_count)
+    return np.asarray(_find_limit_types(calendar)[days] * calendar.slot_count + slots)
+
+
+def _find_hidden_steps(
+    bands: Records, limits: Floats, loads: Floats, calendar: Calendar
+) -> NDArray[np.bool_]:
+    """Return the mask of the `loads` that lie beyond the limits, or are an unusual zero."""
+    is_hidden: NDArray[np.bool_] = loads == 0
+    is_hidden[bands["is_zero_usual"]] = False
+    for start in range(0, len(loads), _CHUNK_DEVICE_COUNT):
+        rows = slice(start, start + _CHUNK_DEVICE_COUNT)
+        grid = limits[rows, 1:].take(_find_limit_types(calendar), axis=2)
+        lowest, highest = calendar.unfold_grid(grid)[:, :, : loads.shape[1]].swapaxes(0, 1)
+        is_hidden[rows] |= (loads[rows] < lowest) | (loads[rows] > highest)
+    return is_hidden
+
+
+def _replace_anomalies(
+    loads: Floats, expected: Floats, cells: NDArray[np.intp], is_anomalous: NDArray[np.bool_]
+) -> Floats:
+    """Overwrite anomalies with the expected load. The first of a run keeps the last deviation.
+
+    `cells` holds the column of `expected` for each step.
+    """
     rows, steps = np.divmod(np.flatnonzero(is_anomalous), loads.shape[1])
-    previous = rows, np.maximum(steps - 1, 0)
-    deviations = loads[previous] - expected[previous]
-    deviations[is_anomalous[previous] | np.isnan(deviations)] = 0
-    loads[rows, steps] = expected[rows, steps] + deviations
+    previous = np.maximum(steps - 1, 0)
+    deviations = loads[rows, previous] - expected[rows, cells[previous]]
+    deviations[is_anomalous[rows, previous] | np.isnan(deviations)] = 0
+    loads[rows, steps] = expected[rows, cells[steps]] + deviations
     return loads

@@ -17,11 +17,11 @@ from meshfl.learning.correction import CorrectionInputs, LoadDistribution
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.window import (
     MAX_FIT_LIFETIME_STEPS,
+    MAX_PLAUSIBLE_LOAD_KW,
     MAX_SCALED_LOAD,
     LoadWindow,
     build_batch_calendar,
     build_window,
-    find_readings,
     slice_batch,
 )
 from meshfl.protocol.settings import FleetSettings
@@ -55,11 +55,11 @@ class Forecaster:
 
 def round_readings(values: Floats) -> Floats:
     """Drop the low bits of each reading, so that no forecast can reveal them. Faults become NaN."""
-    bits = np.where(find_readings(values), values, np.float32(np.nan)).view(np.uint32)
-    bits &= _KEPT_BITS
+    bits = np.asarray(values, np.float32).view(np.uint32) & _KEPT_BITS
     bits |= _FILL_BITS
-    rounded = bits.view(np.float32)
-    rounded[np.abs(values) < 1e-30] = 0
+    rounded, magnitudes = bits.view(np.float32), np.abs(values)
+    rounded[magnitudes < 1e-30] = 0
+    rounded[magnitudes > MAX_PLAUSIBLE_LOAD_KW] = np.nan
     return rounded
 
 
