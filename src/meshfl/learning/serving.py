@@ -61,8 +61,8 @@ class SensorStatus(NamedTuple):
 
 
 class _Fit(NamedTuple):
-    # The end step of the readings, their revision, and the model if the correction depends on it.
-    key: tuple[int, int, bytes | None]
+    # The readings' first step, end step and revision, and the model if the fit depends on it.
+    key: tuple[int, int, int, bytes | None]
     band: Records
     correction: Records
 
@@ -190,7 +190,9 @@ class ForecastService:
         lifetime = pipeline.count_lifetime_steps(reading_count, self._settings)
         end_step = history.end_step - 1 - (history.end_step + get_fit_phase(device)) % lifetime
         model = model if self.fits_depend_on_model else None
-        key = end_step, self._buffer.get_revision(device), model
+        # Faulty readings move the window, but not `end_step`.
+        first_step = max(history.first_step, end_step - HISTORY_STEPS)
+        key = first_step, end_step, self._buffer.get_revision(device), model
         if device in self._fits and self._fits[device].key == key:
             return False
         forecaster = self._build_forecaster(model)

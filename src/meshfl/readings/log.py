@@ -145,14 +145,14 @@ class ReadingLog:
     def _iterate_chunks(self, device: int, stop_us: int) -> Iterator[tuple[int, Readings]]:
         """Yield the start and content of the chunks that start before `stop_us`, newest first."""
         start_key, stop_key = (_CHUNK_KEY.pack(b"c", device, bound) for bound in (0, stop_us))
-        # Most callers need one chunk. A whole window of 15-minute readings has seven.
+        # Most callers need one chunk. A whole window of 15-minute readings has four.
         row_count = 1
         while self._store and stop_key != start_key:
             if not (rows := self._store.scan_backward(start_key, stop_key, row_count)):
                 return
             for key, value in rows:
                 yield _CHUNK_KEY.unpack(key)[2], _decode_chunk(value)
-            stop_key, row_count = rows[-1][0], 6
+            stop_key, row_count = rows[-1][0], 3
 
 
 def build_journal_key(sequence: int) -> bytes:

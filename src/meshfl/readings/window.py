@@ -14,10 +14,11 @@ from meshfl.readings.posted import MICROSECONDS_PER_SECOND, StepTotals
 from meshfl.readings.series import DAY_SECONDS, Series
 from meshfl.readings.time_zones import get_offset_seconds
 
-# The longest range that a model reads: 8 weeks of 15-minute steps, or 21.5 kB per device.
-MAX_WINDOW_STEPS = 5376
+# The longest range that a forecast reads: the 2,688 steps of a fit, which ends up to 192 steps
+# before the newest. That is 30 days of 15-minute steps, or 11.5 kB per device.
+MAX_WINDOW_STEPS = 2880
 # A window is copied once in this many appended steps.
-_SPARE_STEPS = 96
+_SPARE_STEPS = 32
 # No earlier step can enter a window. The margin covers the hour by which a clock change can alter
 # a shortened gap.
 MAX_RELEVANT_STEPS = MAX_WINDOW_STEPS + 96
