@@ -18,10 +18,11 @@ def test_the_merge_does_not_depend_on_the_order():
     parts = [
         Votes(first, 1, (7,), (1, 1), ((3, 1), NEW), (4, OLD), (2, 1), {0: first}, {1: first}),
         Votes(second, 1, (8,), (2, 1), ((2, 9), OLD), (5, NEW), (1, 1), {0: second}, {2: second}),
-        Votes(),
+        Votes(joiners={3: first}),
+        Votes(joiners={3: second}),
     ]
-    leavers = {1: first, 2: second}
-    expected = Votes(both, 2, (9,), (2, 1), ((3, 1), NEW), (5, NEW), (2, 1), {0: both}, leavers)
+    attendance = {0: both}, {1: first, 2: second}, {3: both}
+    expected = Votes(both, 2, (9,), (2, 1), ((3, 1), NEW), (5, NEW), (2, 1), *attendance)
     assert all(merge_votes(order, (9,)) == expected for order in permutations(parts))
 
 

@@ -31,8 +31,8 @@ def test_the_first_epoch_has_its_released_hash():
 def test_a_new_record_has_the_given_contents_and_a_receipt_for_the_root():
     proposer, clusters = Proposer(), (ClusterEntry(Version("c1"), 3),)
     run_prepare(proposer, nonces=(7, 8))
-    ready = proposer.step(events.ProposeRecord(BitMap([1, 2]), b"rule", clusters, vacancy_count=1))
-    assert ready.proposed.hash == build_epoch(1, [1, 2], b"rule", clusters, FIRST, 5, 1).hash
+    ready = proposer.step(events.ProposeRecord(BitMap([1, 2]), b"rule", clusters))
+    assert ready.proposed.hash == build_epoch(1, [1, 2], b"rule", clusters, FIRST, 5).hash
     assert ready.receipt.nonces == (7,)
 
 

@@ -1,7 +1,7 @@
 """The roster and the member counts fall only against evidence."""
 
 from meshfl.clustering.member_counts import MemberCounter
-from meshfl.consensus.roster import RosterPlan, RosterPlanner
+from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.minorities import MinorityCheck
@@ -54,9 +54,8 @@ def test_a_minority_of_a_cluster_pauses_until_the_others_are_revoked():
         hosts = simulation.get_hosts().values()
         proposers = [index for host in hosts for index in host.get_proposers()]
         others = [index for index in range(120) if index not in members + proposers]
-        for host in hosts:
-            for index in members[4:]:
-                host.remove_device(index, simulation.time)
+        for index in members[4:]:
+            simulation.revoke_device(index)
         for offset in range(6):
             set_running(simulation, others[offset::12], False)
             simulation.run_for(HOUR)
@@ -79,6 +78,54 @@ def test_no_sequence_of_cuts_lets_a_minority_of_the_fleet_train():
     check_promises(simulation)
 
 
+def test_devices_that_are_enrolled_during_a_cut_take_no_seats():
+    with start_simulation(LightFleet(45, 9, 1)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(3)
+        cut_off_nodes(simulation, range(6))
+        for site in range(15, 30):
+            simulation.enroll_device(site)
+        simulation.run_for(20)
+        assert len(get_newest_epoch(simulation).roster) == 60
+        # 25 of the 60 devices would be a majority of the former 45 seats.
+        cut_off_nodes(simulation, [2, 3, 4])
+        simulation.run_for(15)
+        minority = {*range(10, 25), *range(45, 55)}
+        statuses = simulation.get_statuses()
+        assert {index for index in statuses if statuses[index].state == "paused"} == minority
+    assert not check.violations
+    check_promises(simulation)
+
+
+def test_members_that_are_enrolled_while_others_are_absent_add_to_the_count():
+    with start_simulation(LightFleet(120, 4, 3)) as simulation:
+        simulation.run_for(3)
+        cluster_id, members = find_smallest_cluster(simulation)
+        absent = members[: len(members) // 3]
+        set_running(simulation, absent, False)
+        enrolled = [simulation.enroll_device(site) for site in absent]
+        simulation.run_for(8)
+        assert get_cluster_entry(simulation, cluster_id).member_count == len(members + enrolled)
+        set_running(simulation, members[-len(absent) - 1 :], False)
+        simulation.run_for(2)
+        head = get_cluster_entry(simulation, cluster_id).head
+        assert collect_entries(simulation, 10)
+        assert get_cluster_entry(simulation, cluster_id).head == head
+
+
+def test_members_that_missed_the_bootstrap_are_counted_although_others_are_absent():
+    with start_simulation(LightFleet(100, 4, 1)) as simulation:
+        late, early = list(range(80, 100)), list(range(60, 80))
+        set_running(simulation, late, False)
+        simulation.run_for(15)
+        assert sum(e.member_count for e in get_newest_epoch(simulation).record.clusters) == 80
+        set_running(simulation, early, False)
+        set_running(simulation, late, True)
+        simulation.run_for(15)
+        assert sum(e.member_count for e in get_newest_epoch(simulation).record.clusters) == 100
+    check_promises(simulation)
+
+
 def test_a_fleet_whose_devices_are_all_replaced_keeps_its_size_and_trains():
     with start_simulation(LightFleet(40, 8, 1, territory="line", mean_degree=8)) as simulation:
         simulation.run_for(3)
@@ -92,10 +139,7 @@ def test_a_fleet_whose_devices_are_all_replaced_keeps_its_size_and_trains():
 
 
 def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
-    def evict_absent_voters(planner, head, tally, revoked, may_wait):
-        return RosterPlan(tally.present, 0, tally.present)
-
-    monkeypatch.setattr(RosterPlanner, "plan_roster", evict_absent_voters)
+    monkeypatch.setattr(epoch_builder, "plan_roster", lambda roster, heard, _: heard or roster)
     with start_simulation(LightFleet(200, 4, 5, drift_epoch=12)) as simulation:
         check = MinorityCheck(simulation)
         simulation.run_for(2.5)

@@ -51,6 +51,9 @@ class NodeReplay:
             history.Vote: self._apply_vote,
             history.Vouch: self._apply_vouch,
             history.Commit: self._apply_commit,
+            history.Confirm: lambda entry, event: self._confirm_devices(
+                BitMap(entry.devices), entry, event.epoch
+            ),
             history.Train: self._apply_train,
             history.Serve: self._apply_serve,
             history.Save: self._apply_save,

@@ -1,7 +1,8 @@
 """Repartitions without losing the clusters and members that the survey did not hear.
 
 An absent cluster keeps its identifier, landmarks and member count, and the others are partitioned
-without it. The silent members of any other cluster are counted in the cluster that succeeds it.
+without it. The silent members of any other cluster are counted under its identifier, which they
+hold until they return, or if that ends, in the cluster that succeeds it.
 """
 
 from collections.abc import Collection, Sequence
@@ -18,7 +19,7 @@ from meshfl.clustering.partition import (
     decode_record,
     plan_partition,
 )
-from meshfl.clustering.summary import filter_summary
+from meshfl.clustering.summary import decode_summary, filter_summary
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
@@ -28,7 +29,7 @@ def plan_repartition(
     """Return the partition that replaces `previous`, or None if that stays.
 
     `silent_counts` holds, by cluster index, the members to carry over: all members of the `absent`
-    clusters, and of the others those that did not answer.
+    clusters, and of the others those that are not in `summary`.
     """
     old = decode_record(previous)
     present = [index for index in range(len(old.cluster_numbers)) if index not in absent]
@@ -42,7 +43,11 @@ def plan_repartition(
     new = decode_record(planned)
     member_counts = list(new.member_counts)
     for index in present:
-        member_counts[_find_successor(old, index, planned)] += silent_counts[index]
+        if (number := old.cluster_numbers[index]) in new.cluster_numbers:
+            successor = new.cluster_numbers.index(number)
+        else:
+            successor = _find_successor(old, index, planned)
+        member_counts[successor] += silent_counts[index]
     kept = _select_clusters(old, sorted(absent))
     combined = structs.replace(
         new,
@@ -57,6 +62,14 @@ def plan_repartition(
         or len(combined.labels) > MAX_LANDMARK_COUNT
     )
     return None if is_too_large else msgpack.encode(combined)
+
+
+def count_surveyed_members(summary: bytes, partition: bytes) -> list[int]:
+    """Return, by cluster index, the devices whose exact signature in `summary` selects it."""
+    rule, (sample, others) = decode_partition(partition), decode_summary(summary)
+    nodes = sample.append_rows(others)
+    labels = rule.group_supernodes(nodes).labels[nodes.counts == 1]
+    return [int(count) for count in np.bincount(labels, minlength=len(rule.cluster_ids))]
 
 
 def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:

@@ -1,15 +1,15 @@
 """Each cluster's member count, which falls only against evidence.
 
 No record lists a cluster's members, so the proposer does not know the cluster of a silent device.
-A count follows the moves that members report, and rises to the number of members that answer.
-Otherwise it falls only to an upper bound on the members that can exist:
+A count rises before a device joins (see meshfl.clustering.membership), and falls after one reports
+leaving. Otherwise it falls only to an upper bound on the members that can exist:
 
 1. those that answered, plus every silent device of the fleet;
 2. those that were not heard as members of another cluster. This needs a roll call, in which the
    members send their device indexes. It serves a small cluster in a large fleet, where churn keeps
    the first bound high.
 
-Both bounds fall when a device is revoked or loses its seat.
+Both bounds fall when a device is revoked.
 """
 
 from collections.abc import Mapping
@@ -31,8 +31,9 @@ class Attendance(NamedTuple):
     devices: AbstractBitMap
     heard: AbstractBitMap
     answered_counts: Mapping[int, int]
-    # Members that joined, minus those that left.
-    net_move_counts: Mapping[int, int]
+    # The members that left with the head, and the devices that ask to join.
+    leavers: Mapping[int, AbstractBitMap]
+    joiners: Mapping[int, AbstractBitMap]
     # The members among `heard`, for each cluster with a roll call.
     roll_calls: Mapping[int, AbstractBitMap]
 
@@ -52,7 +53,7 @@ class MemberCounter:
 
     def count_members(self, head: Epoch, attendance: Attendance) -> list[int]:
         """Return the member count of each cluster of `head`."""
-        devices, heard, answered_counts, net_move_counts, roll_calls = attendance
+        devices, heard, answered_counts, leavers, joiners, roll_calls = attendance
         roll_call_mask = self.get_roll_call_mask(head)
         if not self._is_continuous(head):
             self._unheard, self._possible_members = {}, {}
@@ -61,16 +62,17 @@ class MemberCounter:
         self._possible_members = {
             index: silent & self._possible_members.get(index, silent)
             | roll_calls.get(index, BitMap())
+            | joiners.get(index, BitMap())
             for index in range(len(head.record.clusters))
             if roll_call_mask >> index & 1
         }
-        silent_count = len(devices) - sum(answered_counts.values())
+        silent_count = len(devices | heard) - sum(answered_counts.values())
         previously_unheard, self._unheard = self._unheard, {}
         member_counts = []
         for cluster_index, entry in enumerate(head.record.clusters):
             answered_count = answered_counts.get(cluster_index, 0)
             upper_bound = min(
-                entry.member_count + net_move_counts.get(cluster_index, 0),
+                entry.member_count + entry.joining_count - len(leavers.get(cluster_index, ())),
                 answered_count + silent_count,
                 len(self._possible_members.get(cluster_index, devices)),
             )

@@ -1,67 +1,162 @@
-"""A device's signature and its cluster."""
+"""A device's signature and its cluster.
+
+A device enters a cluster only through a record that counted it there, so that it cannot be cut off
+uncounted. It asks with its vote in a collect wave: for the cluster that its signature selects, or,
+in a survey, for whichever cluster a new partition gives that signature. A receipt then names the
+record that heard the request, and committing that record grants it. The device reports leaving its
+former cluster afterwards and only once. A lost message thus leaves a count too high, never too low.
+"""
+
+from dataclasses import dataclass
 
 from meshfl.clustering.assignment import assign_cluster
-from meshfl.protocol.records import NO_EPOCH, Epoch
+from meshfl.protocol.records import Epoch
+
+
+@dataclass(slots=True)
+class JoinRequest:
+    # The nonce of the vote that carried the request, and the partition at that time.
+    nonce: int
+    partition_hash: bytes
+    # Applies if that partition stays.
+    cluster_id: str | None
+    # Applies if a survey replaces it.
+    surveyed_signature: bytes | None
+    # From the receipt.
+    epoch_hash: bytes | None = None
 
 
 class Membership:
     __slots__ = (
-        "_assigned_partition",
+        "_counted_partition",
         "_is_rule_applied",
+        "_request",
         "cluster_id",
         "cluster_index",
         "cluster_mask",
         "former_cluster_index",
-        "has_joined",
+        "is_counted",
         "is_outlier",
         "is_refreshed",
+        "is_settled",
         "is_signature_known",
         "own_cluster_id",
         "signature",
+        "surveyed_signature",
     )
 
-    def __init__(self, cluster_id: str | None) -> None:
+    def __init__(self, cluster_id: str | None, head: Epoch) -> None:
+        """The device's disk has it in `cluster_id` at `head`."""
         self.signature: bytes | None = None
         self.is_signature_known = False
         # The signature changed since it last entered a summary.
         self.is_refreshed = False
-        # Provisional until the device is confirmed; it then changes only with the epoch.
+        # The signature in the summary that leaves with the next vote.
+        self.surveyed_signature: bytes | None = None
+        # Provisional unless `is_counted`.
         self.cluster_id = cluster_id
+        self.is_counted = cluster_id is not None
         # The cluster that the signature last selected.
         self.own_cluster_id: str | None = None
         self.cluster_index = 0
         self.cluster_mask = 0
-        # The device came from another cluster in this epoch, and not through a repartition.
-        self.has_joined = False
-        self.former_cluster_index = 0
+        # The cluster that the device left in this epoch, other than through a repartition.
+        self.former_cluster_index: int | None = None
         self.is_outlier = False
-        self._is_rule_applied = True
-        self._assigned_partition = NO_EPOCH.record.partition_hash
+        # The device has nothing to request or to report, until its signature or partition changes.
+        self.is_settled = False
+        self._is_rule_applied = False
+        self._counted_partition = head.record.partition_hash
+        self._request: JoinRequest | None = None
 
     def set_signature(self, signature: bytes | None) -> None:
         self.is_refreshed = self.is_signature_known
         self.signature, self.is_signature_known = signature, True
-        self._is_rule_applied = False
+        self.is_settled = self._is_rule_applied = False
+
+    def enter_survey(self) -> bytes | None:
+        """Return the signature for a summary."""
+        self.surveyed_signature = self.signature
+        self.is_refreshed = self.is_settled = False
+        return self.signature
+
+    def choose_target(self, head: Epoch) -> str | None:
+        """Return the cluster of `head` that the device should ask to join, if any."""
+        if not (head.partition and self.is_signature_known):
+            return None
+        if not self.is_counted:
+            return self.cluster_id
+        if not self._is_rule_applied:
+            self._select_cluster(head, self.signature, self.cluster_id)
+        is_move = self.signature is not None and self.own_cluster_id != self.cluster_id
+        return self.own_cluster_id if is_move else None
+
+    def open_request(self, nonce: int, head: Epoch, target: str | None) -> None:
+        partition_hash = head.record.partition_hash
+        self._request = JoinRequest(nonce, partition_hash, target, self.surveyed_signature)
+
+    def handle_receipt(self, epoch_hash: bytes, nonces: tuple[int, ...]) -> bool:
+        """Return whether the receipt answers the newest request."""
+        if self._request is None or self._request.nonce not in nonces:
+            return False
+        self._request.epoch_hash = epoch_hash
+        return True
 
     def apply_rule(self, epoch: Epoch) -> bool:
-        """Choose the device's cluster in `epoch`. Return whether it changed."""
-        self.has_joined = False
-        is_same_partition = epoch.record.partition_hash == self._assigned_partition
-        if (is_same_partition and self._is_rule_applied) or not epoch.partition:
+        """Choose the device's cluster in `epoch`. Return whether it changed.
+
+        A confirmed member calls this once per epoch. Other devices may repeat it.
+        """
+        partition_hash = epoch.record.partition_hash
+        is_new_partition = partition_hash != self._counted_partition
+        if (self.is_settled and not is_new_partition) or not epoch.partition:
             return False
-        self._assigned_partition, self._is_rule_applied = epoch.record.partition_hash, True
         former = self.cluster_id if self.cluster_id in epoch.cluster_indexes else None
-        is_new_partition = epoch.record.clusters[0].answered_count is None
-        if self.signature is None:
-            largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
-            cluster_id, self.is_outlier = former or largest.head.cluster_id, False
+        self.former_cluster_index = None
+        if granted := self._take_grant(epoch):
+            if self.is_counted and not is_new_partition:
+                self.former_cluster_index = self.cluster_index
+            cluster_id, self.is_counted = granted, True
+        elif is_new_partition or former is None or not self.is_counted:
+            # A repartition counts a member in its former cluster or, if the survey heard it, in the
+            # one that its signature selects. Without a receipt, the two must be the same.
+            cluster_id = self._select_cluster(epoch, self.signature, None)
+            self.is_counted &= cluster_id == former
         else:
-            # A partition's member counts assume the rule without hysteresis.
-            current = None if is_new_partition else former
-            cluster_id, self.is_outlier = assign_cluster(epoch.partition, self.signature, current)
-            self.own_cluster_id = cluster_id
-        self.cluster_id, self.former_cluster_index = cluster_id, self.cluster_index
-        self.cluster_index = epoch.cluster_indexes[cluster_id]
+            cluster_id = former
+        if self.is_counted:
+            # Later epochs may hear the device in this cluster, and lower the requested one's count.
+            self._request = None
+        if self.is_signature_known:
+            self._counted_partition = partition_hash
+        self.cluster_id, self.cluster_index = cluster_id, epoch.cluster_indexes[cluster_id]
         self.cluster_mask = 1 << self.cluster_index
-        self.has_joined = is_same_partition and former != cluster_id
+        has_report = self.choose_target(epoch) or self.former_cluster_index is not None
+        self.is_settled = self.is_signature_known and not has_report
         return former != cluster_id
+
+    def _take_grant(self, epoch: Epoch) -> str | None:
+        """Return the cluster in which `epoch` counts the device as a result of its request."""
+        request, record = self._request, epoch.record
+        if request is None or request.epoch_hash not in (epoch.hash, record.parent_hash):
+            return None
+        self._request = None
+        if record.partition_hash == request.partition_hash:
+            return request.cluster_id
+        is_later_survey = (
+            epoch.hash != request.epoch_hash and record.clusters[0].answered_count is None
+        )
+        if is_later_survey or request.surveyed_signature is None:
+            return None
+        # A partition's member counts assume the rule without hysteresis.
+        return self._select_cluster(epoch, request.surveyed_signature, None)
+
+    def _select_cluster(self, epoch: Epoch, signature: bytes | None, preferred: str | None) -> str:
+        self._is_rule_applied = signature == self.signature
+        if signature is not None:
+            cluster_id, self.is_outlier = assign_cluster(epoch.partition, signature, preferred)
+            self.own_cluster_id = cluster_id
+            return cluster_id
+        if self.cluster_id is not None and self.cluster_id in epoch.cluster_indexes:
+            return self.cluster_id
+        return max(epoch.record.clusters, key=lambda entry: entry.member_count).head.cluster_id

@@ -25,14 +25,12 @@ class Surveyor:
 
     def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
         membership = self._membership
-        totals = summary = None
-        if is_member and (request.needs_edges or membership.has_joined):
+        totals = summary = membership.surveyed_signature = None
+        if request.needs_summary and (signature := membership.enter_survey()):
+            summary = summarize_signature(signature, self._device_id, len(head.roster))
+        if is_member and (request.needs_edges or summary):
             cut_weight, volume, _ = self._edges.get_weights(head)
-            totals = {membership.cluster_index: (int(membership.has_joined), cut_weight, volume)}
-        if request.needs_summary:
-            membership.is_refreshed = False
-            if signature := membership.signature:
-                summary = summarize_signature(signature, self._device_id, len(head.roster))
+            totals = {membership.cluster_index: (int(summary is not None), cut_weight, volume)}
         if totals or summary or membership.is_outlier or membership.is_refreshed:
             return Survey(int(membership.is_outlier), int(membership.is_refreshed), totals, summary)
         return None

@@ -106,7 +106,6 @@ class ProposeRecord(Event, frozen=True):
     roster: AbstractBitMap
     partition: bytes = b""
     clusters: tuple[ClusterEntry, ...] = ()
-    vacancy_count: int = 0
 
 
 Request = Poll | Prepare | Accept

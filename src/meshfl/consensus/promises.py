@@ -11,7 +11,7 @@ def merge_votes(parts: Iterable[Votes], nonces: tuple[int, ...] = ()) -> Votes:
     """Return the merge of votes on one request. `nonces` replaces those of the parts."""
     vote_sets = []
     count, refused, abandoned = 0, NO_BALLOT, NO_BALLOT
-    accepted, newer, members, leavers = None, None, None, None
+    accepted, newer, members, leavers, joiners = None, None, None, None, None
     for part in parts:
         if part.voters:
             vote_sets.append(part.voters)
@@ -28,8 +28,12 @@ def merge_votes(parts: Iterable[Votes], nonces: tuple[int, ...] = ()) -> Votes:
             members = _merge_by_cluster(members or {}, part.members)
         if part.leavers:
             leavers = _merge_by_cluster(leavers or {}, part.leavers)
+        if part.joiners:
+            joiners = _merge_by_cluster(joiners or {}, part.joiners)
     voters = merge_vote_sets(vote_sets) if vote_sets else None
-    return Votes(voters, count, nonces, refused, accepted, newer, abandoned, members, leavers)
+    return Votes(
+        voters, count, nonces, refused, accepted, newer, abandoned, members, leavers, joiners
+    )
 
 
 def _merge_by_cluster(first: dict[int, bytes], second: dict[int, bytes]) -> dict[int, bytes]:

@@ -160,7 +160,6 @@ class Proposer:
             event.clusters,
             self._head,
             self._nonce,
-            event.vacancy_count,
         )
         return self._start_accept(epoch, None, Receipt(epoch.hash, self._receipt_nonces))
 

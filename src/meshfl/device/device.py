@@ -77,7 +77,7 @@ class Device:
         waves.own_domains = () if port.is_storage_failing() else (platform.failure_domain,)
         self.tree = Tree(port, self.waves, self, spec, boot_nonce)
         self.receipts = ReceiptRouter(spec.neighbors, boot_nonce)
-        self.membership = membership = Membership(state.cluster_id)
+        self.membership = membership = Membership(state.cluster_id, state.head)
         self._edges = edges = SimilarityEdges(port, waves, membership)
         self._surveyor = Surveyor(spec.device_id, membership, edges)
         self.models = models = ModelCache(port, waves, state.models, state.witnessed_hashes)

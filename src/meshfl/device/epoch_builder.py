@@ -1,18 +1,17 @@
 """Builds the contents of the next epoch: its roster, partition and cluster entries."""
 
-from collections import Counter
 from collections.abc import Mapping
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap
 
-from meshfl.clustering.carry_over import plan_repartition
+from meshfl.clustering.carry_over import count_surveyed_members, plan_repartition
 from meshfl.clustering.drift import DriftMonitor, may_repartition
 from meshfl.clustering.member_counts import Attendance, MemberCounter
 from meshfl.clustering.partition import decode_partition, plan_partition
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally, decode_vote_set
-from meshfl.consensus.roster import RosterPlanner
+from meshfl.consensus.roster import plan_roster
 from meshfl.protocol.answers import CollectAnswer, Survey
 from meshfl.protocol.records import (
     ClusterEntry,
@@ -26,7 +25,6 @@ from meshfl.rounds.selection import Selections
 
 class EpochBuilder:
     def __init__(self) -> None:
-        self._planner = RosterPlanner()
         self._counter = MemberCounter()
         self._drift = DriftMonitor()
 
@@ -42,15 +40,15 @@ class EpochBuilder:
         """Return the epoch after `head`, without new versions, from the answer to its collect."""
         survey, present_count = answer.survey or Survey(), len(tally.present)
         self._drift.add_survey(survey, present_count, head)
-        # A new cluster's members must be in the roster, or a cut would make them uncountable.
-        plan = self._planner.plan_roster(head, tally, revoked, may_wait=survey.summary is None)
-        entries = self._build_round_entries(head, tally, answer, plan.devices)
-        partition = None
+        roster = plan_roster(head.roster, tally.confirmed, revoked)
+        entries = self._build_round_entries(head, tally, answer, roster)
         if survey.summary is not None and may_repartition(present_count, head):
-            partition = _plan_next_partition(survey.summary, head, entries)
-        if partition is not None:
-            entries = build_partition_entries(head, partition)
-        return ProposeRecord(plan.roster, partition or head.partition, entries, plan.vacancy_count)
+            unsurveyed_counts = _count_unsurveyed_members(entries, survey)
+            partition = _plan_next_partition(survey.summary, head, entries, unsurveyed_counts)
+            if partition is not None:
+                entries = _count_new_members(head, partition, survey.summary, unsurveyed_counts)
+                return ProposeRecord(roster, partition, entries)
+        return ProposeRecord(roster, head.partition, entries)
 
     def _build_round_entries(
         self, head: Epoch, tally: Tally, answer: CollectAnswer, devices: AbstractBitMap
@@ -58,10 +56,10 @@ class EpochBuilder:
         votes = answer.votes or Votes()
         totals = (answer.survey and answer.survey.totals) or {}
         answered_counts = {part.cluster_index: part.member_count for part in answer.sums}
-        moves = Counter({index: joined_count for index, (joined_count, _, _) in totals.items()})
-        moves.subtract({index: len(leavers) for index, leavers in _decode_sets(votes.leavers)})
-        roll_calls = dict(_decode_sets(votes.members))
-        attendance = Attendance(devices, tally.confirmed, answered_counts, moves, roll_calls)
+        leavers, joiners, members = map(_decode_sets, (votes.leavers, votes.joiners, votes.members))
+        attendance = Attendance(
+            devices, tally.confirmed, answered_counts, leavers, joiners, members
+        )
         member_counts = self._counter.count_members(head, attendance)
         entries = []
         for index, entry in enumerate(head.record.clusters):
@@ -75,28 +73,51 @@ class EpochBuilder:
                     member_count=member_counts[index],
                     conductance_permille=conductance,
                     answered_count=answered_counts.get(index, 0),
+                    joining_count=len(joiners.get(index, ())),
                 )
             )
         return tuple(entries)
 
 
-def _decode_sets(vote_sets: Mapping[int, bytes] | None) -> list[tuple[int, AbstractBitMap]]:
-    return [(index, decode_vote_set(vote_set)) for index, vote_set in (vote_sets or {}).items()]
+def _decode_sets(vote_sets: Mapping[int, bytes] | None) -> dict[int, AbstractBitMap]:
+    return {index: decode_vote_set(vote_set) for index, vote_set in (vote_sets or {}).items()}
+
+
+def _count_unsurveyed_members(entries: tuple[ClusterEntry, ...], survey: Survey) -> dict[str, int]:
+    """Return, by cluster identifier, the members that are silent or have no signature."""
+    surveyed_counts = {index: totals[0] for index, totals in (survey.totals or {}).items()}
+    return {
+        entry.head.cluster_id: max(0, entry.member_count - surveyed_counts.get(index, 0))
+        for index, entry in enumerate(entries)
+    }
 
 
 def _plan_next_partition(
-    summary: bytes, head: Epoch, entries: tuple[ClusterEntry, ...]
+    summary: bytes,
+    head: Epoch,
+    entries: tuple[ClusterEntry, ...],
+    unsurveyed_counts: Mapping[str, int],
 ) -> bytes | None:
     if not head.partition:
         return plan_partition(summary, None)
-    silent_counts, absent = [], []
+    silent_counts, absent = list(unsurveyed_counts.values()), []
     for index, entry in enumerate(entries):
-        answered_count = entry.answered_count or 0
-        if answered_count < min(entry.required_count, entry.member_count):
+        if (entry.answered_count or 0) < min(entry.required_count, entry.member_count):
             absent.append(index)
-            answered_count = 0
-        silent_counts.append(entry.member_count - answered_count)
+            silent_counts[index] = entry.member_count + entry.joining_count
     return plan_repartition(summary, head.partition, silent_counts, absent)
+
+
+def _count_new_members(
+    head: Epoch, partition: bytes, summary: bytes, unsurveyed_counts: Mapping[str, int]
+) -> tuple[ClusterEntry, ...]:
+    """Return the entries of `partition`, whose own counts come from contracted signatures."""
+    entries = []
+    surveyed_counts = count_surveyed_members(summary, partition)
+    for entry, count in zip(build_partition_entries(head, partition), surveyed_counts, strict=True):
+        known_count = count + unsurveyed_counts.get(entry.head.cluster_id, 0)
+        entries.append(replace(entry, member_count=max(entry.member_count, known_count)))
+    return tuple(entries)
 
 
 def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry, ...]:
@@ -112,6 +133,7 @@ def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry
                 member_count=int(member_count),
                 conductance_permille=None,
                 answered_count=None,
+                joining_count=0,
             )
         )
     return tuple(entries)

@@ -36,14 +36,13 @@ from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.models import ModelCache
 
 _INITIAL_OPTIONS = EpochOptions()
+_CONFIRMED = VoterStatus.CONFIRMED
 
 
 class Replica:
     __slots__ = (
         "_acceptor",
-        "_attendance",
         "_early_receipts",
-        "_has_moved",
         "_head_requests",
         "_membership",
         "_models",
@@ -80,17 +79,15 @@ class Replica:
         self._receipts = receipts
         self._acceptor = Acceptor(port.index, AcceptorState(*astuple(state)[:5]))
         self.head = state.head
+        # The boot is confirmed, and a cluster counts the device as a member.
         self.is_confirmed = False
         # Verified before the signature was known, without which the device cannot choose a cluster.
         self._early_receipts: tuple[bytes, ...] = ()
         # The answer to the newest poll, prepare or accept, once it may be sent.
         self.vote: Votes | None = None
         self._vote_event: history.Vote | None = None
-        # From the newest prepare, and what they add to this device's vote.
+        # From the newest prepare.
         self.options = _INITIAL_OPTIONS
-        self._attendance: Votes | None = None
-        # The device left its cluster with the head, as a confirmed member.
-        self._has_moved = False
         self.durable = self._submitted = (
             replace(state, cluster_id=None) if state.cluster_id else state
         )
@@ -134,10 +131,6 @@ class Replica:
         if options != self.options:
             self.options = options
             self._port.set_write_timeout(options.write_timeout_milliseconds / 1000)
-        is_called = self.is_confirmed and options.roll_call_mask & self._membership.cluster_mask > 0
-        self._attendance = (
-            self._build_attendance(is_called) if is_called or self._has_moved else None
-        )
         ready = self._acceptor.step(Prepare(head_number, ballot))
         self.vote, self._vote_event = ready.vote, None
         if ready.state is not None:
@@ -163,8 +156,16 @@ class Replica:
     ) -> Votes | None:
         """Return the votes of one reply: the merge of `own` and of `parts`, by child."""
         needs_receipt = is_collect and not self.is_confirmed
-        if self._attendance is not None and is_collect and own is not None and own.is_granted:
-            own = merge_votes((own, self._attendance))
+        membership, target, is_request = self._membership, None, False
+        has_report = not membership.is_settled or self.options.roll_call_mask
+        if has_report and is_collect and own is not None and own.is_granted and self._may_join():
+            # A disk may be old, so an unconfirmed member could not report leaving its cluster.
+            if self.is_confirmed or not membership.is_counted:
+                target = membership.choose_target(self.head)
+            own = self._add_attendance(own, target)
+            needs_receipt = is_request = bool(
+                needs_receipt or target or membership.surveyed_signature
+            )
         if not parts and not needs_receipt:
             return own
         all_votes, sources = [] if own is None else [own], []
@@ -173,6 +174,8 @@ class Replica:
             if votes.nonces:
                 sources.append((child, votes.nonces))
         nonces = self._receipts.issue_nonces(sources) if sources or needs_receipt else ()
+        if is_request:
+            membership.open_request(nonces[0], self.head, target)
         return merge_votes(all_votes, nonces)
 
     def get_promise(self) -> Ballot:
@@ -194,7 +197,12 @@ class Replica:
         routed = self._receipts.route_receipt(receipt, links, flood_links)
         for targets, message in routed.messages:
             self._port.multicast(targets, message)
-        if routed.is_verified and not self.is_confirmed:
+        membership = self._membership
+        is_answer = membership.handle_receipt(receipt.epoch_hash, receipt.nonces)
+        if self.is_confirmed or not routed.is_verified:
+            return
+        # A voter that has yet to ask for a cluster stays unconfirmed, which hastens the next round.
+        if is_answer or membership.is_counted or self._port.index not in self.head.roster:
             self._early_receipts = (*self._early_receipts, receipt.epoch_hash)[-MAX_RECEIPT_COUNT:]
             self.confirm_boot()
 
@@ -305,24 +313,37 @@ class Replica:
                 for neighbor, request in requests.items():
                     self.handle_head_request(neighbor, request)
             self._models.retain_heads(epoch)
-            if self._membership.apply_rule(epoch):
+        if epoch is not None or ready.is_newly_confirmed:
+            # While the device is confirmed, its cluster changes only with the epoch.
+            if self._membership.apply_rule(self.head):
                 self._raise_version_floor()
-            self._has_moved = self.is_confirmed and self._membership.has_joined
+            if not self.is_confirmed:
+                self.version_floor = self.head.number
+            self.is_confirmed = self._membership.is_counted and self._acceptor.status is _CONFIRMED
+            if ready.is_newly_confirmed and not self.is_confirmed:
+                self._port.record(history.Confirm(self.head.number))
             self.request_head_model()
-        if ready.is_newly_confirmed:
-            # From here on, the cluster changes only with the epoch.
-            self.is_confirmed = True
-            self._membership.apply_rule(self.head)
-            self.version_floor = self.head.number
         if ready.state is not None:
             self.persist_state()
 
-    def _build_attendance(self, is_called: bool) -> Votes:
-        membership, own = self._membership, encode_vote(self._port.index, VoterStatus.CONFIRMED)
-        return Votes(
-            members={membership.cluster_index: own} if is_called else None,
-            leavers={membership.former_cluster_index: own} if self._has_moved else None,
-        )
-
     def _raise_version_floor(self) -> None:
         self.version_floor = self.head.number
+
+    def _may_join(self) -> bool:
+        """Return whether the device can choose a cluster, and is in the next epoch's roster."""
+        is_voter = self._acceptor.status is _CONFIRMED or self._port.index in self.head.roster
+        return is_voter and self._membership.is_signature_known
+
+    def _add_attendance(self, own: Votes, target: str | None) -> Votes:
+        membership = self._membership
+        former_index = membership.former_cluster_index
+        is_called = self.is_confirmed and self.options.roll_call_mask & membership.cluster_mask
+        if not (is_called or target or former_index is not None):
+            return own
+        device = encode_vote(self._port.index, _CONFIRMED)
+        return replace(
+            own,
+            members={membership.cluster_index: device} if is_called else None,
+            leavers=None if former_index is None else {former_index: device},
+            joiners=None if target is None else {self.head.cluster_indexes[target]: device},
+        )

@@ -44,7 +44,7 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
         return "insufficient_history", "a signature needs 2 days of readings that are not constant"
     if durable.cluster_id is None:
         if durable.head.partition or durable.is_empty:
-            return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this restart"
+            return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this device"
         waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
     entry = durable.head.record.clusters[durable.head.cluster_indexes[durable.cluster_id]]

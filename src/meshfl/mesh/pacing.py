@@ -195,7 +195,9 @@ class Pacer:
         if not self.add_tally(tally):
             return
         now = self._port.get_time()
-        if len(tally.present) - len(tally.confirmed) >= RESTARTED_SHARE * tally.roster_size:
+        # A new device needs one round to be confirmed, and another to be admitted.
+        waiting_count = len(tally.present) - min(len(tally.confirmed), tally.voter_count)
+        if waiting_count >= RESTARTED_SHARE * tally.roster_size:
             self._due_time, self._change_time = min(self._due_time, self._early_round_time), now
             self._remaining_wake_count = MAX_DEVICE_COUNT
         delay_seconds = self._due_time - now

@@ -40,7 +40,7 @@ class Survey(WireStruct, frozen=True):
     outlier_count: Count = 0
     # Devices whose signature changed since they last contributed it to a summary.
     refreshed_count: Count = 0
-    # By cluster index: members that moved in, cut weight and volume.
+    # By cluster index: members whose signature is in `summary`, cut weight and volume.
     totals: dict[ClusterIndex, tuple[Count, float, float]] | None = None
     summary: bytes | None = None
 

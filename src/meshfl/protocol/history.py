@@ -95,11 +95,17 @@ class Decide(BaseEvent, frozen=True, tag="decide"):
 
 
 class Commit(BaseEvent, frozen=True, tag="commit"):
-    """The devices hold the epoch durably. `cluster_id` is None while they are unconfirmed."""
+    """The devices hold the epoch durably. `cluster_id` is None until they are confirmed members."""
 
     epoch: int
     epoch_hash: str
     cluster_id: str | None
+
+
+class Confirm(BaseEvent, frozen=True, tag="confirm"):
+    """`epoch` confirmed the devices' boot, but no cluster counts them yet."""
+
+    epoch: int
 
 
 class Serve(BaseEvent, frozen=True, tag="serve"):
@@ -174,6 +180,7 @@ Event = (
     | Propose
     | Decide
     | Commit
+    | Confirm
     | Serve
     | Train
     | Candidate

@@ -1,18 +1,21 @@
 """Records of the epoch log. They are immutable and identified by the SHA-256 of their encoding."""
 
 import hashlib
-import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
 
-from msgspec import Struct, msgpack, structs
+from msgspec import Struct, msgpack
 from pyroaring import BitMap, FrozenBitMap
+
+from meshfl.protocol.deltas import compress_delta, expand_delta
 
 # A version is durable on this many members, and in this many failure domains, before its commit.
 WITNESS_COUNT = 3
 # A cluster takes about 130 bytes of a record, and there are at most 64.
 MAX_RECORD_BYTES = 1 << 16
+# Twice the size of a bitmap of all device indexes.
+MAX_ROSTER_BYTES = 1 << 21
 
 # Paxos ballot: a counter, then the proposer's boot nonce.
 Ballot = tuple[int, int]
@@ -65,6 +68,8 @@ class ClusterEntry(Struct, frozen=True, array_like=True):
     answered_count: int | None = None
     # The model of the version before the head that has validated best.
     best_hash: bytes = b""
+    # Devices that this epoch admits to the cluster. They count as members from the next one.
+    joining_count: int = 0
 
     @property
     def required_count(self) -> int:
@@ -84,8 +89,6 @@ class EpochRecord(Struct, frozen=True, array_like=True):
     ancestor_count: int
     # The numbers of the two records around the chain's newest gap in epoch numbers.
     last_gap: tuple[int, int]
-    # Seats of revoked voters that admitted devices may take.
-    vacancy_count: int = 0
 
 
 class Bundle(Struct, frozen=True, array_like=True):
@@ -94,7 +97,7 @@ class Bundle(Struct, frozen=True, array_like=True):
     record: bytes
     roster: bytes | None
     partition: bytes | None
-    # `record` is deflated, with its parent as the dictionary.
+    # `record` and `roster` are deflated, with those of the parent as dictionaries.
     is_delta: bool = False
 
 
@@ -169,24 +172,24 @@ def _build_dictionary(parent: Epoch) -> bytes:
 @lru_cache(maxsize=64)
 def _build_delta_bundle(epoch: Epoch, parent: Epoch) -> Bundle:
     bundle = epoch.build_bundle(parent.record.roster_hash, parent.record.partition_hash)
-    compressor = zlib.compressobj(zlib.Z_BEST_COMPRESSION, zdict=_build_dictionary(parent))
-    delta = compressor.compress(bundle.record) + compressor.flush()
-    return Bundle(delta, bundle.roster, bundle.partition, is_delta=True)
+    record = compress_delta(bundle.record, _build_dictionary(parent))
+    roster = bundle.roster and compress_delta(bundle.roster, parent.encoded_roster)
+    return Bundle(record, roster, bundle.partition, is_delta=True)
 
 
 @lru_cache(maxsize=64)
 def open_bundle(bundle: Bundle, base: Epoch) -> Epoch | None:
     """Decode `bundle`, taking omitted parts from `base`. Return None if those do not match."""
-    encoded_record = bundle.record
+    encoded_record, roster = bundle.record, bundle.roster
     if bundle.is_delta:
         try:
-            decompressor = zlib.decompressobj(zdict=_build_dictionary(base))
-            encoded_record = decompressor.decompress(encoded_record, MAX_RECORD_BYTES)
-        except zlib.error:
+            encoded_record = expand_delta(encoded_record, _build_dictionary(base), MAX_RECORD_BYTES)
+            roster = roster and expand_delta(roster, base.encoded_roster, MAX_ROSTER_BYTES)
+        except ValueError:
             return None
     return decode_epoch(
         encoded_record,
-        base.encoded_roster if bundle.roster is None else bundle.roster,
+        base.encoded_roster if roster is None else roster,
         base.partition if bundle.partition is None else bundle.partition,
     )
 
@@ -198,7 +201,6 @@ def build_epoch(
     clusters: tuple[ClusterEntry, ...] = (),
     parent: Epoch | None = None,
     nonce: int = 0,
-    vacancy_count: int = 0,
 ) -> Epoch:
     """Create an epoch. `build_epoch(0, range(device_count))` is a fleet's first."""
     bitmap = BitMap(roster)
@@ -217,11 +219,8 @@ def build_epoch(
         clusters,
         ancestor_count,
         last_gap,
-        vacancy_count,
     )
-    # Without a vacancy_count of 0, a fleet's first epoch has the same hash in every release.
-    fields = structs.astuple(record)[: None if vacancy_count else -1]
-    epoch = decode_epoch(msgpack.encode(fields), encoded_roster, partition)
+    epoch = decode_epoch(msgpack.encode(record), encoded_roster, partition)
     assert epoch is not None
     return epoch
 

@@ -26,7 +26,7 @@ class Votes(WireStruct, frozen=True):
     voters: bytes | None = None
     # Approximate size of `voters`. It decides when to forward them, and never a quorum.
     count: Count = 0
-    # If unconfirmed devices answered: the sender's nonce, then its children's.
+    # If a voter needs a receipt: the sender's nonce, then its children's.
     nonces: tuple[int, ...] = ()
     # The highest promise that refused the request's ballot.
     refused: Ballot = NO_BALLOT
@@ -36,9 +36,11 @@ class Votes(WireStruct, frozen=True):
     newer: tuple[int, Bundle] | None = None
     # In phase 1, the highest ballot whose proposer created a record and gave it up undecided.
     abandoned: Ballot = NO_BALLOT
-    # Vote sets by cluster index: the members, in a roll call; and those that left in this epoch.
+    # Vote sets by cluster index: the members, in a roll call; those that left in this epoch; and
+    # those that ask to join in the next.
     members: dict[ClusterIndex, bytes] | None = None
     leavers: dict[ClusterIndex, bytes] | None = None
+    joiners: dict[ClusterIndex, bytes] | None = None
 
     @property
     def is_granted(self) -> bool:

@@ -39,11 +39,15 @@ class SetBlockedPeers(Struct, frozen=True, tag=True):
 
 
 class Enroll(Struct, frozen=True, tag=True):
-    """The device `spec` on `node` takes over the links and readings of `retired_index`."""
+    """The device `spec` on `node` is new, and has the readings of `source_index`."""
 
     node: int
-    retired_index: int
+    source_index: int
     spec: DeviceSpec
+
+
+class Revoke(Struct, frozen=True, tag=True):
+    index: int
 
 
 class WriteDone(Struct, frozen=True, tag=True):
@@ -53,7 +57,15 @@ class WriteDone(Struct, frozen=True, tag=True):
 
 
 Event = (
-    Frame | RadioCharges | Connect | Disconnect | SetBlockedPeers | Enroll | WriteDone | NodeAction
+    Frame
+    | RadioCharges
+    | Connect
+    | Disconnect
+    | SetBlockedPeers
+    | Enroll
+    | Revoke
+    | WriteDone
+    | NodeAction
 )
 # (time, source, sequence number of the source, target node, event). The first three fields order
 # all envelopes, whichever process created them.

@@ -26,7 +26,15 @@ from meshfl.protocol.records import Epoch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.connections import Connections
 from meshfl.simulator.disk import Disk, DiskImage
-from meshfl.simulator.events import Enroll, Envelope, Event, Frame, SetBlockedPeers, WriteDone
+from meshfl.simulator.events import (
+    Enroll,
+    Envelope,
+    Event,
+    Frame,
+    Revoke,
+    SetBlockedPeers,
+    WriteDone,
+)
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.process import SimulatedProcess
 
@@ -68,6 +76,7 @@ class SimulatedNode:
         self._sequence_numbers = count()
         self._random = Random(f"{plan.options.seed}/{self.name}")
         self._specs = {spec.index: spec for spec in plan.placement.build_specs(number)}
+        self._revoked_devices: list[int] = []
         self._data = plan.load_node_data({i: spec.device_id for i, spec in self._specs.items()})
         self._connections = Connections(
             number, plan.placement, plan.options.profile, self._random, self._send_event
@@ -152,6 +161,9 @@ class SimulatedNode:
             case Enroll():
                 self._provision_device(event)
                 self._queue_input(source, event)
+            case Revoke():
+                self._revoke_device(event.index)
+                self._queue_input(source, event)
             case _:
                 self._queue_input(source, event)
 
@@ -186,6 +198,7 @@ class SimulatedNode:
             seed=seed,
             hop_seconds=self._plan.options.profile.estimated_hop_seconds,
             field_links=field_links,
+            revoked_devices=self._revoked_devices,
             record=self._record_event,
             capture=self._capture.write_message if self._capture else None,
         )
@@ -208,17 +221,23 @@ class SimulatedNode:
 
     def _provision_device(self, enrollment: Enroll) -> None:
         """Update what the next boot is told. A running process gets the event as an input."""
-        spec, retired_index = enrollment.spec, enrollment.retired_index
+        spec = enrollment.spec
         for neighbor in (self._specs[index] for index in spec.neighbors if index in self._specs):
-            kept = (index for index in neighbor.neighbors if index != retired_index)
-            self._specs[neighbor.index] = replace(neighbor, neighbors=(*kept, spec.index))
+            neighbors = (*neighbor.neighbors, spec.index)
+            self._specs[neighbor.index] = replace(neighbor, neighbors=neighbors)
         if enrollment.node == self.number:
-            del self._specs[retired_index]
             self._specs[spec.index] = spec
-            self._data.transfer_readings(retired_index, spec.index)
+            self._data.transfer_readings(enrollment.source_index, spec.index)
         else:
             peer = self._connections.peers[enrollment.node]
             peer.devices = frozenset([*peer.devices, spec.index])
+
+    def _revoke_device(self, index: int) -> None:
+        self._revoked_devices.append(index)
+        self._specs.pop(index, None)
+        for spec in [spec for spec in self._specs.values() if index in spec.neighbors]:
+            kept = tuple(neighbor for neighbor in spec.neighbors if neighbor != index)
+            self._specs[spec.index] = replace(spec, neighbors=kept)
 
     def _record_event(self, devices: list[int], event: history.Event) -> None:
         if self._plan.options.profile.radio and isinstance(event, GROUPED_EVENT_TYPES):

@@ -23,6 +23,7 @@ from meshfl.simulator.events import (
     Event,
     Frame,
     RadioCharges,
+    Revoke,
     WriteDone,
 )
 from meshfl.simulator.medium import Medium
@@ -167,6 +168,8 @@ class SimulatedProcess:
                 self._set_device_running(event)
             case Enroll():
                 self._enroll_device(event)
+            case Revoke():
+                self.host.remove_device(event.index, self._now)
 
     def _set_connection(self, peer: Peer, connection_id: int | None) -> None:
         if peer.connection_id is not None:
@@ -195,7 +198,6 @@ class SimulatedProcess:
 
     def _enroll_device(self, enrollment: Enroll) -> None:
         host, spec = self.host, enrollment.spec
-        host.remove_device(enrollment.retired_index, self._now)
         peer = self._connections.peers.get(enrollment.node)
         if peer is None:
             host.add_device(spec, self._now)

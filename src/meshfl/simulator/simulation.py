@@ -12,6 +12,8 @@ from itertools import count
 from operator import attrgetter
 from typing import Self
 
+from pyroaring import BitMap
+
 from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, StartNode, StopNode
 from meshfl.faults.injector import FaultInjector
 from meshfl.host.archive import read_model
@@ -19,7 +21,7 @@ from meshfl.host.host import Host
 from meshfl.protocol.history import Entry
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
-from meshfl.simulator.events import CONTROLLER, Enroll, Event
+from meshfl.simulator.events import CONTROLLER, Enroll, Event, Revoke
 from meshfl.simulator.network import Network
 from meshfl.simulator.node import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
@@ -39,6 +41,9 @@ class Simulation:
         # The history of all nodes in time order; empty unless `keep_history`.
         self.entries: list[Entry] = []
         self.outcomes: dict[int, NodeOutcome] = {}
+        # The devices that exist, and those that were replaced.
+        self.device_count = len(placement.device_ids)
+        self.revoked_devices = BitMap()
         self.injector = FaultInjector(options.faults, placement, options.seed)
         self.entry_listeners: list[Callable[[Entry], object]] = [self.injector.observe_entry]
         self.action_listeners: list[Callable[[Action], None]] = []
@@ -116,6 +121,29 @@ class Simulation:
         for listener in self.action_listeners:
             listener(action)
 
+    def enroll_device(self, site: int) -> int:
+        """Add a device with the node, neighbors and readings of the one at `site`.
+
+        Return its index. A site is the mesh position of one of the initial device indexes.
+        """
+        placement, devices = self.plan.placement, self._site_devices
+        index, neighbor_sites = next(self._new_indexes), placement.get_neighbors(site)
+        neighbors = tuple(devices.get(neighbor, neighbor) for neighbor in neighbor_sites)
+        # An enrolled device is ranked after all others, as on a real fleet.
+        spec = DeviceSpec(index, f"{placement.device_ids[site]}+{index}", neighbors, index)
+        nodes = placement.get_nodes([site, *neighbor_sites]).tolist()
+        for node in sorted(set(nodes)):
+            self._send_event(self.time, node, Enroll(nodes[0], devices.get(site, site), spec))
+        self.device_count += 1
+        return index
+
+    def revoke_device(self, index: int) -> None:
+        """Every node learns of it at once, as from an operator who reaches all sides of a cut."""
+        for node in range(len(self.plan.placement.node_ranges)):
+            self._send_event(self.time, node, Revoke(index))
+        self.device_count -= 1
+        self.revoked_devices.add(index)
+
     def _run_window(self, end_time: float) -> bool:
         """Return False if nothing can happen any more."""
         for action in self.injector.take_actions(self.time):
@@ -143,12 +171,6 @@ class Simulation:
         self._shard.add_event((time, CONTROLLER, next(self._sequence_numbers), node, event))
 
     def _replace_device(self, site: int) -> None:
-        placement, devices = self.plan.placement, self._site_devices
-        index, neighbor_sites = next(self._new_indexes), placement.get_neighbors(site)
-        neighbors = tuple(devices.get(neighbor, neighbor) for neighbor in neighbor_sites)
-        # An enrolled device is ranked after all others, as on a real fleet.
-        spec = DeviceSpec(index, f"{placement.device_ids[site]}+{index}", neighbors, index)
-        nodes = placement.get_nodes([site, *neighbor_sites]).tolist()
-        for node in sorted(set(nodes)):
-            self._send_event(self.time, node, Enroll(nodes[0], devices.get(site, site), spec))
-        devices[site] = index
+        retired_index = self._site_devices.get(site, site)
+        self._site_devices[site] = self.enroll_device(site)
+        self.revoke_device(retired_index)
