@@ -4,7 +4,8 @@ If identifiers are unrelated to position, every node has devices in every row gr
 decode the whole file. `meshfl up` and `meshfl simulate` therefore decode it first, into a file in
 memory. That file is only a shortcut: a node that finds it absent or outdated reads the original.
 
-It holds the header's length, the header, an index sorted by key, and the encoded blocks.
+It holds the header's length, the header and an index sorted by key. The encoded blocks are in one
+shard file per core, because the kernel lets only one process at a time write to a file.
 """
 
 import hashlib
@@ -23,7 +24,7 @@ from meshfl.readings.averaging import EncodedBlock, History, StepAverager
 # Tells a node the path of the decoded file.
 DECODED_PATH_VARIABLE = "MESHFL_DECODED_READINGS"
 # A device has one entry for each task that met its rows.
-INDEX_TYPE = np.dtype([("key", "S16"), ("offset", "<i8"), ("length", "<i8")])
+INDEX_TYPE = np.dtype([("key", "S16"), ("shard", "<i8"), ("offset", "<i8"), ("length", "<i8")])
 _MAGIC = b"meshfl-decoded"
 _LENGTH_BYTES = 2
 _BLOCKS_DECODER = msgpack.Decoder(list[EncodedBlock])
@@ -34,11 +35,13 @@ class Header(Struct):
     step_seconds: int
     time_range: tuple[int, int] | None
     entry_count: int
+    # The file descriptor and the inode number of each shard, in the process that holds this file.
+    shards: list[tuple[int, int]]
 
 
 class DecodedFile:
-    def __init__(self, file: BinaryIO, header: Header) -> None:
-        self.header, self._file = header, file
+    def __init__(self, file: BinaryIO, header: Header, shards: Sequence[BinaryIO]) -> None:
+        self.header, self._file, self._shards = header, file, shards
 
     def read_histories(self, device_ids: Sequence[str]) -> list[History]:
         index = np.memmap(self._file, INDEX_TYPE, "r", self._file.tell(), self.header.entry_count)
@@ -47,8 +50,8 @@ class DecodedFile:
         entries, histories = np.asarray(index), []
         for start, stop in zip(starts.tolist(), stops.tolist(), strict=True):
             averager = StepAverager(self.header.step_seconds)
-            for _, offset, length in entries[start:stop].tolist():
-                content = os.pread(self._file.fileno(), length, offset)
+            for _, shard, offset, length in entries[start:stop].tolist():
+                content = os.pread(self._shards[shard].fileno(), length, offset)
                 averager.add_encoded_blocks(_BLOCKS_DECODER.decode(content))
             histories.append(averager.build_history())
         return histories
@@ -67,8 +70,16 @@ def open_decoded_file(path: Path | None, source_path: Path) -> Iterator[DecodedF
                     content = file.read(int.from_bytes(file.read(_LENGTH_BYTES)))
                     header = msgpack.decode(content, type=Header)
                     if header.source_version == read_source_version(source_path):
-                        decoded = DecodedFile(file, header)
+                        shards = [stack.enter_context(_open_shard(path, *s)) for s in header.shards]
+                        decoded = DecodedFile(file, header, shards)
         yield decoded
+
+
+def _open_shard(index_path: Path, descriptor: int, inode: int) -> BinaryIO:
+    path = index_path.with_name(str(descriptor))
+    if path.stat().st_ino != inode:
+        raise FileNotFoundError(f"{path} no longer names the shard with inode {inode}")
+    return path.open("rb", buffering=0)
 
 
 def encode_head(header: Header, index: NDArray[np.void]) -> bytes:

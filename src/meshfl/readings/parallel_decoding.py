@@ -34,8 +34,8 @@ ROWS_PER_TASK = 4_000_000
 # Each task writes at its own multiple of this offset. The holes between them take no memory.
 _TASK_STRIDE_BYTES = 1 << 40
 
-# In a worker process: the table, its columns, the step, and the output's file descriptor.
-_worker_input: tuple[TableFile, list[int], int, int]
+# In a worker process: the table, its columns, the step, and the shards' file descriptors.
+_worker_input: tuple[TableFile, list[int], int, list[int]]
 
 
 @contextmanager
@@ -49,14 +49,24 @@ def decode_fleet_file(fleet: Fleet, step_seconds: int) -> Iterator[Path | None]:
         # Each node reports an invalid file by itself.
         with suppress(InputError, OSError, BrokenExecutor):
             if hasattr(os, "memfd_create") and source_path.exists():
-                descriptor = os.memfd_create("meshfl-readings")
-                stack.callback(os.close, descriptor)
-                if _write_file(source_path, len(fleet.device_ids), step_seconds, descriptor):
+                descriptor = _create_memory_file(stack)
+                shards = [_create_memory_file(stack) for _ in os.sched_getaffinity(0)]
+                if _write_files(
+                    source_path, len(fleet.device_ids), step_seconds, descriptor, shards
+                ):
                     decoded_path = Path(f"/proc/{os.getpid()}/fd/{descriptor}")
         yield decoded_path
 
 
-def _write_file(source_path: Path, device_count: int, step_seconds: int, descriptor: int) -> bool:
+def _create_memory_file(stack: ExitStack) -> int:
+    descriptor = os.memfd_create("meshfl-readings")
+    stack.callback(os.close, descriptor)
+    return descriptor
+
+
+def _write_files(
+    source_path: Path, device_count: int, step_seconds: int, descriptor: int, shards: list[int]
+) -> bool:
     version = read_source_version(source_path)
     table, columns = open_reading_file(source_path)
     row_count, group_count = table.metadata.num_rows, table.metadata.num_row_groups
@@ -65,20 +75,21 @@ def _write_file(source_path: Path, device_count: int, step_seconds: int, descrip
         return False
     tasks = np.array_split(np.arange(group_count), min(row_count // ROWS_PER_TASK + 1, group_count))
     with ProcessPoolExecutor(
-        min(len(tasks), len(os.sched_getaffinity(0))),
+        min(len(tasks), len(shards)),
         multiprocessing.get_context("fork"),
         _initialize_worker,
-        ((table, [*columns, table.require_column("device_id")], step_seconds, descriptor),),
+        ((table, [*columns, table.require_column("device_id")], step_seconds, shards),),
     ) as executor:
         results = executor.map(_decode_row_groups, range(1, len(tasks) + 1), tasks)
         time_range = find_time_range([table])
         index = np.concatenate(list(results))
-    header = Header(version, step_seconds, time_range, len(index))
+    inodes = [(shard, os.fstat(shard).st_ino) for shard in shards]
+    header = Header(version, step_seconds, time_range, len(index), inodes)
     _write_content(descriptor, encode_head(header, index), 0)
     return True
 
 
-def _initialize_worker(worker_input: tuple[TableFile, list[int], int, int]) -> None:
+def _initialize_worker(worker_input: tuple[TableFile, list[int], int, list[int]]) -> None:
     global _worker_input
     _worker_input = worker_input
     threading.Thread(target=_exit_with_parent, daemon=True).start()
@@ -93,16 +104,16 @@ def _exit_with_parent() -> None:
 
 def _decode_row_groups(task_number: int, groups: NDArray[np.int64]) -> NDArray[np.void]:
     """Write the blocks of each device in `groups`, and return their index entries."""
-    table, columns, step_seconds, descriptor = _worker_input
+    table, columns, step_seconds, shards = _worker_input
     averagers: dict[str, StepAverager] = defaultdict(partial(StepAverager, step_seconds))
     for chunk in read_parquet_chunks(table, columns, groups.tolist()):
         for device_id, timestamps, loads in split_devices(table, chunk):
             averagers[device_id].add_readings(timestamps, loads)
-    entries, offset = [], task_number * _TASK_STRIDE_BYTES
+    entries, shard, offset = [], task_number % len(shards), task_number * _TASK_STRIDE_BYTES
     for device_id, averager in averagers.items():
         content = msgpack.encode(averager.encode_blocks())
-        _write_content(descriptor, content, offset)
-        entries.append((compute_key(device_id), offset, len(content)))
+        _write_content(shards[shard], content, offset)
+        entries.append((compute_key(device_id), shard, offset, len(content)))
         offset += len(content)
     return np.array(entries, INDEX_TYPE)
 
