@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.readings.outliers import describe_outliers, find_outliers
+from meshfl.readings.outliers import describe_outliers, find_outliers, is_plausible_run
 from meshfl.readings.series import EMPTY_SERIES, MAX_LOAD_KW, Series
 
 # Steps are dense only within a block, so that a row with an outlying date costs no memory for the
@@ -71,6 +71,11 @@ class StepAverager:
         """Return the means. A device with a coarser interval, up to an hour, fills its steps."""
         if not (blocks := [self._blocks[key] for key in sorted(self._blocks)]):
             return History(EMPTY_SERIES)
+        series = blocks[0].means
+        bounds = series.first_step * self.step_seconds, (series.end_step - 1) * self.step_seconds
+        is_dense = np.count_nonzero(blocks[0].counts) > (len(series.values) + 1) // 2
+        if len(blocks) == 1 and is_dense and is_plausible_run(*bounds):
+            return History(series)
         steps = np.concatenate([(b.counts > 0).nonzero()[0] + b.means.first_step for b in blocks])
         timestamps, outliers = steps * self.step_seconds, None
         if (is_outlier := find_outliers(timestamps)).any():
@@ -78,7 +83,6 @@ class StepAverager:
             outliers = describe_outliers(timestamps[is_outlier], int(counts[is_outlier].sum()))
             if not len(steps := steps[~is_outlier]):
                 return History(EMPTY_SERIES, outliers)
-        series = blocks[0].means
         if outliers or len(blocks) > 1:
             means = np.concatenate([block.means.values[block.counts > 0] for block in blocks])
             series = Series(int(steps[0]), np.full(steps[-1] - steps[0] + 1, np.nan, np.float32))

@@ -55,6 +55,12 @@ def find_outliers(
     return np.asarray(is_invalid | ~(is_kept & is_plausible)[runs])
 
 
+def is_plausible_run(first: int, last: int) -> bool:
+    """Return whether the bounds of some timestamps suffice to show that none is outlying."""
+    latest = min(first + MAX_RUN_GAP_SECONDS, get_future_limit(), MAX_TIMESTAMP - 1)
+    return first >= MIN_PLAUSIBLE_TIMESTAMP and last <= latest
+
+
 def get_future_limit(now: float | None = None) -> float:
     """Return the latest plausible Unix time, which is infinite if the clock was never set."""
     now = time.time() if now is None else now
