@@ -41,3 +41,20 @@ critical path is computed from each node's measured CPU time in each window.
   On radio, devices train at different times, so batches have one device: an update then costs
   1,030 to 1,640 µs instead of 360 to 500 µs. Computing updates ahead in batches would recover that,
   but concentrates the work in single windows. It was not built.
+
+## With the link layer
+
+The link layer raised a run of 400,000 devices to about 20 minutes on a shared machine. At 20,000
+devices, the bootstrap and 4 rounds cost 15.4 ms of CPU time per device, for 47 messages. The machine
+is bound by memory latency: following a pointer takes 14 ns within the L2 cache and 200 to 900 ns
+beyond it (measured), and a worker's devices never fit.
+
+| Change | By itself | Kept |
+|---|---|---|
+| Updates prefetched in batches, for the devices of a node that the partition puts in one cluster | 6,000 devices, 2 rounds: 55.2 to 44.5 CPU-seconds, with an identical history | Yes |
+| Nodes assigned to workers round-robin by tree depth, instead of at random | Speedup of 50 nodes on 4, 8 and 16 workers: 2.9, 4.9 and 6.5 to 3.3, 5.4 and 7.8 (computed from measured windows) | Yes |
+| A greedy assignment that knows each window's measured cost | 3.3, 5.4 and 7.9: no better | No |
+| Workers up to 4 windows apart, instead of in lockstep | At most 2% to 9% more speedup (computed by merging windows). A node stays busy for many windows | Not built |
+| Transparent huge pages for the interpreter's heap | A pointer chase gains 35%; the simulation took 48.8 s instead of 44.5 | No |
+
+Garbage collection was suspected, but takes 0.4% of the workers' time.

@@ -9,13 +9,13 @@ from typing import Protocol
 from msgspec import json
 
 from meshfl.faults.replay import Replay
-from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.workload import Workload
 from meshfl.readings.buffer import load_buffer
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.parallel_decoding import decode_fleet_file
+from meshfl.simulator.prefetching import PrefetchingWorkload
 
 
 class NodeData(Protocol):
@@ -75,12 +75,17 @@ class FleetData:
             decoded_path=shared.decoded_path,
         )
         shared.report_outliers(self._buffer.file_outliers)
-        self._replay = Replay(self._buffer.reveal_steps, replay_steps)
-        self.workload = ForecastWorkload(settings, self._buffer)
+        self._replay = Replay(self._reveal_steps, replay_steps)
+        self.workload = PrefetchingWorkload(settings, self._buffer)
 
     def reveal_readings(self, newest_epoch: Epoch) -> None:
         self._replay.advance(newest_epoch)
+        self.workload.set_partition(newest_epoch.partition)
 
     def transfer_readings(self, retired_index: int, new_index: int) -> None:
         self._device_ids[new_index] = self._device_ids[retired_index]
         self._buffer.add_device(new_index, self._device_ids[new_index])
+
+    def _reveal_steps(self, step_count: int) -> None:
+        self._buffer.reveal_steps(step_count)
+        self.workload.discard_updates()

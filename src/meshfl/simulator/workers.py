@@ -7,11 +7,13 @@ import signal
 from collections import defaultdict
 from contextlib import closing, suppress
 from multiprocessing.connection import Connection
-from random import Random
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct, msgpack
 
+from meshfl.admin.placement import Placement
+from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.errors import MeshflError
 from meshfl.protocol.history import Entry
 from meshfl.simulator.events import Envelope
@@ -48,7 +50,7 @@ _decode_envelopes = msgpack.Decoder(list[Envelope]).decode
 class WorkerPool:
     def __init__(self, plan: SimulationPlan, worker_count: int) -> None:
         self.next_time = math.inf
-        self._node_workers = _assign_workers(len(plan.placement.node_ranges), worker_count)
+        self._node_workers = _assign_workers(plan.placement, worker_count)
         self._next_times = [math.inf] * worker_count
         self._batches: dict[int, list[bytes]] = defaultdict(list)
         self._entries: list[Entry] = []
@@ -122,11 +124,16 @@ class WorkerPool:
         return outcomes
 
 
-def _assign_workers(node_count: int, worker_count: int) -> list[int]:
-    """Spread adjacent nodes over all workers, since a wave occupies only a band of the mesh."""
-    random, workers = Random(0), range(worker_count)
-    groups = (random.sample(workers, worker_count) for _ in range(0, node_count, worker_count))
-    return [worker for group in groups for worker in group][:node_count]
+def _assign_workers(placement: Placement, worker_count: int) -> list[int]:
+    """Assign nodes round-robin by their depth in the planned tree, since a wave moves by depth."""
+    parents = placement.uplinks[:, 0]
+    depths = (parents != NO_UPLINK).astype(np.intp)
+    ancestors = np.where(depths, parents, np.arange(len(parents)))
+    # Pointer jumping doubles the distance to `ancestors` in each pass.
+    for _ in range(len(parents).bit_length()):
+        depths, ancestors = depths + depths[ancestors], ancestors[ancestors]
+    node_depths = np.bincount(placement.device_nodes, depths) / np.bincount(placement.device_nodes)
+    return [rank % worker_count for rank in node_depths.argsort().argsort().tolist()]
 
 
 def _run_worker(

@@ -1,0 +1,82 @@
+"""Computes the updates of field devices in batches, although each device asks at its own time.
+
+A call for one device is mostly NumPy overhead. An update is a function of the job and the device's
+readings, so a request also computes it for other devices that are likely to be in the same cluster.
+A wrong prediction costs wall time only: a result is returned just for the job that it was computed
+for, and virtual time is charged at the request.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import islice
+
+from meshfl.clustering.assignment import assign_cluster
+from meshfl.learning.workload import ForecastWorkload
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.buffer import ReadingBuffer
+
+# The model, the round number and the member count.
+_Job = tuple[bytes | None, int, int]
+
+
+class PrefetchingWorkload(ForecastWorkload):
+    def __init__(self, settings: FleetSettings, buffer: ReadingBuffer) -> None:
+        super().__init__(settings, buffer)
+        self._signatures: dict[int, bytes | None] = {}
+        self._partition = b""
+        self._predicted_clusters: dict[int, str] = {}
+        # The job of each device's newest update, and those updates that are not yet requested.
+        self._jobs: dict[int, _Job] = {}
+        self._updates: dict[int, bytes | None] = {}
+
+    def set_partition(self, partition: bytes) -> None:
+        if partition and partition != self._partition:
+            self._partition = partition
+            self._predicted_clusters = {
+                device: assign_cluster(partition, signature, None)[0]
+                for device, signature in self._signatures.items()
+                if signature
+            }
+
+    def discard_updates(self) -> None:
+        """Call this whenever readings change."""
+        self._jobs.clear()
+        self._updates.clear()
+
+    def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
+        signatures = super().compute_signatures(devices)
+        self._signatures.update(zip(devices, signatures, strict=True))
+        return signatures
+
+    def compute_updates(
+        self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
+    ) -> list[bytes | None]:
+        job = model, round_number, member_count
+        if len(devices) == 1:
+            [device] = devices
+            if self._jobs.get(device) != job:
+                self._prefetch_updates(device, job)
+            if device in self._updates:
+                return [self._updates.pop(device)]
+        self._assign_job(devices, job)
+        return super().compute_updates(devices, *job)
+
+    def _prefetch_updates(self, device: int, job: _Job) -> None:
+        cluster_id = self._predicted_clusters.get(device)
+        self._assign_job([device], job)
+        others = (
+            other
+            for other, other_cluster_id in self._predicted_clusters.items()
+            if other_cluster_id == cluster_id and self._jobs.get(other) != job
+        )
+        batch = [device, *islice(others, self.batch_size - 1)]
+        self._assign_job(batch, job)
+        if len(batch) > 1:
+            # After an error, each device computes alone, so that only its cause gets the error.
+            with suppress(Exception):
+                self._updates.update(zip(batch, super().compute_updates(batch, *job), strict=True))
+
+    def _assign_job(self, devices: Sequence[int], job: _Job) -> None:
+        for device in devices:
+            self._jobs[device] = job
+            self._updates.pop(device, None)
