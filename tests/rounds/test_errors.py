@@ -100,3 +100,29 @@ def test_an_update_of_another_size_is_left_out():
     (update,) = workload.compute_updates([0], None, 1)
     parts = [ClusterSum(0, 1, 0, 1, 1, update + bytes(4)), ClusterSum(0, 5, 0, 5, 1, update)]
     assert merge_sums(parts, workload.aggregation) == ClusterSum(0, 6, 0, 5, 1, update)
+    assert merge_sums([*parts, parts[1]], workload.aggregation).update_count == 10
+
+
+@pytest.mark.parametrize("method_name", ["compute_updates", "refine_updates"])
+def test_a_gossip_estimate_of_another_size_restarts_no_device(monkeypatch, caplog, method_name):
+    kernel = getattr(LightWorkload, method_name)
+
+    def lengthen_results(self, devices, *arguments):
+        results = zip(devices, kernel(self, devices, *arguments), strict=True)
+        return [bytes(device % 10 == 7) + result for device, result in results]
+
+    def add_size_check(method):
+        def check_sizes(self, *updates):
+            if len(set(map(len, updates))) > 1:
+                raise ValueError("updates must have one size")
+            return method(self, *updates)
+
+        return check_sizes
+
+    monkeypatch.setattr(LightWorkload, method_name, lengthen_results)
+    for name in ("mix_updates", "add_local_steps"):
+        monkeypatch.setattr(LightAggregation, name, add_size_check(getattr(LightAggregation, name)))
+    with create_simulation(LightFleet(100, 5, 1, has_local_steps=True)) as simulation:
+        run_to_round(simulation, 4)
+    assert "updates must have one size" in caplog.text
+    assert not any(outcome.device_error_count for outcome in simulation.outcomes.values())

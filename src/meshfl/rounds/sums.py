@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -34,9 +35,9 @@ def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterS
         update = aggregation.merge_updates(updates) if len(updates) > 1 else newest.update
     except ValueError as error:
         # A custom model can return another size on one device. That must not stop its relay.
-        _logger.error("keeping only the largest of %d sums: %s", len(sums), error)
-        newest = max(sums, key=lambda part: part.update_count)
-        update, update_count = newest.update, newest.update_count
+        _logger.error("keeping only the sums that match the largest of %d: %s", len(sums), error)
+        parts = [part for part in sums if part.base_round == newest.base_round]
+        update, update_count = _merge_matching_updates(parts, aggregation)
     return ClusterSum(
         newest.cluster_index,
         member_count,
@@ -47,6 +48,19 @@ def merge_sums(sums: Sequence[ClusterSum], aggregation: Aggregation) -> ClusterS
         newest.base_model,
         comparison,
     )
+
+
+def _merge_matching_updates(
+    sums: Sequence[ClusterSum], aggregation: Aggregation
+) -> tuple[bytes | None, int]:
+    """Return the largest sum plus each one that can be added to it, and their update count."""
+    update, update_count = None, 0
+    for part in sorted(sums, key=lambda part: -part.update_count):
+        if part.update is not None:
+            with suppress(ValueError):
+                update = aggregation.merge_updates([update, part.update]) if update else part.update
+                update_count += part.update_count
+    return update, update_count
 
 
 def compact_sum(total: ClusterSum, aggregation: Aggregation) -> ClusterSum:

@@ -6,6 +6,7 @@ only chooses where those steps start: a member's update is the sum of its own st
 happens to an exchange, no member's work enters another's update.
 """
 
+import logging
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -15,8 +16,10 @@ from meshfl.protocol.answers import Comparison
 from meshfl.protocol.effects import Port, UpdateJob
 from meshfl.protocol.round_messages import Gossip
 from meshfl.protocol.wire import NO_DEVICE
-from meshfl.protocol.workload import Aggregation, JobError
+from meshfl.protocol.workload import Aggregation, JobError, describe_error
 from meshfl.rounds.comparison import build_comparison
+
+_logger = logging.getLogger(__name__)
 
 
 class RoundKey(NamedTuple):
@@ -102,11 +105,10 @@ class GossipSteps:
 
     def handle_gossip(self, source: int, gossip: Gossip) -> None:
         is_same_round = self._key == (gossip.epoch, gossip.cluster_index, gossip.base_round)
-        mix_updates = self._aggregation.mix_updates
         if not gossip.is_offer:
             if is_same_round and source == self._peer:
                 if gossip.estimate is not None:
-                    self._estimate = mix_updates(self._estimate, self._offered, gossip.estimate)
+                    self._mix_estimates(self._offered, gossip.estimate)
                 self._continue_training()
         elif is_same_round and self._is_computing and not self._estimate:
             self._deferred_offers[source] = gossip
@@ -116,7 +118,7 @@ class GossipSteps:
             self._port.send(source, Gossip(*self._key, False, self._estimate))
             # A running computation has its starting point already.
             if not self._is_computing:
-                self._estimate = mix_updates(self._estimate, self._estimate, gossip.estimate)
+                self._mix_estimates(self._estimate, gossip.estimate)
 
     def stop_waiting(self, peer: int | None = None) -> None:
         """Give up on the answer of `peer`, or of any peer."""
@@ -130,6 +132,13 @@ class GossipSteps:
         for source, offer in offers.items():
             decline_offer(self._port, source, offer)
 
+    def _mix_estimates(self, sent: bytes, received: bytes) -> None:
+        try:
+            self._estimate = self._aggregation.mix_updates(self._estimate, sent, received)
+        except ValueError as error:
+            # A custom model can return another size on one device. That must not stop its peer.
+            _logger.error("ignoring a gossip estimate: %s", error)
+
     def _handle_estimate(self, result: bytes | JobError | None) -> None:
         self._is_computing = False
         if not isinstance(result, bytes):
@@ -139,7 +148,16 @@ class GossipSteps:
         if self._estimate is self._update:
             self._update = result
         else:
-            self._update = self._aggregation.add_local_steps(self._update, self._estimate, result)
+            try:
+                self._update = self._aggregation.add_local_steps(
+                    self._update, self._estimate, result
+                )
+            except ValueError as error:
+                _logger.error(
+                    "discarding the update of device index %d: %s", self._port.index, error
+                )
+                self._handle_estimate(JobError(describe_error(error)))
+                return
         self._estimate = result
         offers, self._deferred_offers = self._deferred_offers, {}
         for source, offer in offers.items():
