@@ -61,8 +61,11 @@ def select_ranked(values: Floats, fraction: float) -> Floats:
 
     np.nanquantile would loop over the other axes in Python.
     """
+    ordered = np.sort(values, axis=0)
+    if not np.isnan(ordered[-1]).any():
+        return np.asarray(ordered[round(fraction * (len(values) - 1))])
     ranks = np.rint(fraction * np.maximum((values == values).sum(axis=0) - 1, 0)).astype(np.intp)
-    return np.asarray(np.take_along_axis(np.sort(values, axis=0), ranks[None], axis=0)[0])
+    return np.asarray(ordered.take(ranks * ranks.size + np.arange(ranks.size).reshape(ranks.shape)))
 
 
 def build_record(**fields: ArrayLike) -> Records:
