@@ -53,6 +53,8 @@ beyond it (measured), and a worker's devices never fit.
 |---|---|---|
 | Updates prefetched in batches, for the devices of a node that the partition puts in one cluster | 6,000 devices, 2 rounds: 55.2 to 44.5 CPU-seconds, with an identical history | Yes |
 | Nodes assigned to workers round-robin by tree depth, instead of at random | Speedup of 50 nodes on 4, 8 and 16 workers: 2.9, 4.9 and 6.5 to 3.3, 5.4 and 7.8 (computed from measured windows) | Yes |
+| Prefetching also for requests of several devices, which one group commit releases together; in-order packets bypass the reorder buffer; `compact_update` in 7 µs instead of 25 | Together, 3,000 devices, 3 rounds: 25.6 to 21.9 CPU-seconds, with an identical history | Yes |
+| The controller decodes and publishes a window's entries while the workers run the next | Takes 0.1 ms per device off the critical path: 40 s at 400,000 (computed from a profile) | From 10,000 devices |
 | A greedy assignment that knows each window's measured cost | 3.3, 5.4 and 7.9: no better | No |
 | Workers up to 4 windows apart, instead of in lockstep | At most 2% to 9% more speedup (computed by merging windows). A node stays busy for many windows | Not built |
 | Transparent huge pages for the interpreter's heap | A pointer chase gains 35%; the simulation took 48.8 s instead of 44.5 | No |

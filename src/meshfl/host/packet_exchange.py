@@ -77,7 +77,8 @@ class PacketExchange:
         while deadlines and not self._is_current(*deadlines[0]):
             heapq.heappop(deadlines)
         deadline = deadlines[0][0] if deadlines else math.inf
-        return min(deadline, self._delayed[0][0]) if self._delayed else deadline
+        delayed = self._delayed
+        return delayed[0][0] if delayed and delayed[0][0] < deadline else deadline
 
     def change_links(self, index: int) -> Links:
         """Return the link layer of device `index`, and include it in the next `send_packets`."""

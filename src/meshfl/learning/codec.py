@@ -74,19 +74,21 @@ def compact_update(update: bytes) -> bytes:
         return update
     total = decode_update(update)
     # A term that rounding removes from a mean leaves it unbiased. From a sum, it would shrink it.
-    mean = np.trim_zeros(total[1:], "b") / total[0]
-    rounded = (mean.view(np.uint32) + 0x80).astype("<u4", copy=False)
-    values = rounded.view(np.uint8).reshape(-1, 4)[:, 1:]
-    return _FLOAT24_HEADER + struct.pack("<fI", total[0], len(total) - 1) + bytes(values)
+    mean = (total[1:] if total[-1] else np.trim_zeros(total[1:], "b")) / total[0]
+    values = bytearray((mean.view(np.uint32) + 0x80).astype("<u4", copy=False).data)
+    del values[::4]
+    return _FLOAT24_HEADER + struct.pack("<fI", total[0], len(total) - 1) + values
 
 
 def _decode_compact_update(update: bytes) -> NDArray[np.float32]:
     weight, value_count = struct.unpack_from("<fI", update, 4)
-    values = np.frombuffer(update, np.uint8)[12:].reshape(-1, 3)
-    if not len(values) <= value_count <= _MAX_VALUE_COUNT:
-        raise ValueError(f"update holds {len(values)} values, but states {value_count}")
-    total = np.zeros(1 + value_count, _FLOAT32)
-    total.view(np.uint8).reshape(-1, 4)[1 : 1 + len(values), 1:] = values
+    stored_count, remainder = divmod(len(update) - 12, 3)
+    if remainder or not stored_count <= value_count <= _MAX_VALUE_COUNT:
+        raise ValueError(f"update of {len(update)} bytes states {value_count} values")
+    total = np.zeros(1 + value_count, np.float32)
+    # Each of these overlapping words starts one byte before a value.
+    words = np.ndarray((stored_count,), "<u4", update, 11, (3,))
+    np.bitwise_and(words, 0xFFFFFF00, out=total[1 : 1 + stored_count].view(np.uint32))
     total[0] = 1
     total *= weight
     return total

@@ -69,6 +69,7 @@ class Link:
         "_options",
         "_partial",
         "_received",
+        "_received_mask",
         "_round_trip_seconds",
         "_transmission_count",
         "_variation_seconds",
@@ -120,8 +121,10 @@ class Link:
     def clear_receiver(self) -> None:
         self.expected_sequence = 0
         self.is_gap_expected = True
+        # Packets that arrived early. Bit i of the mask stands for `expected_sequence + i`.
         self._received: dict[int, Packet] = {}
-        self._partial = bytearray()
+        self._received_mask = 0
+        self._partial: bytearray | None = None
 
     def queue_message(self, message: bytes) -> None:
         """An empty message is acknowledged but not delivered."""
@@ -139,13 +142,19 @@ class Link:
             if sequence < expected or packet.received_mask >> (sequence - expected) & 1:
                 segment = in_flight.pop(sequence)
                 self.in_flight_bytes -= segment.size_bytes
-                newest_transmission = max(newest_transmission, segment.transmission)
+                if segment.transmission > newest_transmission:
+                    newest_transmission = segment.transmission
         if not newest_transmission:
             return
         self.timeout_count, self.retry_time = 0, math.inf
-        self._lost = tuple(
-            [key for key, other in in_flight.items() if other.transmission < newest_transmission]
-        )
+        if in_flight:
+            self._lost = tuple(
+                key for key, other in in_flight.items() if other.transmission < newest_transmission
+            )
+        else:
+            self._lost = ()
+            # This frees the hash table, which `pop` keeps.
+            in_flight.clear()
         attempt_count = self._options.attempt_count
         if self._lost and in_flight[self._lost[0]].attempt_count >= 2 * attempt_count:
             # The link passes short packets only, so its acknowledgments would never let it fail.
@@ -162,23 +171,17 @@ class Link:
             self.expected_sequence = oldest
             self.is_gap_expected = False
         distance = packet.sequence - self.expected_sequence
-        is_in_order = distance == 0 and not self._received
-        self.ack_time = min(self.ack_time, now + is_in_order * self._options.ack_delay_seconds)
-        if 0 <= distance < _RECEIVE_WINDOW_PACKET_COUNT:
+        is_in_order = distance == 0 and not self._received_mask
+        if (ack_time := now + is_in_order * self._options.ack_delay_seconds) < self.ack_time:
+            self.ack_time = ack_time
+        messages: list[bytes] = []
+        if distance == 0:
+            self._consume_packet(packet, messages)
+            while self._received_mask & 1:
+                self._consume_packet(self._received.pop(self.expected_sequence), messages)
+        elif 0 < distance < _RECEIVE_WINDOW_PACKET_COUNT:
             self._received[packet.sequence] = packet
-        messages = []
-        while (next_packet := self._received.pop(self.expected_sequence, None)) is not None:
-            self.expected_sequence += 1
-            complete_count = len(next_packet.fragments) - next_packet.is_continued
-            for index, fragment in enumerate(next_packet.fragments):
-                if index == complete_count:
-                    # An oversized message is truncated, and then fails to decode.
-                    self._partial += fragment[: MAX_FRAME_BYTES - len(self._partial)]
-                elif self._partial:
-                    messages.append(bytes(self._partial + fragment))
-                    self._partial.clear()
-                elif fragment:
-                    messages.append(fragment)
+            self._received_mask |= 1 << distance
         return messages
 
     def handle_timeout(self) -> None:
@@ -195,8 +198,12 @@ class Link:
 
     def take_packets(self, now: float, budget_bytes: int) -> list[Packet]:
         """Return the retransmissions, then new packets until they exceed `budget_bytes`."""
-        packets = [self._build_data_packet(sequence, True, now) for sequence in self._lost]
-        self._lost = ()
+        packets = []
+        if self._lost:
+            packets = [self._build_data_packet(sequence, True, now) for sequence in self._lost]
+            self._lost = ()
+        if self.queue is None:
+            return packets
         window_end = next(iter(self.in_flight), self._next_sequence) + WINDOW_PACKET_COUNT
         while self.queue and budget_bytes > 0 and (sequence := self._next_sequence) < window_end:
             self._next_sequence += 1
@@ -223,6 +230,22 @@ class Link:
     def build_ack(self, now: float) -> Packet:
         return Packet(*self._take_ack_fields(now))
 
+    def _consume_packet(self, packet: Packet, messages: list[bytes]) -> None:
+        """Append to `messages` those that the expected `packet` completes."""
+        self.expected_sequence += 1
+        self._received_mask >>= 1
+        complete_count = len(packet.fragments) - packet.is_continued
+        for index, fragment in enumerate(packet.fragments):
+            if index == complete_count:
+                self._partial = self._partial or bytearray()
+                # An oversized message is truncated, and then fails to decode.
+                self._partial += fragment[: MAX_FRAME_BYTES - len(self._partial)]
+            elif self._partial:
+                messages.append(bytes(self._partial + fragment))
+                self._partial = None
+            elif fragment:
+                messages.append(fragment)
+
     def _add_round_trip(self, seconds: float) -> None:
         mean = self._round_trip_seconds
         if mean is None:
@@ -248,9 +271,7 @@ class Link:
 
     def _take_ack_fields(self, now: float) -> tuple[int, int, int, int, int]:
         self.ack_time = math.inf
-        mask = 0
-        for sequence in self._received:
-            mask |= 1 << (sequence - self.expected_sequence)
+        mask = self._received_mask
         echo_timestamp = (int(now * 1000) + self._echo_offset) % TIMESTAMP_MODULUS
         return self.incarnation, self.peer_incarnation, self.expected_sequence, mask, echo_timestamp
 

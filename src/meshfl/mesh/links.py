@@ -151,7 +151,7 @@ class Links:
     def take_packets(self, now: float) -> list[tuple[int, Packet]]:
         """Handle the timeouts up to `now`, and return each packet to send with its neighbor."""
         window_bytes = DEVICE_WINDOW_PACKET_COUNT * self._options.packet_bytes
-        in_flight_bytes = 0
+        attempt_count, in_flight_bytes = self._options.attempt_count, 0
         for neighbor, link in self._links.items():
             if link.in_flight:
                 if link.retry_time <= now:
@@ -161,8 +161,7 @@ class Links:
                     in_flight_bytes += link.in_flight_bytes
             elif link.heard_time + link.probe_interval_seconds <= now:
                 self._send_due_probe(neighbor, link, now)
-            is_exhausted = link.timeout_count == self._options.attempt_count
-            if is_exhausted or link.queued_bytes > MAX_FRAME_BYTES:
+            if link.timeout_count == attempt_count or link.queued_bytes > MAX_FRAME_BYTES:
                 self._close_link(neighbor, link, now)
         urgent, self._control = self._control, []
         bulk: list[tuple[int, Packet]] = []
@@ -182,7 +181,11 @@ class Links:
                 due_time = link.heard_time + link.probe_interval_seconds
             if link.ack_time <= now:
                 urgent.insert(0, (neighbor, link.build_ack(now)))
-            deadline = min(deadline, due_time, link.ack_time)
+            # This runs for every link at every packet, and `min` takes ten times as long.
+            if due_time < deadline:
+                deadline = due_time
+            if link.ack_time < deadline:
+                deadline = link.ack_time
         self.deadline = deadline
         return urgent + bulk
 

@@ -7,7 +7,6 @@ for, and virtual time is charged at the request.
 """
 
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import islice
 
 from meshfl.clustering.assignment import assign_cluster
@@ -52,31 +51,30 @@ class PrefetchingWorkload(ForecastWorkload):
         self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1
     ) -> list[bytes | None]:
         job = model, round_number, member_count
-        if len(devices) == 1:
-            [device] = devices
-            if self._jobs.get(device) != job:
-                self._prefetch_updates(device, job)
-            if device in self._updates:
-                return [self._updates.pop(device)]
-        self._assign_job(devices, job)
-        return super().compute_updates(devices, *job)
+        missing = [i for i in devices if i not in self._updates or self._jobs[i] != job]
+        if missing:
+            batch = missing + self._predict_devices(missing, job)
+            for device in batch:
+                self._jobs[device] = job
+                self._updates.pop(device, None)
+            try:
+                updates = super().compute_updates(batch, *job)
+            except Exception:
+                # The error of a device that has not asked must not reach the others.
+                if batch == missing:
+                    raise
+                batch, updates = missing, super().compute_updates(missing, *job)
+            self._updates.update(zip(batch, updates, strict=True))
+        return [self._updates.pop(device) for device in devices]
 
-    def _prefetch_updates(self, device: int, job: _Job) -> None:
-        cluster_id = self._predicted_clusters.get(device)
-        self._assign_job([device], job)
+    def _predict_devices(self, requesters: list[int], job: _Job) -> list[int]:
+        """Return devices that will probably ask for `job` too, as many as fill the batch."""
+        cluster_id = self._predicted_clusters.get(requesters[0])
         others = (
-            other
-            for other, other_cluster_id in self._predicted_clusters.items()
-            if other_cluster_id == cluster_id and self._jobs.get(other) != job
+            device
+            for device, predicted_id in self._predicted_clusters.items()
+            if predicted_id == cluster_id
+            and self._jobs.get(device) != job
+            and device not in requesters
         )
-        batch = [device, *islice(others, self.batch_size - 1)]
-        self._assign_job(batch, job)
-        if len(batch) > 1:
-            # After an error, each device computes alone, so that only its cause gets the error.
-            with suppress(Exception):
-                self._updates.update(zip(batch, super().compute_updates(batch, *job), strict=True))
-
-    def _assign_job(self, devices: Sequence[int], job: _Job) -> None:
-        for device in devices:
-            self._jobs[device] = job
-            self._updates.pop(device, None)
+        return list(islice(others, max(self.batch_size - len(requesters), 0)))

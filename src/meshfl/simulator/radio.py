@@ -35,10 +35,12 @@ class Radios:
         self, source: int, target: int, size_bytes: int, is_remote: bool, now: float
     ) -> tuple[float]:
         airtime, idle_times = self.compute_airtime(size_bytes), self._radio_idle_times
-        ready_time = max(now, self._processor_idle_times[source])
-        idle_times[source] = sent_time = max(ready_time, idle_times[source]) + airtime
-        idle_times[target] = received_time = max(now, idle_times[target]) + airtime
-        end_time = max(sent_time, received_time)
+        # This runs for every packet, and `max` takes ten times as long as a comparison.
+        ready_time = time if (time := self._processor_idle_times[source]) > now else now
+        sent_time = (time if (time := idle_times[source]) > ready_time else ready_time) + airtime
+        received_time = (time if (time := idle_times[target]) > now else now) + airtime
+        idle_times[source], idle_times[target] = sent_time, received_time
+        end_time = sent_time if sent_time > received_time else received_time
         if end_time - ready_time > self.longest_queue_seconds:
             self.longest_queue_seconds = end_time - ready_time
         if is_remote:

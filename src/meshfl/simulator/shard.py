@@ -1,7 +1,7 @@
 """A set of nodes that one process runs, a time window at a time."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from meshfl.checker.capture import CaptureWriter
 from meshfl.protocol.history import Entry
@@ -34,7 +34,10 @@ class Shard:
         else:
             self.remote_envelopes.append(envelope)
 
-    def run_window(self, end_time: float) -> None:
+    def run_window(self, end_time: float, concurrent_task: Callable[[], None] | None) -> None:
+        """`concurrent_task` runs before the entries of this window are available."""
+        if concurrent_task:
+            concurrent_task()
         next_time = math.inf
         for node in self.nodes.values():
             if node.next_time < end_time:

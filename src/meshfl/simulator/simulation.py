@@ -29,6 +29,10 @@ from meshfl.simulator.shard import Shard
 from meshfl.simulator.store import MemoryStore
 from meshfl.simulator.workers import WorkerPool
 
+# From this size, and without pending faults, listeners get the entries of a radio window while the
+# workers run the next one. A condition on the entries then ends a run one window later.
+MIN_DEFERRING_DEVICE_COUNT = 10_000
+
 
 class Simulation:
     """A context manager. Leaving it shuts the nodes down and fills `outcomes`."""
@@ -51,6 +55,8 @@ class Simulation:
             self.entry_listeners.append(self.entries.append)
         self._network = Network(placement, options.profile, options.seed, self._send_event)
         self._sequence_numbers = count()
+        is_large = len(placement.device_ids) >= MIN_DEFERRING_DEVICE_COUNT
+        self._is_large_radio_fleet = is_large and options.profile.radio is not None
         self._new_indexes = count(len(placement.device_ids))
         # The current device at each site whose first device was replaced.
         self._site_devices: dict[int, int] = {}
@@ -98,10 +104,13 @@ class Simulation:
     def run_until(self, condition: Callable[[], bool], timeout_seconds: float = math.inf) -> bool:
         """Return whether `condition`, tested after each window, held within the virtual timeout."""
         end_time = self.time + timeout_seconds
-        while not condition():
+        while not (is_met := condition()):
             if self.time >= end_time or not self._run_window(end_time):
-                return False
-        return True
+                break
+        if self._is_large_radio_fleet and self.time:
+            self._publish_entries()
+            return is_met or condition()
+        return is_met
 
     def record_traffic(self) -> None:
         """Have every running host add a Traffic entry to the history."""
@@ -157,9 +166,11 @@ class Simulation:
         )
         if end_time == math.inf:
             return False
-        self._shard.run_window(end_time)
+        defers_entries = self._is_large_radio_fleet and self.time and self.injector.is_finished
+        self._shard.run_window(end_time, self._publish_entries if defers_entries else None)
         self.time = end_time
-        self._publish_entries()
+        if not defers_entries:
+            self._publish_entries()
         return True
 
     def _publish_entries(self) -> None:

@@ -5,7 +5,8 @@ import math
 import multiprocessing
 import signal
 from collections import defaultdict
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from multiprocessing.connection import Connection
 from typing import Literal
 
@@ -35,7 +36,7 @@ class Request(Struct, array_like=True):
 
 class Response(Struct, array_like=True):
     next_time: float = math.inf
-    entries: list[Entry] = []
+    encoded_entries: bytes = b""
     # (target worker, time of the earliest envelope, encoded envelopes)
     batches: list[tuple[int, float, bytes]] = []
     outcomes: dict[int, NodeOutcome] = {}
@@ -44,6 +45,7 @@ class Response(Struct, array_like=True):
 
 _decode_request = msgpack.Decoder(Request).decode
 _decode_response = msgpack.Decoder(Response).decode
+_decode_entries = msgpack.Decoder(list[Entry]).decode
 _decode_envelopes = msgpack.Decoder(list[Envelope]).decode
 
 
@@ -53,7 +55,7 @@ class WorkerPool:
         self._node_workers = _assign_workers(plan.placement, worker_count)
         self._next_times = [math.inf] * worker_count
         self._batches: dict[int, list[bytes]] = defaultdict(list)
-        self._entries: list[Entry] = []
+        self._encoded_entries: list[bytes] = []
         self._pipes: list[Connection] = []
         self._processes = []
         # Forked workers share the plan's arrays with the controller.
@@ -70,12 +72,12 @@ class WorkerPool:
         self._add_batch(self._node_workers[envelope[3]], envelope[0], msgpack.encode([envelope]))
         self.next_time = min(self.next_time, envelope[0])
 
-    def run_window(self, end_time: float) -> None:
-        self._call_workers("run_window", end_time)
+    def run_window(self, end_time: float, concurrent_task: Callable[[], None] | None) -> None:
+        self._call_workers("run_window", end_time, concurrent_task)
 
     def take_entries(self) -> list[Entry]:
-        entries, self._entries = self._entries, []
-        return entries
+        batches, self._encoded_entries = self._encoded_entries, []
+        return [entry for batch in batches for entry in _decode_entries(batch)]
 
     def record_traffic(self, time: float) -> None:
         self._call_workers("record_traffic", time)
@@ -95,33 +97,44 @@ class WorkerPool:
         if time < self._next_times[worker]:
             self._next_times[worker] = time
 
-    def _call_workers(self, operation: Operation, time: float) -> dict[int, NodeOutcome]:
+    def _call_workers(
+        self, operation: Operation, time: float, concurrent_task: Callable[[], None] | None = None
+    ) -> dict[int, NodeOutcome]:
         workers = [
             worker
             for worker, next_time in enumerate(self._next_times)
             if next_time < time or operation != "run_window"
         ]
-        try:
+        with _report_worker_exit():
             for worker in workers:
                 request = Request(operation, time, self._batches.pop(worker, []))
                 self._pipes[worker].send_bytes(msgpack.encode(request))
+        if concurrent_task:
+            concurrent_task()
+        with _report_worker_exit():
             responses = [_decode_response(self._pipes[worker].recv_bytes()) for worker in workers]
-        except (EOFError, ConnectionError) as error:
-            raise MeshflError(
-                "a simulator worker exited; if it printed no error, it may have run out of memory"
-            ) from error
         outcomes: dict[int, NodeOutcome] = {}
         for worker, response in zip(workers, responses, strict=True):
             if response.error is not None:
                 raise MeshflError(response.error)
             self._next_times[worker] = response.next_time
-            self._entries += response.entries
+            self._encoded_entries.append(response.encoded_entries)
             outcomes |= response.outcomes
         for response in responses:
             for batch in response.batches:
                 self._add_batch(*batch)
         self.next_time = min(self._next_times)
         return outcomes
+
+
+@contextmanager
+def _report_worker_exit() -> Iterator[None]:
+    try:
+        yield
+    except (EOFError, ConnectionError) as error:
+        raise MeshflError(
+            "a simulator worker exited; if it printed no error, it may have run out of memory"
+        ) from error
 
 
 def _assign_workers(placement: Placement, worker_count: int) -> list[int]:
@@ -158,7 +171,8 @@ def _run_worker(
                     pipe.send_bytes(msgpack.encode(_serve_request(shard, request, node_workers)))
                     request = _decode_request(pipe.recv_bytes())
                 outcomes = shard.finish_run(request.time)
-                response = Response(entries=shard.take_entries(), outcomes=outcomes)
+                entries = msgpack.encode(shard.take_entries())
+                response = Response(encoded_entries=entries, outcomes=outcomes)
         except (MeshflError, OSError) as error:
             response = Response(error=str(error))
         pipe.send_bytes(msgpack.encode(response))
@@ -169,7 +183,7 @@ def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> R
         for envelope in _decode_envelopes(batch):
             shard.add_event(envelope)
     if request.operation == "run_window":
-        shard.run_window(request.time)
+        shard.run_window(request.time, None)
     else:
         shard.record_traffic(request.time)
     outgoing: dict[int, list[Envelope]] = defaultdict(list)
@@ -177,4 +191,4 @@ def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> R
         outgoing[node_workers[envelope[3]]].append(envelope)
     shard.remote_envelopes.clear()
     batches = [(worker, min(sent)[0], msgpack.encode(sent)) for worker, sent in outgoing.items()]
-    return Response(shard.next_time, shard.take_entries(), batches)
+    return Response(shard.next_time, msgpack.encode(shard.take_entries()), batches)
