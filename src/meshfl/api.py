@@ -1,5 +1,6 @@
 """The supported Python interface: generate, provision, run, simulate and query a fleet."""
 
+from meshfl.admin.control import roll_back_cluster, set_frozen, set_settings
 from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeClient, NodeError
@@ -32,6 +33,9 @@ __all__ = [
     "init_fleet",
     "open_fleet",
     "read_report",
+    "roll_back_cluster",
     "run_fleet",
+    "set_frozen",
+    "set_settings",
     "simulate_fleet",
 ]

@@ -21,11 +21,13 @@ def test_fits_wait_for_an_idle_host_and_change_no_forecast(monkeypatch, caplog):
     record = SimpleNamespace(clusters=[SimpleNamespace(head=SimpleNamespace(round=1))])
     # The buffer lacks device 192, so its fit raises before that of device 3.
     host = SimpleNamespace(specs=[0, 1, 2, 3, 192], newest_epoch=SimpleNamespace(record=record))
+    host.settings = SimpleNamespace(step_seconds=900, round_interval_seconds=900)
     driver = SimpleNamespace(host=host, busy_seconds=0)
 
     async def run_host():
-        spy = SimpleNamespace(refresh_fit=refresh_fit)
-        task = asyncio.create_task(background_fits.run_background_fits(driver, spy, 900))
+        spy = SimpleNamespace(refresh_fit=refresh_fit, fits_depend_on_model=False)
+        forecasting = SimpleNamespace(workload=spy)
+        task = asyncio.create_task(background_fits.run_background_fits(driver, forecasting))
         for _ in range(100):
             driver.busy_seconds += 1
             await asyncio.sleep(0)

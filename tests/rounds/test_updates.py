@@ -122,7 +122,9 @@ def test_a_version_needs_over_half_of_the_eligible_members_and_three(
         *[ClusterSum(0, 1)] * late_count,
     ]
     sums, models = {0: merge_sums(parts, aggregation)}, ModelCache(None, None, frozenset())
-    (candidate_set,) = build_candidate_sets(epoch.record.clusters, sums, models, aggregation, 0, {})
+    (candidate_set,) = build_candidate_sets(
+        epoch.record.clusters, sums, models, aggregation, 0, {}, {}
+    )
     assert bool(candidate_set.candidates) == is_expected
     assert is_expected or f"{update_count} received" in candidate_set.stall_reason
 

@@ -100,7 +100,7 @@ def enroll_devices(
     hosts = {i: fleet.hosts[i].entry for spec in specs for i in (spec.index, *spec.neighbors)}
     addresses = {entry.name: entry.mesh_address for entry in hosts.values()}
     ranges = registry.get_initial_devices(addresses)
-    _issue_change(
+    issue_change(
         state,
         partial(
             EnrollmentBatch,
@@ -136,7 +136,7 @@ def replace_device(
     if entry.device_count > 1 and not whole_node:
         if is_moved:
             raise InputError(f"{entry.name} hosts other devices too; add --whole-node to move it")
-        _issue_change(state, lambda number: DeviceReset(number, index))
+        issue_change(state, lambda number: DeviceReset(number, index))
         state.save_registry()
         return None
     if is_moved:
@@ -144,7 +144,7 @@ def replace_device(
     record.serial = state.registry.allocate_serial()
     mesh_address = record.entry.mesh_address
     new_address = None if mesh_address == entry.mesh_address else mesh_address
-    _issue_change(
+    issue_change(
         state,
         lambda number: CertificateRevocation(number, entry.name, record.serial, True, new_address),
     )
@@ -174,7 +174,7 @@ def revoke_devices(
         entries[entry.name] = entry
     names = [entry.name for entry in entries.values() if entry.device_count == 0]
     serial = state.registry.allocate_serial()
-    _issue_change(state, lambda number: RevocationBatch(number, indexes, names, serial))
+    issue_change(state, lambda number: RevocationBatch(number, indexes, names, serial))
     state.save_registry()
     return list(entries.values())
 
@@ -199,7 +199,7 @@ def change_link(
     is_parallel = (node_pairs == np.sort(graph.device_nodes[[first, second]])).all(axis=1)
     entries = fleet.hosts[first].entry, fleet.hosts[second].entry
     addresses = {entry.name: entry.mesh_address for entry in entries}
-    _issue_change(
+    issue_change(
         state,
         partial(
             LinkChange,
@@ -233,7 +233,7 @@ def renew_certificates(
     return [directory / files.CERTIFICATE_FILE for directory in directories]
 
 
-def _issue_change(state: OperatorState, build_change: Callable[[int], Change]) -> None:
+def issue_change(state: OperatorState, build_change: Callable[[int], Change]) -> None:
     changes = state.registry.changes
     signed_change = sign_change(build_change(len(changes)), state.authority.sign_payload)
     if len(signed_change) > MAX_CHANGE_BYTES:

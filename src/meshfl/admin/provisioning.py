@@ -13,7 +13,7 @@ from meshfl.admin.authority import create_authority, encode_private_key
 from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.placement import Placement, Topology, format_node_name, plan_placement
 from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
-from meshfl.admin.settings import RUN_FILE
+from meshfl.admin.settings import CHANGED_SETTINGS_FILE, RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.admin.tokens import ensure_token
 from meshfl.errors import InputError
@@ -93,6 +93,7 @@ def _list_state_paths(state_directory: Path) -> list[Path]:
         files.API_TOKEN_FILE,
         files.METRICS_TOKEN_FILE,
         RUN_FILE,
+        CHANGED_SETTINGS_FILE,
         "node-[0-9]*/",
     )
     return [path for pattern in patterns for path in state_directory.glob(pattern)]

@@ -258,7 +258,13 @@ def build_first_epoch(
         entries.append(ClusterEntry(Version(cluster_id, model_hash=model_hash), WITNESS_COUNT))
         clusters.append(RecoveredCluster(cluster_id, head.cluster_id, source_version, head.version))
     roster = (index for devices in voters.values() for index in devices)
-    return build_epoch(generation.first_epoch, roster, partition, tuple(entries)), models, clusters
+    policy = previous.record.policy
+    exceptions = (
+        c.cluster_id for c in clusters if c.previous_cluster_id in policy.freeze_exceptions
+    )
+    policy = replace(policy, freeze_exceptions=tuple(exceptions), rollbacks=())
+    epoch = build_epoch(generation.first_epoch, roster, partition, tuple(entries), policy=policy)
+    return epoch, models, clusters
 
 
 def write_generations(state_directory: Path, generations: list[Generation]) -> None:

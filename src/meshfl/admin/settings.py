@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 
 # In a state directory.
 RUN_FILE = "last-up.json"
+# The values of `meshfl fleet set`, for commands that read no epoch.
+CHANGED_SETTINGS_FILE = "changed-settings.json"
 # Defaults of `up` and `simulate`. Those of `init` are the defaults of FleetSettings.
 OPEN_ENDED_ROUND_INTERVAL_SECONDS = 10.0
 EVALUATION_TRAIN_FRACTION = 0.8
@@ -84,19 +86,26 @@ def write_run_record(state_directory: Path, settings: FleetSettings) -> None:
     sync_directory(state_directory)
 
 
+def write_changed_settings(state_directory: Path, values: Mapping[str, Any]) -> None:
+    write_file(state_directory / CHANGED_SETTINGS_FILE, msgspec.json.encode(values) + b"\n")
+    sync_directory(state_directory)
+
+
+def read_changed_settings(state_directory: Path) -> dict[str, Any]:
+    path = state_directory / CHANGED_SETTINGS_FILE
+    decoder = msgspec.json.Decoder(dict[str, Any])
+    return convert_values(decode_file(path, decoder.decode)) if path.exists() else {}
+
+
 def read_run_config(config_path: Path | str) -> NodeConfig:
-    """Read a node.toml, with the settings of the latest `up` of its state directory, if any."""
-    config = read_config(config_path)
-    record_path = Path(config_path).resolve().parent.parent / RUN_FILE
-    if not record_path.exists():
-        return config
-    record = decode_file(record_path, msgspec.json.Decoder(RunRecord).decode)
-    settings = replace(
-        config.settings,
-        round_interval_seconds=record.round_interval_seconds,
-        train_fraction=record.train_fraction,
-    )
-    return replace(config, settings=settings)
+    """Read a node.toml, with the settings of its state directory's latest `up` and `fleet set`."""
+    config, state_directory = read_config(config_path), Path(config_path).resolve().parent.parent
+    values = read_changed_settings(state_directory)
+    if (record_path := state_directory / RUN_FILE).exists():
+        record = decode_file(record_path, msgspec.json.Decoder(RunRecord).decode)
+        values.setdefault("round_interval_seconds", record.round_interval_seconds)
+        values["train_fraction"] = record.train_fraction
+    return replace(config, settings=replace(config.settings, **values))
 
 
 def _convert_settings(values: dict[str, Any]) -> FleetSettings:

@@ -30,6 +30,7 @@ COMMAND_NAMES = (
     "audit",
     "device",
     "link",
+    "fleet",
     "backup",
     "recover",
     "upgrade",

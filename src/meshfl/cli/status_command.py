@@ -51,6 +51,13 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     print(f"Fleet {fleet.fleet_id}: epoch {fleet.epoch}, {fleet.roster_size:,} voters")
     print(f"Nodes: {available_count} of {len(status.nodes)} available")
     print(f"Devices on these nodes: {format_counts(status.state_counts)}")
+    if fleet.changed_settings:
+        print("Changed settings:", *(f"{k}={v}" for k, v in fleet.changed_settings.items()))
+    for cluster in fleet.clusters:
+        if (rollback := cluster.rollback) and rollback.state != "committed":
+            print(
+                f"Rollback of {cluster.cluster_id} to version {rollback.version}: {rollback.state}"
+            )
     options.print_table(
         ("Cluster", "Members", "Round", "Version", "Validation loss", "Serving head", "Devices"),
         [

@@ -1,5 +1,6 @@
 """Concurrent requests to the nodes of a fleet. A dead or paused node costs one timeout at most."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from http import HTTPStatus
 from multiprocessing.pool import ThreadPool
@@ -65,6 +66,14 @@ class FleetClient:
             except NodeError as error:
                 summaries[node] = error
         return build_status(summaries, fleet)
+
+    def get_fleet(self) -> FleetInfo:
+        """Return the newest epoch that any node knows."""
+        results = [result for _, result in self.query_nodes(NodeClient.get_fleet)]
+        newest = max(results, key=lambda result: getattr(result, "epoch", -math.inf))
+        if isinstance(newest, NodeError):
+            raise newest
+        return newest
 
     def find_node(self, device_id: str) -> NodeClient:
         """Return the node that hosts the device."""

@@ -87,6 +87,13 @@ class SavedVersion(Struct, frozen=True):
     validation_loss: float | None = None
 
 
+class RollbackInfo(Struct, frozen=True):
+    """A cluster's newest `meshfl fleet rollback`. It fails if no reachable device has `version`."""
+
+    version: int
+    state: Literal["pending", "committed", "failed"]
+
+
 class ClusterInfo(Struct, frozen=True):
     """A cluster and the head of its chain. Round 0 means that it has no version yet."""
 
@@ -99,6 +106,8 @@ class ClusterInfo(Struct, frozen=True):
     model_hash: str
     conductance: float | None
     validation_loss: float | None
+    frozen: bool = False
+    rollback: RollbackInfo | None = None
 
 
 class ProblemDevice(Struct, frozen=True):
@@ -145,6 +154,10 @@ class FleetInfo(Struct, frozen=True):
     clusters: list[ClusterInfo]
     cut_certificates: list[dict[str, Any]]
     health: FleetHealth | None = None
+    # The `meshfl fleet` commands among this many signed changes are in effect.
+    applied_change_count: int = 0
+    # The values of `meshfl fleet set`, which replace those of node.toml.
+    changed_settings: dict[str, Any] = {}
 
 
 class DeviceGroup(Struct, frozen=True):

@@ -8,6 +8,7 @@ former cluster afterwards and only once. A lost message thus leaves a count too 
 """
 
 from dataclasses import dataclass
+from string import digits
 
 from meshfl.clustering.assignment import assign_cluster
 from meshfl.protocol.records import Epoch
@@ -111,7 +112,7 @@ class Membership:
         is_new_partition = partition_hash != self._counted_partition
         if (self.is_settled and not is_new_partition) or not epoch.partition:
             return False
-        former = self.cluster_id if self.cluster_id in epoch.cluster_indexes else None
+        previous_id, former = self.cluster_id, self._find_former_cluster(epoch)
         self.former_cluster_index = None
         if granted := self._take_grant(epoch):
             if self.is_counted and not is_new_partition:
@@ -133,7 +134,7 @@ class Membership:
         self.cluster_mask = 1 << self.cluster_index
         has_report = self.choose_target(epoch) or self.former_cluster_index is not None
         self.is_settled = self.is_signature_known and not has_report
-        return former != cluster_id
+        return previous_id != cluster_id
 
     def _take_grant(self, epoch: Epoch) -> str | None:
         """Return the cluster in which `epoch` counts the device as a result of its request."""
@@ -157,6 +158,13 @@ class Membership:
             cluster_id, self.is_outlier = assign_cluster(epoch.partition, signature, preferred)
             self.own_cluster_id = cluster_id
             return cluster_id
-        if self.cluster_id is not None and self.cluster_id in epoch.cluster_indexes:
+        largest = max(epoch.record.clusters, key=lambda entry: entry.member_count)
+        return self._find_former_cluster(epoch) or largest.head.cluster_id
+
+    def _find_former_cluster(self, epoch: Epoch) -> str | None:
+        """Return the device's cluster, whose identifier gets a new prefix with a new model."""
+        if self.cluster_id is None or self.cluster_id in epoch.cluster_indexes:
             return self.cluster_id
-        return max(epoch.record.clusters, key=lambda entry: entry.member_count).head.cluster_id
+        number = self.cluster_id.removeprefix(self.cluster_id.rstrip(digits))
+        renamed = epoch.record.clusters[0].head.cluster_id.rstrip(digits) + number
+        return renamed if renamed in epoch.cluster_indexes else None

@@ -3,6 +3,7 @@
 from msgspec import Struct
 from pyroaring import AbstractBitMap
 
+from meshfl.protocol.policy import DEFAULT_POLICY, Policy
 from meshfl.protocol.records import Ballot, Bundle, ClusterEntry, Epoch
 from meshfl.protocol.votes import Votes
 
@@ -106,6 +107,7 @@ class ProposeRecord(Event, frozen=True):
     roster: AbstractBitMap
     partition: bytes = b""
     clusters: tuple[ClusterEntry, ...] = ()
+    policy: Policy = DEFAULT_POLICY
 
 
 Request = Poll | Prepare | Accept

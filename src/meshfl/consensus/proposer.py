@@ -160,6 +160,7 @@ class Proposer:
             event.clusters,
             self._head,
             self._nonce,
+            event.policy,
         )
         return self._start_accept(epoch, None, Receipt(epoch.hash, self._receipt_nonces))
 

@@ -7,6 +7,7 @@ from meshfl.clustering.edges import SimilarityEdges
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.survey import Surveyor
 from meshfl.consensus.confirmation import ReceiptRouter
+from meshfl.device.policy_planner import PolicyPlanner
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import WaveTask
@@ -146,16 +147,10 @@ class Device:
 
     def _build_proposer(self) -> EpochDriver:
         port, waves = self.port, self.waves
-        settings, aggregation, _, hop_seconds, _ = self._platform
+        hop_seconds, draw_nonce = self._platform.hop_seconds, self.receipts.draw_nonce
         runner = WaveRunner(port, self.tree, waves, self.get_head, self._start_wave, hop_seconds)
         validation = ValidationDriver(
-            port,
-            waves,
-            runner,
-            self.models,
-            aggregation,
-            settings.exchange_interval_rounds,
-            self.get_head,
+            port, waves, runner, self.models, self._platform, self.get_head
         )
         return EpochDriver(
             port,
@@ -165,7 +160,8 @@ class Device:
             runner,
             self._platform,
             validation,
-            self.receipts.draw_nonce,
+            PolicyPlanner(self._platform, self._search, self.models, draw_nonce),
+            draw_nonce,
             self._get_proposal_votes,
         )
 

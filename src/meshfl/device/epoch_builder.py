@@ -8,11 +8,12 @@ from pyroaring import AbstractBitMap
 from meshfl.clustering.carry_over import count_surveyed_members, plan_repartition
 from meshfl.clustering.drift import DriftMonitor, may_repartition
 from meshfl.clustering.member_counts import Attendance, MemberCounter
-from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally, decode_vote_set
 from meshfl.consensus.roster import plan_roster
 from meshfl.protocol.answers import CollectAnswer, Survey
+from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import (
     ClusterEntry,
     Epoch,
@@ -28,27 +29,42 @@ class EpochBuilder:
         self._counter = MemberCounter()
         self._drift = DriftMonitor()
 
-    def is_survey_due(self, head: Epoch) -> bool:
-        return self._drift.is_survey_due or not head.partition
+    def is_survey_due(self, head: Epoch, policy: Policy) -> bool:
+        keeps_chains = policy.min_version == head.record.policy.min_version
+        return (self._drift.is_survey_due and keeps_chains) or not head.partition
 
     def get_roll_call_mask(self, head: Epoch) -> int:
         return self._counter.get_roll_call_mask(head)
 
     def build_record(
-        self, head: Epoch, tally: Tally, answer: CollectAnswer, revoked: AbstractBitMap
+        self,
+        head: Epoch,
+        tally: Tally,
+        answer: CollectAnswer,
+        revoked: AbstractBitMap,
+        policy: Policy,
     ) -> ProposeRecord:
         """Return the epoch after `head`, without new versions, from the answer to its collect."""
         survey, present_count = answer.survey or Survey(), len(tally.present)
         self._drift.add_survey(survey, present_count, head)
         roster = plan_roster(head.roster, tally.confirmed, revoked)
         entries = self._build_round_entries(head, tally, answer, roster)
-        if survey.summary is not None and may_repartition(present_count, head):
+        if head.partition and policy.min_version != head.record.policy.min_version:
+            renamed = rename_clusters(head.partition, f"m{policy.change_count}-")
+            return ProposeRecord(roster, renamed, _restart_chains(entries, renamed), policy)
+        if (
+            survey.summary is not None
+            and may_repartition(present_count, head)
+            and not policy.is_frozen
+        ):
             unsurveyed_counts = _count_unsurveyed_members(entries, survey)
-            partition = _plan_next_partition(survey.summary, head, entries, unsurveyed_counts)
+            partition = _plan_next_partition(
+                survey.summary, head, entries, unsurveyed_counts, policy
+            )
             if partition is not None:
                 entries = _count_new_members(head, partition, survey.summary, unsurveyed_counts)
-                return ProposeRecord(roster, partition, entries)
-        return ProposeRecord(roster, head.partition, entries)
+                return ProposeRecord(roster, partition, entries, policy)
+        return ProposeRecord(roster, head.partition, entries, policy)
 
     def _build_round_entries(
         self, head: Epoch, tally: Tally, answer: CollectAnswer, devices: AbstractBitMap
@@ -97,12 +113,14 @@ def _plan_next_partition(
     head: Epoch,
     entries: tuple[ClusterEntry, ...],
     unsurveyed_counts: Mapping[str, int],
+    policy: Policy,
 ) -> bytes | None:
     if not head.partition:
         return plan_partition(summary, None)
     silent_counts, absent = list(unsurveyed_counts.values()), []
     for index, entry in enumerate(entries):
-        if (entry.answered_count or 0) < min(entry.required_count, entry.member_count):
+        is_absent = (entry.answered_count or 0) < min(entry.required_count, entry.member_count)
+        if is_absent or policy.is_cluster_frozen(entry.head.cluster_id):
             absent.append(index)
             silent_counts[index] = entry.member_count + entry.joining_count
     return plan_repartition(summary, head.partition, silent_counts, absent)
@@ -118,6 +136,11 @@ def _count_new_members(
         known_count = count + unsurveyed_counts.get(entry.head.cluster_id, 0)
         entries.append(replace(entry, member_count=max(entry.member_count, known_count)))
     return tuple(entries)
+
+
+def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[ClusterEntry, ...]:
+    pairs = zip(decode_partition(renamed).cluster_ids, entries, strict=True)
+    return tuple(ClusterEntry(Version(name), entry.member_count) for name, entry in pairs)
 
 
 def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry, ...]:
@@ -139,7 +162,9 @@ def build_partition_entries(head: Epoch, partition: bytes) -> tuple[ClusterEntry
     return tuple(entries)
 
 
-def add_versions(record: ProposeRecord, number: int, selections: Selections) -> ProposeRecord:
+def add_versions(
+    record: ProposeRecord, number: int, selections: Selections, policy: Policy
+) -> ProposeRecord:
     """Make `selections` the heads of their clusters, as version `number`."""
     entries = list(record.clusters)
     for index, (model, validation_loss, best_hash) in selections.items():
@@ -147,7 +172,10 @@ def add_versions(record: ProposeRecord, number: int, selections: Selections) -> 
         version = Version(
             parent.cluster_id, number, parent.round + 1, compute_hash(model), parent.record_hash
         )
+        if policy.get_rollback(parent.cluster_id) != record.policy.get_rollback(parent.cluster_id):
+            # Validation must not restore the model that the operator has just replaced.
+            best_hash = b""
         entries[index] = replace(
             entries[index], head=version, validation_loss=validation_loss, best_hash=best_hash
         )
-    return replace(record, clusters=tuple(entries))
+    return replace(record, clusters=tuple(entries), policy=policy)

@@ -22,6 +22,7 @@ from meshfl.consensus.proposer import Proposer, Ready
 from meshfl.consensus.quorum import Tally
 from meshfl.device.epoch_builder import EpochBuilder, add_versions
 from meshfl.device.epoch_history import describe_decision, describe_proposal
+from meshfl.device.policy_planner import PolicyPlanner
 from meshfl.device.replica import Replica
 from meshfl.device.validation import ValidationDriver
 from meshfl.device.write_timeout import WriteTimeout
@@ -33,6 +34,7 @@ from meshfl.protocol.answers import Answer, CollectAnswer, VoteAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.health import Health
 from meshfl.protocol.mesh_messages import CensusPlan, WaveHeader
+from meshfl.protocol.policy import DEFAULT_POLICY
 from meshfl.protocol.round_messages import Census, Collect, Propose, Request
 from meshfl.protocol.votes import EpochOptions, Votes
 from meshfl.protocol.workload import Platform
@@ -61,6 +63,7 @@ class EpochDriver:
         runner: WaveRunner,
         platform: Platform,
         validation: ValidationDriver,
+        planner: PolicyPlanner,
         draw_nonce: Callable[[], int],
         get_votes: Callable[[], Votes],
     ) -> None:
@@ -69,7 +72,10 @@ class EpochDriver:
         self._replica = replica
         self._tree = tree
         self.runner = runner
-        self._failure_domain = platform.failure_domain
+        self._platform = platform
+        self._planner = planner
+        # For the record of the running epoch.
+        self._policy = DEFAULT_POLICY
         round_interval_seconds = platform.settings.round_interval_seconds
         self._pacer = Pacer(
             port,
@@ -86,8 +92,7 @@ class EpochDriver:
         self._proposer = Proposer()
         self._witness_filter: bytes | None = None
         self._builder = EpochBuilder()
-        inherited_seconds = replica.options.write_timeout_milliseconds / 1000
-        self._write_timeout = WriteTimeout(round_interval_seconds, inherited_seconds)
+        self._write_timeout = self._build_write_timeout()
         self._failing_epoch_count = 0
         self._round_interval_seconds = round_interval_seconds
         self._health: Health | None = None
@@ -95,6 +100,23 @@ class EpochDriver:
 
     def start(self) -> None:
         self.runner.schedule_step(0, self._pacer.start_next_wave)
+
+    def check_directives(self) -> None:
+        if self._planner.has_news(self._replica.head):
+            self._pacer.request_round()
+
+    def _follow_policy(self) -> None:
+        """The host does so once the head is durable, which a root does not wait for."""
+        self._platform.apply_policy(self._platform, self._replica.head.record.policy)
+        interval_seconds = self._platform.settings.round_interval_seconds
+        if interval_seconds != self._round_interval_seconds:
+            self._round_interval_seconds = interval_seconds
+            self._pacer.set_round_interval(interval_seconds)
+            self._write_timeout = self._build_write_timeout()
+
+    def _build_write_timeout(self) -> WriteTimeout:
+        inherited_seconds = self._replica.options.write_timeout_milliseconds / 1000
+        return WriteTimeout(self._platform.settings.round_interval_seconds, inherited_seconds)
 
     def _build_header(self, kind: WaveKind, plan: CensusPlan | None = None) -> WaveHeader:
         return self.runner.build_header(kind, self._validation.take_saved_heads(), plan)
@@ -126,6 +148,8 @@ class EpochDriver:
 
     def _start_collect(self) -> None:
         head = self._replica.head
+        self._follow_policy()
+        self._policy = self._planner.plan_policy(head)
         event = StartPrepare(head, self._replica.get_promise(), self._draw_nonce())
         ready = self._proposer.step(event)
         assert isinstance(ready.request, Prepare)
@@ -136,7 +160,7 @@ class EpochDriver:
         request = Collect(
             self._build_header(WaveKind.COLLECT),
             ready.request.ballot,
-            needs_summary=self._builder.is_survey_due(head),
+            needs_summary=self._builder.is_survey_due(head, self._policy),
             needs_edges=any(entry.conductance_permille is None for entry in head.record.clusters),
             substitutes=self._validation.prepare_substitutes(),
             options=options,
@@ -161,18 +185,23 @@ class EpochDriver:
         if number is None:
             self._start_propose(ready, None)
             return
-        record = self._builder.build_record(head, tally, answer, self._port.get_revoked_devices())
+        policy, revoked = self._policy, self._port.get_revoked_devices()
+        record = self._builder.build_record(head, tally, answer, revoked, policy)
 
         def propose_round(selections: Selections) -> None:
-            self._propose_record(add_versions(record, number, selections), selections)
+            finished = self._planner.finish_rollbacks(head, policy, selections)
+            self._propose_record(add_versions(record, number, selections, finished), selections)
 
         if record.partition != head.partition:
             self._propose_record(record, {})
         elif not head.partition:
             self._pacer.retry_later()
         else:
+            dictated = self._planner.dictate_models(
+                head, number, policy, bool(has_unconfirmed), self.check_directives
+            )
             self._validation.validate_candidates(
-                answer, record.clusters, propose_round, self._pacer.start_next_wave
+                answer, record.clusters, dictated, propose_round, self._pacer.start_next_wave
             )
 
     def _propose_record(self, record: ProposeRecord, selections: Selections) -> None:
@@ -202,7 +231,9 @@ class EpochDriver:
             return
         self._port.record(describe_decision(epoch, self._replica.head, accept.ballot))
         self._replica.commit_epoch(epoch)
+        self._follow_policy()
         self._pacer.finish_epoch(epoch, is_recovered=selections is None)
+        self.check_directives()
         if selections:
             self._validation.certify_heads(selections, self._finish_epoch)
         else:
@@ -214,4 +245,4 @@ class EpochDriver:
         is_failing = self._port.is_storage_failing()
         self._failing_epoch_count = self._failing_epoch_count + 1 if is_failing else 0
         if self._failing_epoch_count >= STEP_DOWN_EPOCH_COUNT:
-            self._tree.transfer_root(self._failure_domain)
+            self._tree.transfer_root(self._platform.failure_domain)

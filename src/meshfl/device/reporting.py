@@ -47,6 +47,8 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
             return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this device"
         waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
+    if durable.head.record.policy.is_cluster_frozen(durable.cluster_id):
+        return "paused", f"cluster {durable.cluster_id} is frozen until `meshfl fleet resume`"
     entry = durable.head.record.clusters[durable.head.cluster_indexes[durable.cluster_id]]
     if entry.answered_count is not None and entry.answered_count < entry.required_count:
         return "paused", (

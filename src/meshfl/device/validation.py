@@ -5,7 +5,7 @@ the devices that stored them become witnesses. A head whose certification was in
 certified after the next validation, before its successor is proposed.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from meshfl.protocol.answers import Answer, CollectAnswer, ValidationAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import ClusterEntry, Epoch, compute_hash
 from meshfl.protocol.round_messages import Validation, ValidationScope
-from meshfl.protocol.workload import Aggregation
+from meshfl.protocol.workload import Platform
 from meshfl.rounds.candidates import build_candidate_sets
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet, Selections
@@ -36,16 +36,14 @@ class ValidationDriver:
         waves: Waves,
         runner: WaveRunner,
         models: ModelCache,
-        aggregation: Aggregation,
-        exchange_interval_rounds: int,
+        platform: Platform,
         get_head: Callable[[], Epoch],
     ) -> None:
         self._port = port
         self._waves = waves
         self._runner = runner
         self._models = models
-        self._aggregation = aggregation
-        self._exchange_interval_rounds = exchange_interval_rounds
+        self._platform = platform
         self._get_head = get_head
         self._certifier = Certifier(port, runner, get_head)
         self.take_saved_heads = self._certifier.take_saved_heads
@@ -75,6 +73,7 @@ class ValidationDriver:
         self,
         collected: CollectAnswer,
         counted: Sequence[ClusterEntry],
+        dictated_hashes: Mapping[int, bytes],
         on_finished: Callable[[Selections], None],
         on_new_head: _Step,
     ) -> None:
@@ -98,9 +97,10 @@ class ValidationDriver:
             entries,
             {total.cluster_index: total for total in collected.sums},
             self._models,
-            self._aggregation,
-            self._exchange_interval_rounds,
+            self._platform.aggregation,
+            self._platform.settings.exchange_interval_rounds,
             rejection_counts,
+            dictated_hashes,
         )
         self._substitutes = {
             c.entry.head.cluster_id: (c.total.base_round, c.total.base_model)

@@ -22,12 +22,14 @@ from meshfl.host.health import HostHealth
 from meshfl.host.jobs import Callback, JobQueue
 from meshfl.host.packet_exchange import FieldLinkOptions, LinkModel
 from meshfl.host.port import CaptureCallback, DevicePort, HostQueues
+from meshfl.host.reconfiguration import Reconfiguration, WorkloadLoader
 from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SealExchange
 from meshfl.host.store import Store, WriteBatch
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
 from meshfl.protocol import history
 from meshfl.protocol.effects import DurableState
+from meshfl.protocol.policy import Directive
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
@@ -68,6 +70,8 @@ class Host:
         hop_seconds: float = 0.002,
         field_links: FieldLinkOptions | None = None,
         revoked_devices: Iterable[int] = (),
+        directives: Mapping[int, Directive] | None = None,
+        load_workload: WorkloadLoader | None = None,
         record: RecordCallback | None = None,
         capture: CaptureCallback | None = None,
     ) -> None:
@@ -76,8 +80,8 @@ class Host:
         `seed` determines the boot nonces, so it must differ between any two boots of any nodes.
         `hop_seconds` is a low estimate of one hop's latency. `capture` receives the source, target
         and encoding of every message. With `field_links`, frames are datagrams that may be lost.
+        `load_workload` replaces `workload` when an epoch changes the settings.
         """
-        self._workload = workload
         self._draw_nonce = partial(random.Random(seed).getrandbits, _BOOT_NONCE_BITS)
         router_type = FieldRouter if field_links else StreamRouter
         self._router = router_type(
@@ -85,10 +89,19 @@ class Host:
         )
         self._packets = self._router.packets
         self._storage = GroupCommit(store)
-        self._platform = Platform(
-            settings, workload.aggregation, failure_domain, hop_seconds, self._storage.archive
-        )
         self._jobs = JobQueue(workload)
+        self._directives = dict(directives or {})
+        self._reconfiguration = Reconfiguration(settings, self._jobs, load_workload)
+        self._platform = Platform(
+            settings,
+            workload.aggregation,
+            failure_domain,
+            hop_seconds,
+            self._storage.archive,
+            self._reconfiguration.apply_policy,
+            self._directives,
+        )
+        self._reconfiguration.apply_policy(self._platform, self.newest_epoch.record.policy)
         self._recorder = Recorder(record)
         self.health = HostHealth(self.get_status)
         self._queues = HostQueues(
@@ -117,6 +130,10 @@ class Host:
         self._is_shutting_down = False
         self._commit_count = self._failure_count = self._invalid_count = 0
         self._deferred_slice_count = 0
+
+    @property
+    def settings(self) -> FleetSettings:
+        return self._platform.settings
 
     @property
     def specs(self) -> Mapping[int, DeviceSpec]:
@@ -180,7 +197,10 @@ class Host:
         device = self._devices.get(index)
         if device is None:
             return None
-        return build_status(device, self._jobs.get_error(index), self.disk_problem)
+        status = build_status(device, self._jobs.get_error(index), self.disk_problem)
+        if status.serving and status.serving.version < self._reconfiguration.min_version:
+            return msgspec.structs.replace(status, has_own_cluster=False)
+        return status
 
     def count_restoring_devices(self) -> int:
         """Count the devices that may yet have to fetch versions which they witnessed."""
@@ -201,7 +221,7 @@ class Host:
 
     def start(self, now: float) -> None:
         self._queues.now = now
-        settings, _, failure_domain, *_ = self._platform
+        settings, failure_domain = self.settings, self._platform.failure_domain
         boot = history.Boot(history.HISTORY_FORMAT_VERSION, settings.fleet_id, failure_domain)
         self._recorder.write_entry([], boot)
         self._record_provision(self.specs.values())
@@ -276,6 +296,13 @@ class Host:
         self._ports.pop(index, None)
         self._halt_reasons.pop(index, None)
 
+    def add_directive(self, sequence: int, directive: Directive, now: float) -> None:
+        """Take the operator's next directive. A proposer here starts an epoch for it."""
+        self._queues.now, self._directives[sequence] = now, directive
+        for device in self._devices.values():
+            if device.proposer is not None:
+                device.proposer.check_directives()
+
     def connect_peer(self, peer: str, remote_devices: Container[int], now: float) -> None:
         """Exchange frames with `peer`, which may speak for `remote_devices` only."""
         self._queues.now = now
@@ -308,6 +335,7 @@ class Host:
         write = self._storage.complete_write(succeeded, now)
         if succeeded:
             self._commit_count += 1
+            self._reconfiguration.apply_policy(self._platform, self.newest_epoch.record.policy)
             self._announce_write(write)
         else:
             self._failure_count += 1
@@ -323,7 +351,7 @@ class Host:
             self._completions.extend(
                 (device, Device.handle_storage_failure, device) for device in self._devices.values()
             )
-        for index in self._workload.take_changed_devices():
+        for index in self._jobs.workload.take_changed_devices():
             if device := self._devices.get(index):
                 device.refresh_signature()
         budget = self._deliver_messages(event_count)

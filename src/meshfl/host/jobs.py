@@ -22,7 +22,7 @@ class JobQueue:
     """Holds at most one job per device and job type."""
 
     def __init__(self, workload: Workload) -> None:
-        self._workload = workload
+        self.workload = workload
         self.batches: dict[Job, dict[int, tuple[Callback, bytes]]] = {}
         self._jobs: dict[type, dict[int, Job]] = {job_type: {} for job_type in _PRIORITIES}
         self._errors: dict[type, dict[int, str]] = {job_type: {} for job_type in _JOB_NAMES}
@@ -54,7 +54,7 @@ class JobQueue:
 
     def run_batch(self) -> list[tuple[int, Callback, Any]]:
         """Run the most urgent batch. Return each device with its callback and result."""
-        batch_size = self._workload.batch_size
+        batch_size = self.workload.batch_size
         # Among jobs of one type, fuller batches go first, then older ones.
         job = min(
             self.batches,
@@ -114,7 +114,7 @@ class JobQueue:
         return JobError(description)
 
     def _run_job(self, job: Job, devices: list[int], operands: Sequence[bytes]) -> Sequence[Any]:
-        workload = self._workload
+        workload = self.workload
         if isinstance(job, SignatureJob):
             return workload.compute_signatures(devices)
         if isinstance(job, ScoreJob):

@@ -11,7 +11,7 @@ from operator import or_
 from meshfl.errors import StorageError
 from meshfl.host import archive
 from meshfl.host.store import Store
-from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
+from meshfl.protocol.archive_messages import ANY_WITNESS, ArchivedVersion, RestoreRequest
 from meshfl.protocol.witness_filter import build_filter
 from meshfl.rounds.witnesses import merge_witnesses
 
@@ -38,6 +38,10 @@ class WitnessArchive:
         if device_id == request.device_id or device_id not in self.witness_filters:
             return []
         after_name = archive.build_version_name(*request.after_key)
+        if request.device_id == ANY_WITNESS:
+            witnesses = self._stored_witnesses.get(archive.SAVED_PREFIX + after_name, ())
+            version = self._read_version(after_name) if device_id in witnesses else None
+            return [version] if version else []
         stop_name = archive.build_version_name(request.max_version + 1, "")
         ranges = [
             islice(names, bisect_right(names, after_name), bisect_left(names, stop_name))

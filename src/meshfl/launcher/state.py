@@ -14,6 +14,7 @@ from meshfl.admin.provisioning import provision_fleet
 from meshfl.admin.settings import (
     build_settings,
     get_run_defaults,
+    read_changed_settings,
     read_run_config,
     write_run_record,
 )
@@ -100,7 +101,7 @@ def plan_state(
         run_values[name] = setting_values.get(name, default_value)
     # Readings that an earlier run trained on cannot be held out again.
     run_values["train_fraction"] = max(run_values["train_fraction"], trained_fraction)
-    settings = replace(stored, **run_values)
+    settings = replace(stored, **run_values | read_changed_settings(state_directory))
     requested_values = {**setting_values, "nodes": node_count or actual_count}
     _check_values(state_directory, asdict(settings) | {"nodes": actual_count}, requested_values)
     load_model(settings)

@@ -98,18 +98,9 @@ class Pacer:
         self._tree = tree
         self._waves = waves
         self._runner = runner
-        self._round_interval_seconds = round_interval_seconds
         self._start_census = start_census
         self._start_round = start_round
-        if waves.has_field_links:
-            poll_seconds = max(MIN_FIRST_POLL_SECONDS, math.ceil(round_interval_seconds))
-            runner.poll_seconds = min(poll_seconds, MAX_POLL_SECONDS)
-            self._min_delay_seconds = MIN_FIELD_RETRY_SECONDS
-            self._max_delay_seconds = max(MIN_FIELD_CEILING_SECONDS, round_interval_seconds)
-        else:
-            self._min_delay_seconds = MIN_RETRY_SECONDS
-            idle_seconds = round_interval_seconds / IDLE_CENSUS_COUNT
-            self._max_delay_seconds = max(MIN_CEILING_SECONDS, idle_seconds)
+        self.set_round_interval(round_interval_seconds)
         self._grace_seconds = FIELD_GRACE_SECONDS if waves.has_field_links else GRACE_SECONDS
         self._retry_seconds = self._min_delay_seconds
         self._round_start = 0.0
@@ -130,6 +121,24 @@ class Pacer:
         self._pause_start: float | None = None
         self._pause_end = 0.0
         waves.root_listener = self
+
+    def set_round_interval(self, round_interval_seconds: float) -> None:
+        self._round_interval_seconds = round_interval_seconds
+        if self._waves.has_field_links:
+            poll_seconds = max(MIN_FIRST_POLL_SECONDS, math.ceil(round_interval_seconds))
+            self._runner.poll_seconds = min(poll_seconds, MAX_POLL_SECONDS)
+            self._min_delay_seconds = MIN_FIELD_RETRY_SECONDS
+            self._max_delay_seconds = max(MIN_FIELD_CEILING_SECONDS, round_interval_seconds)
+        else:
+            self._min_delay_seconds = MIN_RETRY_SECONDS
+            idle_seconds = round_interval_seconds / IDLE_CENSUS_COUNT
+            self._max_delay_seconds = max(MIN_CEILING_SECONDS, idle_seconds)
+
+    def request_round(self) -> None:
+        """Make the next round due now."""
+        self._due_time, self._versionless_epoch_count = -math.inf, 0
+        if self._pause_start is not None and not self._is_blocked:
+            self._runner.schedule_step(0, self.start_next_wave)
 
     def handle_progress(self, is_complete: bool) -> None:
         self._runner.handle_progress(is_complete)

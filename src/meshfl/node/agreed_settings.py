@@ -1,7 +1,7 @@
 """Which settings of node.toml may be edited, and the checks that refuse any other edit.
 
-FIXED_SETTINGS never change. FREE_SETTINGS may differ between nodes. Any other setting may be
-edited, but two nodes form a link only if their values are equal.
+FIXED_SETTINGS never change there. FREE_SETTINGS may differ between nodes. Any other setting may
+be edited, but two nodes form a link only if their values are equal.
 """
 
 from collections.abc import Mapping
@@ -58,11 +58,12 @@ def check_fixed_settings(config_path: Path, settings: FleetSettings, store: Sqli
 
 def _check_stored_model(config_path: Path, settings: FleetSettings, store: SqliteStore) -> bool:
     """Return whether `store` holds a model. Raise InputError if `settings` cannot use it."""
-    heads = (entry.head for entry in read_newest_epoch(store).record.clusters)
+    record = read_newest_epoch(store).record
+    heads = (entry.head for entry in record.clusters)
     model = next(filter(None, (read_model(store, head.model_hash) for head in heads)), None)
     if model is None:
         return False
-    template = load_model(settings).create_parameters()
+    template = load_model(record.policy.override_settings(settings)).create_parameters()
     try:
         decode_model(model, template)
     except ValueError as error:
@@ -76,6 +77,6 @@ def _check_stored_model(config_path: Path, settings: FleetSettings, store: Sqlit
 
 def _build_edit_error(config_path: Path, differences: str) -> InputError:
     return InputError(
-        f"{config_path} has {differences}; a fleet keeps {', '.join(FIXED_SETTINGS)} for life, "
-        "so restore the value, or create a new fleet with `meshfl init`"
+        f"{config_path} has {differences}; restore the value, then change horizon or model with "
+        "`meshfl fleet set`, or create a new fleet with `meshfl init`"
     )

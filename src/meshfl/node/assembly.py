@@ -19,6 +19,7 @@ from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
     LinkChange,
+    PolicyChange,
     SingleChange,
     build_change_key,
     split_change,
@@ -78,9 +79,9 @@ class Node:
         self.host.disk_health.has_other_write_failure = self._has_write_failure
         flush_functions = [recorder.flush for recorder in self._recorders]
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
-        if self.forecasting:
+        if forecasting := self.forecasting:
             self.host.health.is_stale = self._is_stale
-            self.driver.is_pacing = self.forecasting.workload.is_pacing
+            self.driver.is_pacing = lambda: forecasting.workload.is_pacing()
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
 
@@ -238,6 +239,8 @@ class Node:
             hop_seconds=self.transport.hop_seconds,
             field_links=self.transport.field_links,
             revoked_devices=self.changes.revoked_devices,
+            directives=self.changes.directives,
+            load_workload=self.forecasting.replace_workload if self.forecasting else None,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,
         )
@@ -253,6 +256,8 @@ class Node:
                 if spec := self.host.specs.get(change.index):
                     del self.device_indexes[spec.device_id]
                 self.host.remove_device(change.index, now)
+            case PolicyChange():
+                self.host.add_directive(change.sequence, change.directive, now)
             case LinkChange():
                 change_link = self.host.add_link if change.is_added else self.host.remove_link
                 for local, neighbor in (change.devices, change.devices[::-1]):

@@ -5,9 +5,9 @@ import logging
 import time
 
 from meshfl.learning.serving import get_fit_phase
-from meshfl.learning.workload import ForecastWorkload
 from meshfl.node.driver import HostDriver
 from meshfl.node.event_loop import yield_until_idle
+from meshfl.node.forecasting import Forecasting
 
 # The host is between rounds if its slices took at most MAX_BUSY_SECONDS of WINDOW_SECONDS. Within a
 # round it is often idle for a shorter time, and a fit would delay the next frame.
@@ -19,10 +19,8 @@ DEVICES_PER_STEP = 128
 logger = logging.getLogger(__name__)
 
 
-async def run_background_fits(
-    driver: HostDriver, workload: ForecastWorkload, interval_seconds: float
-) -> None:
-    """After the first round, refresh the expired fits every `interval_seconds`."""
+async def run_background_fits(driver: HostDriver, forecasting: Forecasting) -> None:
+    """After the first round, refresh the expired fits once per step."""
     host = driver.host
     while not any(cluster.head.round for cluster in host.newest_epoch.record.clusters):
         await asyncio.sleep(WINDOW_SECONDS)
@@ -35,7 +33,9 @@ async def run_background_fits(
                 await asyncio.sleep(WINDOW_SECONDS)
             if time.monotonic() - window_start_time >= WINDOW_SECONDS:
                 window_start_time, start_busy_seconds = time.monotonic(), driver.busy_seconds
-            has_fitted = True
+            workload, has_fitted = forecasting.workload, True
+            if workload.fits_depend_on_model or not host.settings.round_interval_seconds:
+                break
             try:
                 has_fitted = device in host.specs and workload.refresh_fit(device, None)
             except Exception:
@@ -43,4 +43,4 @@ async def run_background_fits(
                 logger.exception("cannot fit the correction of the device with index %d", device)
             if has_fitted or position % DEVICES_PER_STEP == 0:
                 await yield_until_idle()
-        await asyncio.sleep(interval_seconds)
+        await asyncio.sleep(host.settings.step_seconds)

@@ -13,11 +13,13 @@ from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
     LinkChange,
+    PolicyChange,
     SingleChange,
     open_change,
     split_change,
 )
 from meshfl.node.credentials import NodeCertificate
+from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
 
 
@@ -48,6 +50,7 @@ class ChangeLog:
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
         self.signed_changes: list[bytes] = []
         self.revoked_devices: set[int] = set()
+        self.directives: dict[int, Directive] = {}
         self.initial_devices: dict[str, tuple[int, int]] = {}
 
     def add_change(self, signed_change: bytes) -> Change | None:
@@ -123,6 +126,8 @@ class ChangeLog:
                     self._link_changes[node].append(change)
                 if nodes:
                     self.initial_devices |= change.initial_devices
+            case PolicyChange():
+                self.directives[change.sequence] = change.directive
             case DeviceRevocation():
                 self.revoked_devices.add(change.index)
             case CertificateRevocation():

@@ -1,4 +1,4 @@
-"""Signed changes to the provisioned devices.
+"""Signed changes to the provisioned devices and to the fleet's policy.
 
 The operator numbers and signs each change. Nodes apply them in that order and pass them on,
 which needs no consensus.
@@ -10,6 +10,7 @@ from typing import Annotated
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
 from meshfl.errors import ProtocolError
+from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
 
 # Starts every signed payload: it versions the format, and no certificate starts like it.
@@ -82,7 +83,15 @@ class RevocationBatch(BaseChange, frozen=True, tag="revocations"):
     minimum_serial: int
 
 
-SingleChange = Enrollment | DeviceReset | DeviceRevocation | CertificateRevocation | LinkChange
+class PolicyChange(BaseChange, frozen=True, tag="policy"):
+    """Takes effect with the first epoch whose proposer knows it."""
+
+    directive: Directive
+
+
+SingleChange = (
+    PolicyChange | Enrollment | DeviceReset | DeviceRevocation | CertificateRevocation | LinkChange
+)
 Change = SingleChange | EnrollmentBatch | RevocationBatch
 
 

@@ -64,6 +64,10 @@ class Forecasting:
         for start in range(0, len(indexes), RESTORED_DEVICES_PER_BATCH):
             self.buffer.restore_windows(indexes[start : start + RESTORED_DEVICES_PER_BATCH])
 
+    def replace_workload(self, settings: FleetSettings) -> PacedWorkload:
+        self.workload = PacedWorkload(settings, self.buffer)
+        return self.workload
+
     async def reload_changed_files(self) -> None:
         """A device whose file became invalid keeps the readings that it has."""
         known_errors = set(self.file_errors.values())

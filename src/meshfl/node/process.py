@@ -124,10 +124,7 @@ async def _serve(
         ]
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
-            workload, settings = node.forecasting.workload, config.settings
-            if settings.round_interval_seconds and not workload.fits_depend_on_model:
-                fits = run_background_fits(node.driver, workload, settings.step_seconds)
-                tasks.append(asyncio.create_task(fits))
+            tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
         done, _ = await asyncio.wait(
             [*mesh_tasks, *tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED
         )

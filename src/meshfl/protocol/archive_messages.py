@@ -10,6 +10,8 @@ from meshfl.protocol.wire import Count, WireStruct
 
 # Bounds the disk reads for one request.
 MAX_RESTORE_COUNT = 64
+# As a request's `device_id`, asks every witness for the one version whose key is `after_key`.
+ANY_WITNESS = ""
 
 # Orders saved versions: the version number, then the cluster's identifier.
 VersionKey = tuple[Count, str]

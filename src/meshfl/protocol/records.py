@@ -5,10 +5,11 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.protocol.deltas import compress_delta, expand_delta
+from meshfl.protocol.policy import DEFAULT_POLICY, Policy
 
 # A version is durable on this many members, and in this many failure domains, before its commit.
 WITNESS_COUNT = 3
@@ -89,6 +90,7 @@ class EpochRecord(Struct, frozen=True, array_like=True):
     ancestor_count: int
     # The numbers of the two records around the chain's newest gap in epoch numbers.
     last_gap: tuple[int, int]
+    policy: Policy = DEFAULT_POLICY
 
 
 class Bundle(Struct, frozen=True, array_like=True):
@@ -201,6 +203,7 @@ def build_epoch(
     clusters: tuple[ClusterEntry, ...] = (),
     parent: Epoch | None = None,
     nonce: int = 0,
+    policy: Policy = DEFAULT_POLICY,
 ) -> Epoch:
     """Create an epoch. `build_epoch(0, range(device_count))` is a fleet's first."""
     bitmap = BitMap(roster)
@@ -219,8 +222,11 @@ def build_epoch(
         clusters,
         ancestor_count,
         last_gap,
+        policy,
     )
-    epoch = decode_epoch(msgpack.encode(record), encoded_roster, partition)
+    # Without the default policy, a fleet's first epoch has the same hash in every release.
+    fields = structs.astuple(record)[: -1 if policy == DEFAULT_POLICY else None]
+    epoch = decode_epoch(msgpack.encode(fields), encoded_roster, partition)
     assert epoch is not None
     return epoch
 

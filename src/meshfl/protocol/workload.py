@@ -7,11 +7,12 @@ any exception.
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from meshfl.protocol.archive_messages import Archive
+from meshfl.protocol.policy import Directive, Policy
 from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
@@ -103,11 +104,16 @@ class Workload(Protocol):
         """Return, once, the devices whose signature is outdated by new readings. O(1) if none."""
 
 
-class Platform(NamedTuple):
-    """Constants that are the same for all devices of a node."""
+@dataclass(slots=True)
+class Platform:
+    """What is the same for all devices of a node. Only a policy changes the first two fields."""
 
     settings: FleetSettings
     aggregation: Aggregation
     failure_domain: int
     hop_seconds: float
     archive: Archive
+    # Applies the policy of a committed epoch, unless a newer one was applied.
+    apply_policy: Callable[["Platform", Policy], None]
+    # The verified directives, by ascending sequence number.
+    directives: Mapping[int, Directive]

@@ -22,8 +22,12 @@ def build_candidate_sets(
     aggregation: Aggregation,
     exchange_interval_rounds: int,
     rejection_counts: Mapping[str, int],
+    dictated_hashes: Mapping[int, bytes],
 ) -> list[CandidateSet]:
-    """Return a candidate set for each cluster with enough answering members to witness a model."""
+    """Return a candidate set for each cluster with enough answering members to witness a model.
+
+    For a cluster index in `dictated_hashes`, the only candidate is that model, if it is cached.
+    """
     candidate_sets = []
     for cluster_index, entry in enumerate(entries):
         total = sums.get(cluster_index)
@@ -34,6 +38,11 @@ def build_candidate_sets(
         candidate_set = CandidateSet(entry, total, models.get_model(entry.head.model_hash))
         candidate_set.rejection_count = rejection_counts.get(entry.head.cluster_id, 0)
         candidate_sets.append(candidate_set)
+        if cluster_index in dictated_hashes:
+            model = models.get_model(dictated_hashes[cluster_index])
+            if model is not None and total.member_count >= entry.required_count:
+                candidate_set.candidates, candidate_set.is_rollback = [model], True
+            continue
         with _contain_errors(candidate_set):
             _add_candidates(candidate_set, aggregation)
     plain = {

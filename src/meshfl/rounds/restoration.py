@@ -16,6 +16,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from meshfl.protocol.archive_messages import (
+    ANY_WITNESS,
     MAX_RESTORE_COUNT,
     Archive,
     ArchivedVersion,
@@ -87,7 +88,8 @@ class ArchiveSearch:
         tree = self._tree
         targets = {tree.parent} if tree.parent >= 0 else set()
         for child in tree.children:
-            if may_contain(self._child_filters.get(child, 0), request.device_id):
+            bits = self._child_filters.get(child, 0)
+            if bits if request.device_id == ANY_WITNESS else may_contain(bits, request.device_id):
                 targets.add(child)
         targets.discard(source)
         versions = self._archive.read_versions(self.device_id, request)

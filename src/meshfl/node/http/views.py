@@ -78,7 +78,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
         devices=columns if with_devices else None,
         disk_problem=describe_disk_problem(node),
         uptime_seconds=time.monotonic() - node.driver.start_time,
-        round_interval_seconds=config.settings.round_interval_seconds,
+        round_interval_seconds=host.settings.round_interval_seconds,
     )
 
 
@@ -132,12 +132,16 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
 
 def build_fleet_info(node: Node) -> schema.FleetInfo:
     epoch = node.host.newest_epoch
+    policy = epoch.record.policy
+    rollbacks = {r.cluster_id: schema.RollbackInfo(r.version, r.state) for r in policy.rollbacks}
     clusters = [
         schema.ClusterInfo(
             **describe_version(entry.head),
             member_count=entry.member_count,
             conductance=entry.conductance_permille and entry.conductance_permille / 1000,
             validation_loss=entry.validation_loss,
+            frozen=policy.is_cluster_frozen(entry.head.cluster_id),
+            rollback=rollbacks.get(entry.head.cluster_id),
         )
         for entry in epoch.record.clusters
     ]
@@ -150,4 +154,6 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         clusters=clusters,
         cut_certificates=msgspec.to_builtins(list(certificates)),
         health=build_fleet_health(node),
+        applied_change_count=policy.change_count,
+        changed_settings=dict(policy.settings),
     )

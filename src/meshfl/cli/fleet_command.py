@@ -1,0 +1,73 @@
+"""`meshfl fleet`."""
+
+from typing import Annotated
+
+import typer
+
+from meshfl.admin import control
+from meshfl.admin.settings import parse_assignments
+from meshfl.cli.operator_options import StateOption, UrlOption
+from meshfl.client.schema import FleetInfo
+
+app = typer.Typer(no_args_is_help=True, help="Change the settings and models of a running fleet.")
+
+ClusterOption = Annotated[
+    str | None, typer.Option("--cluster", metavar="ID", help="Default: all clusters.")
+]
+WaitOption = Annotated[
+    float,
+    typer.Option(
+        "--wait", min=0, metavar="SECONDS", help="How long to wait for the change's epoch."
+    ),
+]
+
+
+@app.command("set")
+def run_set(
+    assignments: Annotated[list[str], typer.Argument(metavar="NAME=VALUE...")],
+    state: StateOption,
+    urls: UrlOption = None,
+    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+) -> None:
+    """Change settings on all devices. With another horizon or model, training starts anew."""
+    values = parse_assignments(assignments)
+    _report_outcome(control.set_settings(state, values, urls=urls or (), wait_seconds=wait))
+
+
+@app.command("freeze", help="Keep the present models until `resume`.")
+@app.command("resume", help="Let frozen clusters train again.")
+def run_freeze_or_resume(
+    context: typer.Context,
+    state: StateOption,
+    cluster_id: ClusterOption = None,
+    urls: UrlOption = None,
+    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+) -> None:
+    is_frozen = context.info_name == "freeze"
+    _report_outcome(
+        control.set_frozen(state, is_frozen, cluster_id, urls=urls or (), wait_seconds=wait)
+    )
+
+
+@app.command("rollback")
+def run_rollback(
+    state: StateOption,
+    cluster_id: Annotated[str, typer.Option("--cluster", metavar="ID", help="The cluster.")],
+    version: Annotated[int, typer.Option(metavar="N", help="One of its saved versions.")],
+    urls: UrlOption = None,
+    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+) -> None:
+    """Commit an earlier model of a cluster as its new version. Freeze it first to keep that."""
+    fleet = control.roll_back_cluster(
+        state, cluster_id, version, urls=urls or (), wait_seconds=wait
+    )
+    _report_outcome(fleet)
+    if fleet and not any(c.frozen for c in fleet.clusters if c.cluster_id == cluster_id):
+        print(f"{cluster_id} is not frozen, so it trains on from that model.")
+
+
+def _report_outcome(fleet: FleetInfo | None) -> None:
+    if fleet is None:
+        print("Published, but not yet in effect. `meshfl status` shows what the fleet waits for.")
+    else:
+        print(f"In effect at epoch {fleet.epoch}.")

@@ -1,0 +1,110 @@
+"""The root's part of the operator's directives: the next policy, and the models that it dictates.
+
+A frozen cluster gets no new model. A device serves only versions from its boot or move on, so the
+frozen model is committed again whenever such a device may be waiting. For a rollback, the root
+fetches the saved model from its witnesses.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from meshfl.protocol.archive_messages import ANY_WITNESS, RestoreReply, RestoreRequest
+from meshfl.protocol.policy import Policy, Rollback
+from meshfl.protocol.records import Epoch, compute_hash
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.workload import Platform
+from meshfl.rounds.models import ModelCache
+from meshfl.rounds.restoration import ArchiveSearch
+from meshfl.rounds.selection import Selections
+
+
+class PolicyPlanner:
+    def __init__(
+        self,
+        platform: Platform,
+        search: ArchiveSearch,
+        models: ModelCache,
+        draw_nonce: Callable[[], int],
+    ) -> None:
+        self._platform = platform
+        self._search = search
+        self._models = models
+        self._draw_nonce = draw_nonce
+        # The result of each finished search; None if no reachable witness has the version.
+        self._saved_models: dict[Rollback, bytes | None] = {}
+        self._has_new_result = False
+        # Frozen heads below this version are committed again. None before the first collect wave.
+        self._min_frozen_version: int | None = None
+
+    def has_news(self, head: Epoch) -> bool:
+        """Return whether an epoch should start at once."""
+        newest_sequence = max(self._platform.directives, default=-1)
+        return self._has_new_result or newest_sequence >= head.record.policy.change_count
+
+    def plan_policy(self, head: Epoch) -> Policy:
+        """Return the policy of the epoch after `head`, with its rollbacks still pending."""
+        policy, self._has_new_result = head.record.policy, False
+        for sequence, directive in self._platform.directives.items():
+            if sequence >= policy.change_count:
+                applied = policy.apply_directive(directive, head.number + 1)
+                policy = replace(applied, change_count=sequence + 1)
+        exists = head.cluster_indexes.__contains__
+        return replace(
+            policy,
+            freeze_exceptions=tuple(filter(exists, policy.freeze_exceptions)),
+            rollbacks=tuple(item for item in policy.rollbacks if exists(item.cluster_id)),
+        )
+
+    def dictate_models(
+        self,
+        head: Epoch,
+        number: int,
+        policy: Policy,
+        has_receipts: bool,
+        on_news: Callable[[], None],
+    ) -> dict[int, bytes]:
+        """Return, by cluster index, the hash of the only model that epoch `number` may commit.
+
+        An empty hash allows none. `has_receipts` tells whether that epoch may add members.
+        """
+        if has_receipts or self._min_frozen_version is None:
+            # A receipt is also valid for the child of its record.
+            self._min_frozen_version = number + 1
+        model_hashes = {}
+        for cluster_id, index in head.cluster_indexes.items():
+            rollback, version = policy.get_rollback(cluster_id), head.get_head(cluster_id)
+            if rollback is not None and rollback.state == "pending":
+                if rollback not in self._saved_models:
+                    self._start_search(rollback, on_news)
+                if model := self._saved_models.get(rollback):
+                    self._models.add_model(model)
+                model_hashes[index] = compute_hash(model) if model else b""
+            elif policy.is_cluster_frozen(cluster_id):
+                is_due = version.version < self._min_frozen_version
+                model_hashes[index] = version.model_hash if is_due else b""
+        return model_hashes
+
+    def finish_rollbacks(self, head: Epoch, policy: Policy, selections: Selections) -> Policy:
+        for rollback in [item for item in policy.rollbacks if item in self._saved_models]:
+            is_committed = head.cluster_indexes[rollback.cluster_id] in selections
+            if is_committed or self._saved_models[rollback] is None:
+                del self._saved_models[rollback]
+                finished = replace(rollback, state="committed" if is_committed else "failed")
+                policy = policy.apply_directive(finished, head.number + 1)
+        return policy
+
+    def _start_search(self, rollback: Rollback, on_news: Callable[[], None]) -> None:
+        key = rollback.version, rollback.cluster_id
+        request = RestoreRequest(self._draw_nonce(), ANY_WITNESS, key, rollback.version, 1)
+        self._search.start_search(
+            NO_DEVICE, request, partial(self._handle_reply, rollback, on_news)
+        )
+
+    def _handle_reply(
+        self, rollback: Rollback, on_news: Callable[[], None], reply: RestoreReply
+    ) -> None:
+        intact = (v.model for v in reply.versions if compute_hash(v.model) == v.version.model_hash)
+        self._saved_models[rollback], self._has_new_result = next(intact, None), True
+        on_news()

@@ -1,0 +1,65 @@
+"""Makes a node's settings and workload follow the policy of the newest committed epoch.
+
+All devices of a node change at once. One that lags can then no longer compute for its own epoch,
+which costs nothing: the successor of that epoch is already decided.
+"""
+
+import logging
+from collections.abc import Callable
+from typing import Any, NoReturn, cast
+
+from meshfl.errors import InputError
+from meshfl.host.jobs import JobQueue
+from meshfl.protocol.policy import DEFAULT_POLICY, Policy
+from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.workload import Platform, Workload
+
+WorkloadLoader = Callable[[FleetSettings], Workload]
+# The methods of a workload and of its aggregation whose results depend on the model.
+_MODEL_METHODS = ("compute_updates", "refine_updates", "score_models", "build_candidate")
+
+_logger = logging.getLogger(__name__)
+
+
+class Reconfiguration:
+    def __init__(
+        self, settings: FleetSettings, jobs: JobQueue, load_workload: WorkloadLoader | None
+    ) -> None:
+        """`jobs` has the workload for `settings`. It stays if `load_workload` is None."""
+        self._jobs = jobs
+        self._load_workload = load_workload
+        self._settings = settings
+        self._policy = DEFAULT_POLICY
+        # The workload cannot decode the models of lower versions.
+        self.min_version: float = 0
+
+    def apply_policy(self, platform: Platform, policy: Policy) -> None:
+        if policy.change_count <= self._policy.change_count:
+            return
+        self._policy, settings = policy, policy.override_settings(self._settings)
+        if settings != platform.settings and self._load_workload is not None:
+            try:
+                self._jobs.workload = self._load_workload(settings)
+            except Exception as error:
+                # The node must go on voting, or no epoch could undo the change.
+                _logger.error("cannot train under the fleet's new settings: %s", error)
+                self._jobs.workload = cast(Workload, _MissingModel(self._jobs.workload, str(error)))
+        platform.settings, platform.aggregation = settings, self._jobs.workload.aggregation
+        has_model = not isinstance(self._jobs.workload, _MissingModel)
+        self.min_version = policy.min_version if has_model else float("inf")
+
+
+class _MissingModel:
+    """Wraps a workload or its aggregation, and fails wherever the model is needed."""
+
+    def __init__(self, wrapped: object, message: str) -> None:
+        self._wrapped, self._message = wrapped, message
+
+    def __getattr__(self, name: str) -> Any:
+        if name in _MODEL_METHODS:
+            return self._raise_error
+        value = getattr(self._wrapped, name)
+        return _MissingModel(value, self._message) if name == "aggregation" else value
+
+    def _raise_error(self, *_: object) -> NoReturn:
+        raise InputError(self._message)

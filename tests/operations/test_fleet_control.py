@@ -1,0 +1,121 @@
+"""`meshfl fleet`, through one gateway of a fleet of real nodes."""
+
+import pytest
+
+from meshfl import api
+from meshfl.admin.recovery import recover_fleet
+from tests.support.commands import run_command
+from tests.support.running_fleet import find_proposer
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(params=[(24, "stream"), (6, "dtls")], ids=["stream", "dtls"])
+def fleet(create_fleet, request):
+    device_count, transport = request.param
+    fleet = create_fleet(device_count, 6, "uniform", transport)
+    fleet.start_all()
+    return fleet
+
+
+def control_fleet(fleet, *arguments):
+    gateway = next(n for n in fleet.processes if not fleet.get_client(n).get_summary().proposer_ids)
+    url = fleet.get_entry(gateway).api_url
+    result = run_command("fleet", *arguments, "--state", fleet.state, "--url", url, "--wait", 60)
+    assert result.exit_code == 0 and "In effect" in result.output, result.output
+
+
+def list_forecasts(fleet):
+    return [f for node in fleet.processes for f in fleet.get_client(node).list_forecasts()]
+
+
+def wait_for_forecasts(fleet, condition):
+    wait_until(lambda: all(f.source == "cluster" and condition(f) for f in list_forecasts(fleet)))
+
+
+def restart_proposer(fleet):
+    clients = [fleet.get_client(node) for node in range(len(fleet.processes))]
+    node = clients.index(find_proposer(clients))
+    fleet.kill_nodes(node)
+    fleet.start_node(node)
+
+
+def test_a_new_horizon_and_model_reach_every_forecast_and_survive_restarts(fleet):
+    control_fleet(fleet, "set", "horizon=6", "round_interval_seconds=0.6")
+    wait_for_forecasts(fleet, lambda forecast: len(forecast.load_kw) == 6)
+    fleet.kill_nodes(5)
+    api.set_settings(fleet.state, {"model": "mlp"})
+    fleet.kill_nodes(*range(5))
+    fleet.start_all()
+    wait_for_forecasts(fleet, lambda f: len(f.load_kw) == 6 and f.serving.cluster_id == "m2-1")
+    assert fleet.get_client(5).get_summary().round_interval_seconds == 0.6
+    assert "model=mlp" in run_command("status", "--state", fleet.state).output
+    fleet.check_histories()
+
+
+def test_a_frozen_cluster_keeps_a_restored_model_until_it_is_resumed(fleet):
+    client = api.connect_fleet(fleet.state)
+    first = wait_until(client.list_versions)[0]
+    wait_for_forecasts(fleet, lambda forecast: forecast.serving.model_hash != first.model_hash)
+    control_fleet(fleet, "freeze")
+    [frozen] = client.get_fleet().clusters
+    wait_until(lambda: client.get_fleet().epoch > frozen.version + 4)
+    assert client.get_fleet().clusters[0].model_hash == frozen.model_hash and frozen.frozen
+
+    control_fleet(fleet, "rollback", "--cluster", "c1", "--version", first.version)
+    restart_proposer(fleet)
+    wait_for_forecasts(
+        fleet,
+        lambda f: f.serving.model_hash == first.model_hash and f.serving.version > frozen.version,
+    )
+    wait_until(lambda: "frozen" in fleet.get_client(0).list_devices()[0].reason)
+    # Epoch 1 holds the partition, and no version.
+    with pytest.raises(api.MeshflError, match="no reachable device has saved version 1"):
+        api.roll_back_cluster(fleet.state, "c1", 1)
+
+    control_fleet(fleet, "resume", "--cluster", "c1")
+    wait_for_forecasts(fleet, lambda forecast: forecast.serving.model_hash != first.model_hash)
+    fleet.check_histories()
+
+
+def test_changes_need_not_wait_for_the_next_round_and_invalid_ones_are_refused(create_fleet):
+    fleet = create_fleet(12, 3)
+    with pytest.raises(api.MeshflError, match="nothing was changed"):
+        api.set_frozen(fleet.state, True)
+    fleet.start_all()
+    control_fleet(fleet, "set", "round_interval_seconds=86400")
+    control_fleet(fleet, "freeze", "--cluster", "c1")
+    for arguments, message in {
+        "set horizon=8": "resume",
+        "set horizon=999": "48 hours",
+        "set model=other": "unknown",
+        "set seed=1": "signatures",
+        "set horizon": "NAME=VALUE",
+        "freeze --cluster c9": "its clusters are c1",
+        "rollback --cluster c1 --version 99999999": "no version",
+    }.items():
+        with pytest.raises(api.InputError, match=message):
+            run_command("fleet", *arguments.split(), "--state", fleet.state)
+    assert api.set_frozen(fleet.state, False).applied_change_count == 3
+    fleet.check_histories()
+
+
+def test_a_model_that_the_nodes_cannot_import_is_reported_and_can_be_undone(
+    create_fleet, tmp_path, monkeypatch
+):
+    (tmp_path / "operator_only.py").write_text("from meshfl.learning.mlp import MlpModel")
+    monkeypatch.syspath_prepend(tmp_path)
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    control_fleet(fleet, "set", "model=operator_only:MlpModel")
+    wait_until(lambda: "cannot be imported" in (fleet.get_client(0).list_devices()[0].reason or ""))
+    assert {forecast.source for forecast in fleet.get_client(0).list_forecasts()} == {"local"}
+    control_fleet(fleet, "set", "model=linear", "horizon=2")
+    wait_for_forecasts(fleet, lambda forecast: len(forecast.load_kw) == 2)
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.check_histories()
+
+    recover_fleet(fleet.state)
+    fleet.start_all()
+    wait_for_forecasts(fleet, lambda f: len(f.load_kw) == 2 and f.serving.cluster_id[0] == "g")
+    with pytest.raises(api.InputError, match="horizon=2"):
+        api.run_fleet(fleet.directory / "fleet", fleet.state, horizon=4)
