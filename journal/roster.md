@@ -43,3 +43,31 @@ never exceeded 500, and 1 of 533 rounds with a majority saved nothing. With evic
 The campaign then found one more hole (seed 1295). Members that had just joined a cluster were counted
 among its answers, against the count from before they joined: 29 of 58 trained. A candidate now needs
 a majority of both counts. Devices that move while they are cut off cannot be counted until they return.
+
+## Third design: revocations only, and counted joins
+
+An admission is no evidence either. With enrollments during a cut, the newcomers took the seats of
+live devices, and after a second cut 106 of 226 devices trained, and 4 of a cluster's 22. Counts also
+missed members that the bootstrap had not heard, or whose one report of a move was lost. The
+campaign's check had been given an allowance for those, which hid them.
+
+Now only a signed revocation removes a voter. Naming the replaced device in the newcomer's
+enrollment was the other candidate; it proves the same as an enrollment plus a revocation, which
+exist. Vacancies, absence tracking and batches are gone. Batches had to go, because a device that
+waits for one is a member but no voter. A roster of 400,000 with 20,000 gaps has 54 kB; one admission
+and one revocation now travel in under 1 kB. The delta is of bytes, not of sets: a record names the
+roster by its hash, and two versions of the bitmap library may serialize one set differently.
+
+For the counts (on paper, except the last):
+
+| Design | Verdict |
+|---|---|
+| Count every unheard device in every cluster | At 400,000 devices, 5,000 are always silent, so no cluster below that size trains |
+| List the joining devices in the record | A device that skips that epoch cannot tell whether it was counted, and 40,000 enrollments exceed a record |
+| Every restarted device joins again | Safe under old disks, but in a long cut no bound lowers the count: at 5% churn, the 60% side pauses within 4 hours |
+| Admit and count a new device in the epoch that confirms it | If the receipts of a large enrollment are lost, a roster of mostly blank disks has no quorum for good |
+| Ask with the vote, join on the receipt, report leaving afterwards | Built. It reuses the receipts that confirm a restart; a survey now has them for all devices |
+
+The check has no allowance any more, and fails at exactly half too. It excludes only revoked devices,
+by index, and devices last heard in a survey, whose new cluster it cannot know. One campaign seed in 7
+enrolls up to half the fleet again at each cut, unless its schedule also loses disks or devices.

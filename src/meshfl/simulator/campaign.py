@@ -13,6 +13,7 @@ from meshfl.faults.schedule import Fault, FaultSchedule, PowerLoss
 from meshfl.protocol.history import Entry, Propose, Provision
 from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
 from meshfl.simulator.durability import DurabilityCheck
+from meshfl.simulator.enrollments import add_enrollments
 from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, plan_light_fleet
 from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.minorities import MinorityCheck
@@ -46,7 +47,9 @@ class Case:
     def build_simulation(self) -> Simulation:
         pool, plan = compute_signature_pool(), plan_light_fleet(self.fleet, self.options)
         load_node_data = partial(ContributorWorkload, self.fleet, pool, self.options.seed)
-        return Simulation(replace(plan, load_node_data=load_node_data))
+        simulation = Simulation(replace(plan, load_node_data=load_node_data))
+        add_enrollments(simulation)
+        return simulation
 
     def has_reachable_evidence(self) -> bool:
         """Return whether the only fault is one simultaneous power loss that spares some node."""

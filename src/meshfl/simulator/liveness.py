@@ -36,7 +36,7 @@ class LivenessCheck:
             return False
         self._has_progressed = False
         statuses = self._simulation.get_statuses().values()
-        return len(statuses) == len(self._simulation.plan.placement.device_ids) and all(
+        return len(statuses) == self._simulation.device_count and all(
             status.serving is not None
             and status.serving.version not in old_epochs
             and self._saved_versions.get(status.cluster_id or "", 0) not in old_epochs
