@@ -35,7 +35,7 @@ def list_fault_times(first_time):
 
 def is_in_minority(fault_name, node_index, node_count):
     rank = node_index if fault_name == "cut-first" else node_count - 1 - node_index
-    return rank < MINORITY_SHARE * node_count
+    return rank < int(MINORITY_SHARE * node_count)
 
 
 def sleep_until(unix_time):
