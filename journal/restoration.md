@@ -31,6 +31,12 @@ sent 1.7 kB of restored versions.
   witnesses unaware of each other. Keeping the first list failed on real machines: two versions were
   announced on nodes {1,3,5} and then {1,2,5}, and after node 2's disk was replaced, nobody supplied
   them to it. Stores and restore replies now take the union, up to 32 witnesses.
+- **A filter by age.** After 3,000 versions under faults, a blackout made all former witnesses and
+  the filter's false positives ask, each through most of the tree: with 1,800 devices, 30,000
+  messages a second per node for 12 s, with empty replies. Spreading the requests over time would keep
+  their total, which at 400,000 devices and 9% false positives is 36,000 through the root (computed).
+  The filter now has a second half for the last 8 epochs, and a device whose disk is that recent
+  checks only this half. That costs up to 128 bytes more where the filter travels.
 
 **Bug found by the test.** A node reported ready when its last reply had arrived, before that was
 durable.

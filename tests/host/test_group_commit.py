@@ -91,7 +91,7 @@ def test_the_witnesses_of_both_certifications_can_restore_a_version(case):
     write_queued_states(store, storage)
     for supplier in (storage.archive, GroupCommit(store).archive):
         for device_id in "bce":
-            assert may_contain(supplier.witness_filters["a"], device_id)
+            assert may_contain(supplier.build_witness_filter("a", 100), device_id)
             [supplied] = supplier.read_versions("a", RestoreRequest(0, device_id, (0, ""), 9, 2))
             assert sorted(supplied.witnesses) == list("abce")
 

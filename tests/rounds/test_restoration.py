@@ -152,6 +152,30 @@ def test_only_witnesses_ask_for_versions(received_messages):
     assert set() < requesters <= witnesses
 
 
+def test_after_a_blackout_only_the_witnesses_of_recent_versions_ask(received_messages):
+    with create_simulation(LightFleet(120, 6, 2)) as simulation:
+        for round_number in (4, 8):
+            run_to_round(simulation, round_number)
+            [node] = [node for node, host in simulation.get_hosts().items() if host.get_proposers()]
+            simulation.apply_action(StopNode(node, "crash"))
+            run_to_round(simulation, round_number + 2)
+            simulation.apply_action(StartNode(node))
+        run_to_round(simulation, 24)
+        received_messages.clear()
+        for node in range(6):
+            restart_node(simulation, node)
+        for node in range(6):
+            run_until_ready(simulation, node)
+        saves = list_events(simulation, Save)
+        requesters = {m.device_id for *_, m in received_messages if isinstance(m, RestoreRequest)}
+        for node in range(6):
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+    recent_witnesses = {witness for save in saves if save.round >= 15 for witness in save.witnesses}
+    assert requesters <= recent_witnesses < {w for save in saves for w in save.witnesses}
+    assert list_missing_copies(simulation, list_saves(simulation, 23)) == []
+
+
 def test_a_search_merges_the_witnesses_that_the_suppliers_know():
     version = Version("c1", 1, 1, compute_hash(b"model"))
     first, second = (ArchivedVersion(version, tuple(w), 0.5, b"model") for w in ("ace", "abe"))

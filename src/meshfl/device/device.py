@@ -36,7 +36,7 @@ from meshfl.protocol.round_messages import (
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import NO_DEVICE
-from meshfl.protocol.witness_filter import may_contain
+from meshfl.protocol.witness_filter import compute_first_recent_version, may_contain
 from meshfl.protocol.workload import JobError, Platform
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.restoration import ArchiveSearch, Restorer
@@ -229,7 +229,7 @@ class Device:
             if request.health is not None:
                 self.port.record_health(request.health, request.header.head_epoch)
             if request.witness_filter is not None and not self.replica.is_confirmed:
-                self._apply_witness_filter(int.from_bytes(request.witness_filter))
+                self._apply_witness_filter(request.witness_filter, request.header.head_epoch)
             task = ProposeTask(
                 request=request, port=self.port, waves=self.waves, replica=self.replica
             )
@@ -274,8 +274,10 @@ class Device:
         if self._task and self.replica.head.number < self._task.request.header.head_epoch:
             self.replica.request_head(self.waves.parent)
 
-    def _apply_witness_filter(self, witness_filter: int) -> None:
-        if not may_contain(witness_filter, self._device_id):
+    def _apply_witness_filter(self, witness_filter: bytes, head_epoch: int) -> None:
+        first_version = self.replica.first_unrestored_version or 0
+        is_recent = first_version >= compute_first_recent_version(head_epoch)
+        if not may_contain(int.from_bytes(witness_filter), self._device_id, recent_only=is_recent):
             self.replica.first_unrestored_version = None
 
     def _continue_restoration(self) -> None:

@@ -12,7 +12,11 @@ from meshfl.errors import StorageError
 from meshfl.host import archive
 from meshfl.host.store import Store
 from meshfl.protocol.archive_messages import ANY_WITNESS, ArchivedVersion, RestoreRequest
-from meshfl.protocol.witness_filter import build_filter
+from meshfl.protocol.witness_filter import (
+    HALF_BIT_COUNT,
+    build_filter,
+    compute_first_recent_version,
+)
 from meshfl.rounds.witnesses import merge_witnesses
 
 _logger = logging.getLogger(__name__)
@@ -23,7 +27,8 @@ class WitnessArchive:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self.witness_filters: dict[str, int] = {}
+        self.witness_lists: dict[str, list[tuple[str, ...]]] = {}
+        self._filters: dict[tuple[str, ...], int] = {}
         # By list of witnesses, the sorted names of their versions. Few distinct lists exist.
         self._names: dict[tuple[str, ...], list[bytes]] = {}
         # By key in the store.
@@ -34,8 +39,16 @@ class WitnessArchive:
         for key, value in store.scan_prefix(archive.SAVED_PREFIX):
             self._index_row(key, value)
 
+    def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
+        recent_name = archive.build_version_name(compute_first_recent_version(head_epoch), "")
+        witness_filter = 0
+        for witnesses in self.witness_lists[device_id]:
+            shift = 0 if self._names[witnesses][-1] >= recent_name else HALF_BIT_COUNT
+            witness_filter |= self._filters[witnesses] << shift
+        return witness_filter
+
     def read_versions(self, device_id: str, request: RestoreRequest) -> list[ArchivedVersion]:
-        if device_id == request.device_id or device_id not in self.witness_filters:
+        if device_id == request.device_id or device_id not in self.witness_lists:
             return []
         after_name = archive.build_version_name(*request.after_key)
         if request.device_id == ANY_WITNESS:
@@ -98,8 +111,9 @@ class WitnessArchive:
         witnesses, name = archive.decode_witnesses(value), key.removeprefix(archive.SAVED_PREFIX)
         if witnesses not in self._names:
             self._names[witnesses] = []
-            filters, bits = self.witness_filters, reduce(or_, map(build_filter, witnesses), 0)
-            filters |= {device_id: filters.get(device_id, 0) | bits for device_id in witnesses}
+            self._filters[witnesses] = reduce(or_, map(build_filter, witnesses), 0)
+            for device_id in witnesses:
+                self.witness_lists.setdefault(device_id, []).append(witnesses)
         names = self._names[witnesses]
         names[bisect_left(names, name) : bisect_right(names, name)] = [name]
         self._stored_witnesses[key] = witnesses

@@ -47,8 +47,11 @@ class RestoreReply(WireStruct, frozen=True, tag=43):
 class Archive(Protocol):
     """The saved versions on a node's disk. A device reads only those that name it as a witness."""
 
-    # By device identifier, a filter of the witnesses of its versions.
-    witness_filters: dict[str, int]
+    # By device identifier, the distinct lists of witnesses that name it.
+    witness_lists: dict[str, list[tuple[str, ...]]]
+
+    def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
+        """Return a filter of the witnesses of the versions that name `device_id`."""
 
     def read_versions(self, device_id: str, request: RestoreRequest) -> list[ArchivedVersion]:
         """Return the requested versions that also name `device_id`."""

@@ -17,7 +17,7 @@ from meshfl.protocol.health import Health, merge_health
 from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT, NO_DEVICE
-from meshfl.protocol.witness_filter import FILTER_BYTES
+from meshfl.protocol.witness_filter import FILTER_BYTES, encode_filter
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.restoration import ArchiveSearch
 from meshfl.rounds.sums import compact_sum, merge_sums
@@ -78,13 +78,17 @@ class CollectTask(VotingTask[Collect], kw_only=True):
         sums = self._take_sums(MAX_CLUSTER_COUNT)
         early_count = len(sums) - 1 if len(sums) > 1 and self._is_pipelined() else 0
         witness_filter = self.witness_filter
-        witness_filter |= self.platform.archive.witness_filters.get(self.search.device_id, 0)
+        archive, device_id = self.platform.archive, self.search.device_id
+        if device_id in archive.witness_lists:
+            witness_filter |= archive.build_witness_filter(
+                device_id, self.request.header.head_epoch
+            )
         last = CollectAnswer(
             sums[early_count:],
             self._take_votes(self.own_vote),
             self.domains,
             merge_surveys(self.surveys) if self.surveys else None,
-            witness_filter.to_bytes(FILTER_BYTES) if witness_filter else None,
+            encode_filter(witness_filter) if witness_filter else None,
             merge_health(self.health_parts) if self.health_parts else None,
         )
         self.own_vote, self.surveys, self.health_parts = None, (), ()
