@@ -53,7 +53,7 @@ def main():
     parser.add_argument("--model", default="linear")
     parser.add_argument("--horizon", type=int, default=4)
     parser.add_argument("--days", type=int, default=35)
-    parser.add_argument("--batch-size", type=int, default=64)
+    parser.add_argument("--batch-size", type=int, default=96)
     arguments = parser.parse_args()
     threadpool_limits(1)
     workload, buffer = create_workload(arguments)

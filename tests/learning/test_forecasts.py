@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from meshfl.learning.calendar import build_calendar
+from meshfl.learning.stages import run_stages
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import SeriesBatch
 from meshfl.report.batch_evaluation import load_forecaster
@@ -83,6 +84,35 @@ def test_a_batch_gives_each_device_its_own_forecast():
     model = train_model(workload, range(3))
     batched = workload.compute_forecasts(range(6), model)
     assert [workload.compute_forecast(device, model) for device in range(6)] == batched
+
+
+@pytest.mark.parametrize("stage_count", [1, 2, 4, 7])
+def test_a_backfill_between_stages_changes_only_later_forecasts(stage_count):
+    loads = generate_loads(3)
+    buffer = create_buffer(loads.copy())
+    workload = create_workload(buffer)
+    model = train_model(workload, range(3))
+
+    def compute_expected():
+        return create_workload(create_buffer(loads)).compute_forecasts(range(3), model)
+
+    expected = compute_expected()
+    stages = workload.stage_forecasts(range(3), model)
+    for _ in range(stage_count):
+        next(stages)
+    loads[2, -400:] *= 1.2
+    buffer.add_readings(2, START_SECONDS + 900 * np.arange(loads.shape[1]), loads[2])
+    assert run_stages(stages) == expected
+    assert workload.compute_forecasts(range(3), model) == compute_expected() != expected
+
+
+def test_faulty_readings_that_move_the_window_leave_no_outdated_fit():
+    buffer = create_buffer(generate_loads(1, days=35))
+    workload = create_workload(buffer)
+    workload.compute_forecast(0, None)
+    for step in range(35 * 96, 38 * 96):
+        buffer.add_readings(0, [START_SECONDS + 900 * step], [1e12])
+    assert workload.compute_forecast(0, None) == create_workload(buffer).compute_forecast(0, None)
 
 
 @pytest.mark.parametrize("age", [1, 2])

@@ -15,6 +15,7 @@ from meshfl.learning.calendar import count_slots
 from meshfl.learning.codec import Parameters
 from meshfl.learning.correction import CorrectionInputs, LoadDistribution
 from meshfl.learning.model import ForecastModel
+from meshfl.learning.stages import Stages
 from meshfl.learning.window import (
     MAX_FIT_LIFETIME_STEPS,
     MAX_PLAUSIBLE_LOAD_KW,
@@ -116,21 +117,26 @@ def forecast_loads(
     corrections: Records,
     forecaster: Forecaster | None,
     origin_count: int = 1,
-) -> LoadDistribution:
+) -> Stages[LoadDistribution]:
     """Forecast in kW from the last `origin_count` steps of `batch`, which holds rounded readings.
 
     Without `forecaster`, this is the local fallback.
     """
     calendar = build_batch_calendar(batch, settings.horizon)
     screened = anomalies.screen_readings(bands, batch.values, calendar, origin_count)
+    yield "batch"
     window = build_window(
         replace(batch, values=screened.loads),
         settings.horizon,
         is_training=False,
         scale_step_count=batch.values.shape[1] - origin_count + 1,
     )
+    yield "batch"
     inputs = CorrectionInputs(window, origin_count)
-    loads = np.array(_predict_distribution(inputs, corrections, forecaster, origin_count))
+    yield "batch"
+    distribution = yield from _predict_distribution(inputs, corrections, forecaster, origin_count)
+    yield "batch"
+    loads = np.array(distribution)
     lead_hours = np.arange(1, settings.horizon + 1)[:, None] * settings.step_seconds / 3600
     if (shares := np.interp(lead_hours, _LAST_DAY_LEAD_HOURS, (0, MAX_LAST_DAY_SHARE))).any():
         is_irregular = ~bands["is_regular"][:, None, None]
@@ -147,7 +153,7 @@ def forecast_loads(
 
 def _predict_distribution(
     inputs: CorrectionInputs, corrections: Records, forecaster: Forecaster | None, origin_count: int
-) -> LoadDistribution:
+) -> Stages[LoadDistribution]:
     window = inputs.window
     if forecaster is None:
         return correction.apply_correction(corrections, inputs, None)
@@ -156,6 +162,7 @@ def _predict_distribution(
     loads = correction.blend_forecasts(
         corrections, inputs, forecasts, model.equivalent_history_days
     )
+    yield "batch"
     return loads._replace(
         median=model.refine_medians(forecaster.parameters, window, loads, forecasts)
     )

@@ -19,6 +19,7 @@ from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.forecaster import Forecaster, round_readings
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.short_history import count_required_readings, forecast_recent_level
+from meshfl.learning.stages import Stages, run_stages
 from meshfl.learning.training import retain_heap
 from meshfl.learning.window import (
     HISTORY_STEPS,
@@ -36,9 +37,11 @@ _FIT_HEAP_DEVICE_COUNT = 8
 _MIN_STUCK_READINGS = 8
 # A single forecast costs ten times one in a batch, so those of the busiest devices are kept.
 MAX_RECENT_FORECASTS = 512
+# The steps of the oldest fit that a forecast can need, and all later ones.
+_SNAPSHOT_STEPS = HISTORY_STEPS + MAX_FIT_LIFETIME_STEPS
 
-# The device, the revision, end step and newest value of its readings, and the model.
-_ForecastKey = tuple[int, int, int, float, bytes | None]
+# The device, the revision, range of steps and newest value of its readings, and the model.
+_ForecastKey = tuple[int, int, int, int, float, bytes | None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,6 +70,17 @@ class _Fit(NamedTuple):
     correction: Records
 
 
+class _Snapshot(NamedTuple):
+    """A copy of the readings of devices whose newest valid reading precedes `end_step`."""
+
+    devices: list[int]
+    # The first step and the revision of each device's readings.
+    versions: list[tuple[int, int]]
+    end_step: int
+    # Rounded, [device, _SNAPSHOT_STEPS].
+    values: Floats
+
+
 def get_fit_phase(device: int) -> int:
     """Return the offset that spreads a node's fits evenly over the steps.
 
@@ -84,9 +98,10 @@ class ForecastService:
         self._aggregation = aggregation
         self._buffer = buffer
         self.fits_depend_on_model = model.equivalent_history_days is None
+        self._window_steps = pipeline.limit_step_count(WINDOW_STEPS, model.settings)
         self._fits: dict[int, _Fit] = {}
         # From the least to the most recently used.
-        self._recent_forecasts: dict[_ForecastKey, Forecast] = {}
+        self._recent_forecasts: dict[_ForecastKey, Forecast | None] = {}
 
     def compute_forecasts(
         self, devices: Sequence[int], model: bytes | None
@@ -95,37 +110,38 @@ class ForecastService:
 
         Without `model`, or with too short a history for it, a device uses its readings alone.
         """
+        return run_stages(self.stage_forecasts(devices, model))
+
+    def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
+        if (history := self._read_history(device)) is None:
+            return None
+        revision = self._buffer.get_revision(device)
+        key = device, revision, history.first_step, history.end_step, history.values.item(-1), model
+        forecast = (
+            self._recent_forecasts.pop(key, None) or self.compute_forecasts([device], model)[0]
+        )
+        self._recent_forecasts[key] = forecast
+        if len(self._recent_forecasts) > MAX_RECENT_FORECASTS:
+            del self._recent_forecasts[next(iter(self._recent_forecasts))]
+        return forecast
+
+    def stage_forecasts(
+        self, devices: Sequence[int], model: bytes | None
+    ) -> Stages[list[Forecast | None]]:
+        """Readings may arrive between the stages. A forecast uses those of a single instant."""
         retain_heap(len(devices))
         self._buffer.load_histories(devices)
-        groups: defaultdict[int, dict[int, Series]] = defaultdict(dict)
         forecasts: dict[int, Forecast] = {}
-        keys: dict[int, _ForecastKey] = {}
-        for device in devices:
-            if (history := self._read_history(device)) is None:
-                continue
-            revision = self._buffer.get_revision(device)
-            keys[device] = device, revision, history.end_step, history.values.item(-1), model
-            if recent := self._recent_forecasts.pop(keys[device], None):
-                forecasts[device] = recent
-            else:
-                groups[history.end_step][device] = history
-        for end_step, histories in groups.items():
-            forecasts |= self._forecast_group(histories, end_step, model)
-        if len(devices) == 1:
-            self._recent_forecasts.update((key, forecasts[device]) for device, key in keys.items())
-            if len(self._recent_forecasts) > MAX_RECENT_FORECASTS:
-                del self._recent_forecasts[next(iter(self._recent_forecasts))]
+        for snapshot in self._take_snapshots(devices):
+            forecasts |= yield from self._forecast_snapshot(snapshot, model)
         return [forecasts.get(device) for device in devices]
 
     def refresh_fit(self, device: int, model: bytes | None) -> bool:
         """Cache the fit for the device's next forecast. Return whether one had to be computed."""
-        if (history := self._read_history(device)) is None:
-            return False
-        step_count = pipeline.limit_step_count(WINDOW_STEPS, self._settings)
-        reading_count = int(np.count_nonzero(find_readings(history.values[-step_count:])))
-        if reading_count < count_required_readings(self._settings):
-            return False
-        return self._update_fit(device, history, reading_count, model)
+        previous_fit = self._fits.get(device)
+        for snapshot in self._take_snapshots([device]):
+            run_stages(self._collect_fits(snapshot, model))
+        return self._fits.get(device) is not previous_fit
 
     def get_sensor_status(self, device: int) -> SensorStatus | None:
         """Return None if the device has no readings."""
@@ -149,66 +165,82 @@ class ForecastService:
         (steps,) = find_readings(series.values).nonzero()
         return Series(series.first_step, series.values[: steps[-1] + 1]) if len(steps) else None
 
-    def _forecast_group(
-        self, histories: dict[int, Series], end_step: int, model: bytes | None
-    ) -> dict[int, Forecast]:
-        """Forecast for the devices whose `histories` all end at `end_step`."""
-        settings = self._settings
-        step_count = pipeline.limit_step_count(WINDOW_STEPS, settings)
-        values = np.full((len(histories), step_count), np.nan, np.float32)
-        for row, history in enumerate(histories.values()):
-            values[row, -len(history.values) :] = history.values[-step_count:]
-        values = round_readings(values)
-        counts = [np.count_nonzero(is_reading) for is_reading in values == values]
-        required_count = count_required_readings(settings)
-        forecasts: dict[int, Forecast] = {}
-        rows, fits = [], {}
-        for row, (device, history) in enumerate(histories.items()):
-            if counts[row] < required_count:
-                loads = forecast_recent_level(settings, values[row])
-                (forecasts[device],) = self._list_forecasts(loads, end_step, "local")
-                continue
-            self._update_fit(device, history, int(counts[row]), model)
-            rows.append(row)
-            fits[device] = self._fits[device]
-        if rows:
-            loads = pipeline.forecast_loads(
-                settings,
-                self._build_batch(values[rows], end_step - step_count),
-                stack_records([fit.band for fit in fits.values()]),
-                stack_records([fit.correction for fit in fits.values()]),
-                self._build_forecaster(model),
-            )
-            listed = self._list_forecasts(loads, end_step, "cluster" if model else "local")
-            forecasts.update(zip(fits, listed, strict=True))
-        return forecasts
+    def _take_snapshots(self, devices: Sequence[int]) -> list[_Snapshot]:
+        """Return one snapshot per end step, without the devices that have no readings."""
+        groups: defaultdict[int, dict[int, Series]] = defaultdict(dict)
+        for device in devices:
+            if history := self._read_history(device):
+                groups[history.end_step][device] = history
+        snapshots = []
+        for end_step, histories in groups.items():
+            values = np.full((len(histories), _SNAPSHOT_STEPS), np.nan, np.float32)
+            versions = []
+            for row, (device, (first_step, readings)) in enumerate(histories.items()):
+                values[row, -len(readings) :] = readings[-_SNAPSHOT_STEPS:]
+                versions.append((first_step, self._buffer.get_revision(device)))
+            snapshots.append(_Snapshot(list(histories), versions, end_step, round_readings(values)))
+        return snapshots
 
-    def _update_fit(
-        self, device: int, history: Series, reading_count: int, model: bytes | None
-    ) -> bool:
-        # A fit excludes the newest step, which may still change.
-        lifetime = pipeline.count_lifetime_steps(reading_count, self._settings)
-        end_step = history.end_step - 1 - (history.end_step + get_fit_phase(device)) % lifetime
+    def _forecast_snapshot(
+        self, snapshot: _Snapshot, model: bytes | None
+    ) -> Stages[dict[int, Forecast]]:
+        devices, end_step = snapshot.devices, snapshot.end_step
+        fits = yield from self._collect_fits(snapshot, model)
+        values = snapshot.values[:, -self._window_steps :]
+        forecasts: dict[int, Forecast] = {}
+        for row, device in enumerate(devices):
+            if row not in fits:
+                loads = forecast_recent_level(self._settings, values[row])
+                (forecasts[device],) = self._list_forecasts(loads, end_step, "local")
+        if not fits:
+            return forecasts
+        if forecasts:
+            values = values[list(fits)]
+        yield "batch"
+        loads = yield from pipeline.forecast_loads(
+            self._settings,
+            self._build_batch(values, end_step - self._window_steps),
+            stack_records([fit.band for fit in fits.values()]),
+            stack_records([fit.correction for fit in fits.values()]),
+            self._build_forecaster(model),
+        )
+        listed = self._list_forecasts(loads, end_step, "cluster" if model else "local")
+        return forecasts | {devices[row]: item for row, item in zip(fits, listed, strict=True)}
+
+    def _collect_fits(self, snapshot: _Snapshot, model: bytes | None) -> Stages[dict[int, _Fit]]:
+        """Return the fit of each row that has enough readings, computing those not cached."""
         model = model if self.fits_depend_on_model else None
-        # Faulty readings move the window, but not `end_step`.
-        first_step = max(history.first_step, end_step - HISTORY_STEPS)
-        key = first_step, end_step, self._buffer.get_revision(device), model
-        if device in self._fits and self._fits[device].key == key:
-            return False
-        forecaster = self._build_forecaster(model)
-        self._fits[device] = _Fit(key, *self._fit_history(history, end_step, forecaster))
-        return True
+        values = snapshot.values[:, -self._window_steps :]
+        reading_counts = np.bitwise_count(np.packbits(values == values, axis=1)).sum(axis=1)
+        required_count, fits = count_required_readings(self._settings), {}
+        for row, reading_count in enumerate(reading_counts.tolist()):
+            if reading_count < required_count:
+                continue
+            device, (first_step, revision) = snapshot.devices[row], snapshot.versions[row]
+            lifetime = pipeline.count_lifetime_steps(reading_count, self._settings)
+            # A fit excludes the newest step, which may still change.
+            age = 1 + (snapshot.end_step + get_fit_phase(device)) % lifetime
+            end_step = snapshot.end_step - age
+            # Faulty readings move the buffer's window, but not `end_step`.
+            key = max(first_step, end_step - HISTORY_STEPS), end_step, revision, model
+            if (fit := self._fits.get(device)) is None or fit.key != key:
+                past = snapshot.values[row, None, :-age]
+                fit = self._fits[device] = _Fit(key, *self._fit_history(past, end_step, model))
+                yield "fit"
+            fits[row] = fit
+        return fits
 
     def _build_forecaster(self, model: bytes | None) -> Forecaster | None:
         return Forecaster(self._model, self._aggregation.decode_model(model)) if model else None
 
     def _fit_history(
-        self, series: Series, end_step: int, forecaster: Forecaster | None
+        self, values: Floats, end_step: int, model: bytes | None
     ) -> tuple[Records, Records]:
+        """Fit to the rounded `values` of one device, which end at `end_step`."""
         retain_heap(_FIT_HEAP_DEVICE_COUNT)
         step_count = pipeline.limit_step_count(HISTORY_STEPS, self._settings)
-        first_step, values = series.copy_range(end_step - step_count, end_step)
-        history = pipeline.trim_history(self._build_batch(round_readings(values)[None], first_step))
+        batch = self._build_batch(values[:, -step_count:], end_step - step_count)
+        history, forecaster = pipeline.trim_history(batch), self._build_forecaster(model)
         band = pipeline.fit_band(self._settings, history)
         return band, pipeline.fit_correction(self._settings, history, band, forecaster)
 

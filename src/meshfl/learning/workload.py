@@ -13,6 +13,7 @@ from meshfl.learning.model import ForecastModel
 from meshfl.learning.registry import load_model
 from meshfl.learning.serving import Forecast, ForecastService, SensorStatus
 from meshfl.learning.signature import compute_signatures
+from meshfl.learning.stages import Stages
 from meshfl.learning.training import (
     has_enough_history,
     measure_losses,
@@ -103,12 +104,17 @@ class ForecastWorkload:
         return self._buffer.take_changed_devices()
 
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
-        return self.compute_forecasts([device], model)[0]
+        return self._service.compute_forecast(device, model)
 
     def compute_forecasts(
         self, devices: Sequence[int], model: bytes | None
     ) -> list[Forecast | None]:
         return self._service.compute_forecasts(devices, model)
+
+    def stage_forecasts(
+        self, devices: Sequence[int], model: bytes | None
+    ) -> Stages[list[Forecast | None]]:
+        return self._service.stage_forecasts(devices, model)
 
     def refresh_fit(self, device: int, model: bytes | None) -> bool:
         return self._service.refresh_fit(device, model)

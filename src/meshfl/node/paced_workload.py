@@ -29,11 +29,9 @@ class PacedWorkload(ForecastWorkload):
     def is_pacing(self) -> bool:
         return time.monotonic() < self._pacing_end_time
 
-    def compute_forecasts(
-        self, devices: Sequence[int], model: bytes | None
-    ) -> list[Forecast | None]:
+    def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
         self._pacing_end_time = time.monotonic() + PACING_SECONDS
-        return super().compute_forecasts(devices, model)
+        return super().compute_forecast(device, model)
 
     def compute_updates(
         self, devices: Sequence[int], model: bytes | None, round_number: int, member_count: int = 1

@@ -23,6 +23,9 @@ RESERVED_FRACTION = 0.5
 MAX_LISTING_DELAY_SECONDS = 0.2
 # After this much request time, a listing lets new connections reach the gate before its next step.
 YIELD_INTERVAL_SECONDS = 0.002
+# A longer turn includes a pause of the whole process, such as a full garbage collection. Its debt
+# would block all requests for four times that pause.
+MAX_CHARGE_SECONDS = 0.1
 
 
 class RequestGate:
@@ -83,6 +86,6 @@ class RequestGate:
         request_seconds = now - self._refill_time - host_seconds
         self._seconds_since_yield += request_seconds
         if host_seconds or self._has_host_work():
-            self._credit_seconds -= request_seconds
+            self._credit_seconds -= min(request_seconds, MAX_CHARGE_SECONDS)
         self._refill_time = now - host_seconds
         self._lock.release()

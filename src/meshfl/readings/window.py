@@ -46,7 +46,10 @@ class Window:
         self.newest_us, self._load_sum, self._load_count = -1, 0.0, 0
 
     def get_series(self) -> Series:
-        return self._storage.clip_range(self.end_step - MAX_WINDOW_STEPS, self.end_step)
+        first_step, values = self._storage
+        stop = self.end_step - first_step
+        start = max(stop - MAX_WINDOW_STEPS, 0)
+        return Series(first_step + start, values[start:stop])
 
     def needs_history(self) -> bool:
         return self.end_step - MAX_RELEVANT_STEPS <= self.history_end_step

@@ -9,6 +9,7 @@ from meshfl.learning.arrays import Records, stack_records
 from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.forecaster import Forecaster
 from meshfl.learning.short_history import count_required_readings, forecast_recent_level
+from meshfl.learning.stages import run_stages
 from meshfl.learning.window import HISTORY_STEPS, WINDOW_STEPS, slice_batch
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import SeriesBatch
@@ -49,7 +50,7 @@ def replay_served_loads(
                 corrections[row] = pipeline.fit_correction(settings, history, band, forecaster)
                 expiry_steps[row] = start + min(reading_count, _CORRECTION_LIFETIME_STEPS)
         if rows := list(bands):
-            results[:, rows] = pipeline.forecast_loads(
+            stages = pipeline.forecast_loads(
                 settings,
                 replace(batch, values=batch.values[rows]),
                 stack_records(list(bands.values())),
@@ -57,4 +58,5 @@ def replay_served_loads(
                 forecaster,
                 origin_count,
             )
+            results[:, rows] = run_stages(stages)
     return LoadDistribution(*loads)

@@ -1,8 +1,8 @@
 """The HTTP handlers that serve forecasts."""
 
+import asyncio
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -12,6 +12,7 @@ from aiohttp import web
 
 from meshfl.client import schema
 from meshfl.learning.serving import Forecast, get_fit_phase
+from meshfl.learning.stages import Result, Stages
 from meshfl.node.assembly import Node
 from meshfl.node.http import views
 from meshfl.node.http.requests import DEVICE_PATH, build_json, find_device, get_forecasting
@@ -19,15 +20,23 @@ from meshfl.node.http.staleness import find_stale_causes
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 
-# A listing lets the node run after each batch, whose size adapts to this duration.
-TARGET_BATCH_SECONDS = 0.01
-# Larger batches fall out of the processor's cache.
-MAX_BATCH_SIZE = 64
+# A listing's batches grow until their longest stage takes this long, which a request may wait.
+MAX_STAGE_SECONDS = 0.008
+# A batch with many fits can outlast a client's timeout, which is 5 s by default.
+KEEPALIVE_SECONDS = 0.5
+# Shorter stages run together, since letting the node run costs about 0.1 ms.
+MIN_TURN_SECONDS = 0.003
+# A batch has a fixed cost of ten forecasts, and takes about 0.1 MB per device.
+MAX_BATCH_SIZE = 96
+
+_Devices = list[tuple[DeviceSpec, DeviceStatus]]
 
 
 class ForecastHandlers:
     def __init__(self, node: Node) -> None:
         self._node = node
+        # Only one batch of all listings is in memory at a time.
+        self._batch_lock = asyncio.Lock()
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -47,48 +56,64 @@ class ForecastHandlers:
         return build_json(self._build_body(spec, status, forecast))
 
     async def _list_forecasts(self, request: web.Request) -> web.StreamResponse:
-        """Stream the array, so that a client's timeout applies to a batch and not to the node."""
+        """Stream the array, so that a client's timeout does not apply to the whole node."""
         get_forecasting(self._node)
         response = web.StreamResponse(headers={"Content-Type": "application/json"})
         with suppress(ConnectionError):
             await response.prepare(request)
             await response.write(b"[")
-            separator = b""
-            async for bodies in self._iterate_batches():
-                if bodies:
-                    await response.write(separator + msgspec.json.encode(bodies)[1:-1])
-                    separator = b","
+            separator, batch_size = b"", 1
+            for model, pending in (await self._group_devices()).items():
+                while batch := pending[:batch_size]:
+                    del pending[:batch_size]
+                    task = asyncio.create_task(self._forecast_batch(batch, model))
+                    bodies, stage_seconds = await _send_keepalives(response, task)
+                    growth = min(MAX_STAGE_SECONDS / stage_seconds, 2)
+                    batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
+                    if bodies:
+                        await response.write(separator + msgspec.json.encode(bodies)[1:-1])
+                        separator = b","
             await response.write_eof(b"]")
         return response
 
-    async def _iterate_batches(self) -> AsyncIterator[list[schema.Forecast]]:
-        node, workload = self._node, get_forecasting(self._node).workload
-        groups: defaultdict[bytes | None, list[tuple[DeviceSpec, DeviceStatus]]] = defaultdict(list)
-        async for specs in views.iterate_device_pages(node):
+    async def _group_devices(self) -> dict[bytes | None, _Devices]:
+        """Return the devices by their model, in the order of their fits."""
+        groups: defaultdict[bytes | None, _Devices] = defaultdict(list)
+        async for specs in views.iterate_device_pages(self._node):
             for spec in specs:
-                status = node.get_status(spec)
+                status = self._node.get_status(spec)
                 groups[_select_model(status)].append((spec, status))
-        gate, batch_size = node.driver.request_gate, 1
-        for model, pending in groups.items():
-            pending.sort(key=lambda pair: get_fit_phase(pair[0].index))
-            while pending:
-                await gate.wait_for_listing_turn()
-                # One fit costs as much as a batch, so each is a step of its own.
-                for spec, _ in pending[:batch_size]:
-                    if workload.refresh_fit(spec.index, model):
-                        await gate.wait_for_listing_turn()
-                start_time = time.monotonic()
-                batch = [pair for pair in pending[:batch_size] if pair[0].index in node.host.specs]
-                del pending[:batch_size]
-                forecasts = workload.compute_forecasts([spec.index for spec, _ in batch], model)
-                bodies = [
-                    self._build_body(spec, status, forecast)
-                    for (spec, status), forecast in zip(batch, forecasts, strict=True)
-                    if forecast
-                ]
-                growth = min(TARGET_BATCH_SECONDS / (time.monotonic() - start_time + 1e-9), 2)
-                batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
-                yield bodies
+        for devices in groups.values():
+            devices.sort(key=lambda pair: get_fit_phase(pair[0].index))
+        return groups
+
+    async def _forecast_batch(
+        self, batch: _Devices, model: bytes | None
+    ) -> tuple[list[schema.Forecast], float]:
+        async with self._batch_lock:
+            stages = get_forecasting(self._node).workload.stage_forecasts(
+                [spec.index for spec, _ in batch], model
+            )
+            forecasts, stage_seconds = await self._run_stages(stages)
+        bodies = [
+            self._build_body(spec, status, forecast)
+            for (spec, status), forecast in zip(batch, forecasts, strict=True)
+            if forecast and spec.index in self._node.host.specs
+        ]
+        return bodies, stage_seconds
+
+    async def _run_stages(self, stages: Stages[Result]) -> tuple[Result, float]:
+        """Return the result, and the seconds of the longest stage other than a fit."""
+        longest_seconds = MIN_TURN_SECONDS
+        while True:
+            await self._node.driver.request_gate.wait_for_listing_turn()
+            deadline = time.monotonic() + MIN_TURN_SECONDS
+            while (start_time := time.monotonic()) < deadline:
+                try:
+                    if next(stages) == "batch":
+                        longest_seconds = max(longest_seconds, time.monotonic() - start_time)
+                except StopIteration as stop:
+                    return stop.value, max(longest_seconds, time.monotonic() - start_time)
 
     def _build_body(
         self, spec: DeviceSpec, status: DeviceStatus, forecast: Forecast
@@ -108,6 +133,16 @@ class ForecastHandlers:
             upper_kw=forecast.upper_kw,
             stale_reason="; ".join(causes.values()) or None,
         )
+
+
+async def _send_keepalives(response: web.StreamResponse, task: asyncio.Task[Result]) -> Result:
+    """Write JSON whitespace until `task` has a result. Cancel it if the client disconnects."""
+    try:
+        while not (await asyncio.wait([task], timeout=KEEPALIVE_SECONDS))[0]:
+            await response.write(b" ")
+        return task.result()
+    finally:
+        task.cancel()
 
 
 def _select_model(status: DeviceStatus) -> bytes | None:
