@@ -40,11 +40,11 @@ from meshfl.protocol.frames import WIRE_FORMAT_VERSION
 # that is itself paused or overloaded therefore never times out a peer whose bytes have arrived.
 TICKS_PER_TIMEOUT = 12
 TICKS_PER_KEEPALIVE = 2
-# Local lag predicts the lag of peers, which run the same round. A tick that is late by one period
-# extends the timeout by LAG_WEIGHT ticks; the extension decays by LAG_DECAY per tick.
+# Local lag predicts the lag of peers, which run the same round. The timeout rises to LAG_WEIGHT
+# times a tick's delay, and decays by LAG_DECAY per tick.
 LAG_WEIGHT = 4
 LAG_DECAY = 0.95
-MAX_EXTRA_TICKS = 4 * TICKS_PER_TIMEOUT
+MAX_TIMEOUT_TICKS = 5 * TICKS_PER_TIMEOUT
 MIN_REDIAL_SECONDS = 0.05
 MAX_REDIAL_SECONDS = 1.0
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
@@ -83,7 +83,7 @@ class StreamTransport(Transport):
         self._links: dict[str, Link] = {}
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._connections: set[Connection] = set()
-        self._extra_ticks = 0.0
+        self._timeout_ticks = float(TICKS_PER_TIMEOUT)
 
     async def run(self, listening_socket: socket.socket) -> None:
         """Accept, dial and monitor connections until cancelled."""
@@ -252,7 +252,7 @@ class StreamTransport(Transport):
             delay_seconds = min(2 * delay_seconds, MAX_REDIAL_SECONDS)
 
     async def _dial_peer(self, name: str, address: str) -> Connection | None:
-        lag_factor = 1 + self._extra_ticks / TICKS_PER_TIMEOUT
+        lag_factor = self._timeout_ticks / TICKS_PER_TIMEOUT
         try:
             async with asyncio.timeout(self._config.peer_timeout_seconds * lag_factor):
                 _, connection = await asyncio.get_running_loop().create_connection(
@@ -273,11 +273,11 @@ class StreamTransport(Transport):
         while True:
             await self._measure_loop_lag(tick_seconds)
             tick += 1
-            lag_ticks = min(LAG_WEIGHT * self.loop_lag_seconds / tick_seconds, MAX_EXTRA_TICKS)
-            self._extra_ticks = max(lag_ticks, LAG_DECAY * self._extra_ticks)
+            lag_ticks = min(LAG_WEIGHT * self.loop_lag_seconds / tick_seconds, MAX_TIMEOUT_TICKS)
+            self._timeout_ticks = max(TICKS_PER_TIMEOUT, lag_ticks, LAG_DECAY * self._timeout_ticks)
             for connection in list(self._connections):
                 connection.silent_ticks += 1
-                if connection.silent_ticks > TICKS_PER_TIMEOUT + self._extra_ticks:
+                if connection.silent_ticks > self._timeout_ticks:
                     connection.abort("the peer is silent")
                 elif tick % TICKS_PER_KEEPALIVE == 0:
                     connection.send_frame(FrameKind.KEEPALIVE)
