@@ -1,18 +1,22 @@
 """One device: wires its components together and dispatches events to them."""
 
 from collections.abc import Callable, Iterable
-from typing import Any
+from functools import partial
+from typing import Any, get_args
 
 from meshfl.clustering.edges import SimilarityEdges
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.survey import Surveyor
 from meshfl.consensus.confirmation import ReceiptRouter
+from meshfl.device.cluster_trees import ClusterTrees
+from meshfl.device.cluster_validation import ClusterValidationDriver
 from meshfl.device.policy_planner import PolicyPlanner
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import WaveTask
 from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.collect import CollectTask
+from meshfl.device.tasks.delegation import DelegationTask
 from meshfl.device.tasks.validation import ValidationTask
 from meshfl.device.tasks.voting import CensusTask, ProposeTask
 from meshfl.device.validation import ValidationDriver
@@ -22,6 +26,7 @@ from meshfl.mesh.waves import Waves
 from meshfl.protocol import mesh_messages, round_messages
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.archive_messages import RestoreReply, RestoreRequest
+from meshfl.protocol.cluster_messages import ClusterMessage
 from meshfl.protocol.effects import DurableState, Port, SignatureJob
 from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.records import Epoch
@@ -47,6 +52,7 @@ from meshfl.rounds.witnesses import route_certification
 
 class Device:
     __slots__ = (
+        "_cluster_trees",
         "_device_id",
         "_edges",
         "_holder_children",
@@ -81,7 +87,13 @@ class Device:
         self.membership = membership = Membership(state.cluster_id, state.head)
         self._edges = edges = SimilarityEdges(port, waves, membership)
         self._surveyor = Surveyor(spec.device_id, membership, edges)
-        self.models = models = ModelCache(port, waves, state.models, state.witnessed_hashes)
+        self._cluster_trees: ClusterTrees | None = None
+        if platform.settings.has_cluster_trees:
+            self._cluster_trees = ClusterTrees(spec, platform, port, waves, self.tree.links, state)
+            models: ModelCache = self._cluster_trees.models
+        else:
+            models = ModelCache(port, waves, state.models, state.witnessed_hashes)
+        self.models = models
         self.replica = Replica(port, state, membership, models, self.receipts)
         self.trainer = Trainer(port, waves, models, platform, edges.list_peers, self._resume_task)
         self._search = ArchiveSearch(port, waves, platform.archive, spec.device_id)
@@ -149,8 +161,12 @@ class Device:
         port, waves = self.port, self.waves
         hop_seconds, draw_nonce = self._platform.hop_seconds, self.receipts.draw_nonce
         runner = WaveRunner(port, self.tree, waves, self.get_head, self._start_wave, hop_seconds)
-        validation = ValidationDriver(
-            port, waves, runner, self.models, self._platform, self.get_head
+        arguments = port, waves, runner, self.models, self._platform, self.get_head
+        trees = self._cluster_trees
+        validation = (
+            ValidationDriver(*arguments)
+            if trees is None
+            else ClusterValidationDriver(trees, *arguments)
         )
         return EpochDriver(
             port,
@@ -189,7 +205,9 @@ class Device:
         substitute = request.substitutes.get(self.membership.cluster_index)
         if substitute and substitute[1]:
             self.models.request_model(substitute[1])
-        task = CollectTask(
+        trees = self._cluster_trees
+        create_task = CollectTask if trees is None else trees.create_collect_task
+        task = create_task(
             request=request,
             port=self.port,
             waves=self.waves,
@@ -205,23 +223,40 @@ class Device:
     def _handle_validation(self, source: int, request: Validation) -> None:
         if not self.tree.admit_wave(source, request.header):
             return
-        waves, replica, membership = self.waves, self.replica, self.membership
-        own_index = membership.cluster_index if waves.own_domains and replica.is_confirmed else None
-        routes = route_validation(
-            request, waves.children, self._member_counts, own_index, waves.own_domains
-        )
-        task = ValidationTask(
+        create_task: Callable[..., ValidationTask] = ValidationTask
+        if request.delegations and self._cluster_trees and self._cluster_trees.collect:
+            # The task forwards the request itself, with the groups that it adds.
+            routes, create_task = (
+                [],
+                partial(
+                    DelegationTask,
+                    collect=self._cluster_trees.collect,
+                    route_request=self._route_validation,
+                ),
+            )
+        else:
+            routes = self._route_validation(request)
+        task = create_task(
             request=request,
             port=self.port,
-            waves=waves,
-            replica=replica,
-            membership=membership,
+            waves=self.waves,
+            replica=self.replica,
+            membership=self.membership,
             models=self.models,
             device_id=self._device_id,
             failure_domain=self._platform.failure_domain,
             holder_children=self._holder_children,
         )
-        self._start_task(source, task, reversed(list(routes)))
+        self._start_task(source, task, reversed(routes))
+
+    def _route_validation(self, request: Validation) -> list[tuple[int, Validation]]:
+        waves, is_member = self.waves, self.waves.own_domains and self.replica.is_confirmed
+        own_index = self.membership.cluster_index if is_member else None
+        return list(
+            route_validation(
+                request, waves.children, self._member_counts, own_index, waves.own_domains
+            )
+        )
 
     def _handle_propose(self, source: int, request: Propose) -> None:
         if self.tree.admit_wave(source, request.header):
@@ -315,6 +350,12 @@ class Device:
             self.replica.head_source = NO_DEVICE
         self.tree.handle_link_down(neighbor)
         self.trainer.stop_waiting(neighbor)
+        if self._cluster_trees is not None:
+            self._cluster_trees.remove_link(neighbor)
+
+    def _handle_cluster_message(self, source: int, message: ClusterMessage) -> None:
+        if self._cluster_trees is not None:
+            self._cluster_trees.handle_message(source, message)
 
     def _handle_beacon(self, source: int, beacon: mesh_messages.Beacon) -> None:
         self.tree.handle_beacon(source, beacon)
@@ -398,4 +439,5 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     mesh_messages.Wake: lambda device, *_: device.waves.wake_root(),
     round_messages.Gossip: lambda device, *args: device.trainer.handle_gossip(*args),
     round_messages.HandOver: Device._handle_hand_over,
+    **dict.fromkeys(get_args(ClusterMessage), Device._handle_cluster_message),
 }

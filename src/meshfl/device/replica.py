@@ -274,13 +274,14 @@ class Replica:
         """Ask `neighbor`, or else the path to the root, for the head's model if it is missing."""
         if not self._membership.cluster_mask:
             return
-        model_hash = self.head.record.clusters[self._membership.cluster_index].head.model_hash
-        if not model_hash or model_hash in self._models.models:
+        cluster_index = self._membership.cluster_index
+        head = self.head.record.clusters[cluster_index].head
+        if not head.model_hash or head.model_hash in self._models.models:
             return
         if neighbor is None:
-            self._models.request_model(model_hash)
+            self._models.request_head_model(cluster_index, head)
         else:
-            self._port.send(neighbor, ModelRequest(model_hash))
+            self._port.send(neighbor, ModelRequest(head.model_hash))
 
     def request_head(self, neighbor: int) -> None:
         self.head_source = neighbor

@@ -18,7 +18,7 @@ from meshfl.protocol.effects import Port
 from meshfl.protocol.records import ClusterEntry, Epoch, compute_hash
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.workload import Platform
-from meshfl.rounds.candidates import build_candidate_sets
+from meshfl.rounds.candidates import RoundInputs, build_candidate_sets
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet, Selections
 from meshfl.rounds.validation import choose_domains
@@ -27,6 +27,7 @@ from meshfl.rounds.validation import choose_domains
 _SCOPES = (ValidationScope.SAMPLE, *ValidationScope)
 
 _Step = Callable[[], None]
+CandidateHandler = Callable[[list[CandidateSet]], None]
 
 
 class ValidationDriver:
@@ -65,6 +66,10 @@ class ValidationDriver:
                 substitutes[cluster_index] = base_round, model and compute_hash(model)
         return substitutes
 
+    def plan_cluster_trees(self, needs_edges: bool) -> bool:
+        """Return Collect.uses_cluster_trees."""
+        return False
+
     def take_stall_reasons(self) -> dict[int, str]:
         stall_reasons, self._stall_reasons = self._stall_reasons, {}
         return stall_reasons
@@ -75,9 +80,9 @@ class ValidationDriver:
         counted: Sequence[ClusterEntry],
         dictated_hashes: Mapping[int, bytes],
         on_finished: Callable[[Selections], None],
-        on_new_head: _Step,
+        on_restart: _Step,
     ) -> None:
-        """Build and validate the candidates. Call `on_new_head` if the head changes meanwhile.
+        """Build and validate the candidates. Call `on_restart` if the epoch must start again.
 
         `counted` has the member counts after `collected`. A candidate needs a majority of both
         those and the head's, so that members who have just joined cannot outvote absent ones.
@@ -93,28 +98,25 @@ class ValidationDriver:
             if c.is_rejected
         }
         self._domain_count = len(collected.domains)
-        self._candidate_sets = candidate_sets = build_candidate_sets(
-            entries,
-            {total.cluster_index: total for total in collected.sums},
-            self._models,
-            self._platform.aggregation,
-            self._platform.settings.exchange_interval_rounds,
-            rejection_counts,
-            dictated_hashes,
-        )
-        self._substitutes = {
-            c.entry.head.cluster_id: (c.total.base_round, c.total.base_model)
-            for c in candidate_sets
-            if c.total.base_model is not None
-        }
 
         def finish_validation() -> None:
             if self._get_head() is head:
                 on_finished(self._take_selections())
             else:
-                on_new_head()
+                on_restart()
 
-        self._store_and_certify(candidate_sets, _SCOPES, finish_validation)
+        def start_validation(candidate_sets: list[CandidateSet]) -> None:
+            self._candidate_sets = candidate_sets
+            self._substitutes = {
+                c.entry.head.cluster_id: (c.total.base_round, c.total.base_model)
+                for c in candidate_sets
+                if c.total.base_model is not None
+            }
+            self._store_and_certify(candidate_sets, _SCOPES, finish_validation)
+
+        sums = {total.cluster_index: total for total in collected.sums}
+        inputs = RoundInputs(entries, sums, rejection_counts, dictated_hashes)
+        self._build_candidates(inputs, start_validation, on_restart)
 
     def certify_heads(self, selections: Selections, on_finished: _Step) -> None:
         """Find witnesses for the `selections` that the head has just committed."""
@@ -135,6 +137,11 @@ class ValidationDriver:
 
         holders = {c.cluster_index: c.holders for c in selected}
         self._certifier.certify_heads(holders, self._domain_count, find_other_witnesses)
+
+    def _build_candidates(
+        self, inputs: RoundInputs, on_built: CandidateHandler, on_restart: _Step
+    ) -> None:
+        on_built(build_candidate_sets(inputs, self._models, self._platform))
 
     def _take_selections(self) -> Selections:
         selections = {}

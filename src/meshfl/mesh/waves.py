@@ -40,6 +40,7 @@ Subtree = tuple[int, int, int, tuple[int, ...]]
 # Members of Waves.pending that are not neighbors.
 _OWN_ANSWER = -3
 _REPAIR_HOLD = -4
+_FIRST_DEFERRAL = -5
 
 
 class WaveContent(Protocol):
@@ -175,6 +176,18 @@ class Waves:
         if not self.pending:
             self.reply_if_complete()
 
+    def is_own_answer_pending(self) -> bool:
+        return _OWN_ANSWER in self.pending
+
+    def defer_reply(self, key: int) -> None:
+        """Keep the wave open, or reopen it, until end_deferral(`key`). Keys count from 0."""
+        if self.is_open or self._reopen_wave():
+            self.pending.add(_FIRST_DEFERRAL - key)
+
+    def end_deferral(self, key: int) -> None:
+        self.pending.discard(_FIRST_DEFERRAL - key)
+        self.reply_if_complete()
+
     def handle_reply(self, source: int, reply: Reply) -> None:
         children, pending, answer = self.children, self.pending, reply.answer
         if reply.wave_id != self.wave_id or not reply.wave_id:
@@ -309,13 +322,17 @@ class Waves:
             if self.has_field_links:
                 min_count = min(min_count, self._min_awaited_count)
             is_minor = self.children[child].device_count < min_count
-            if is_minor or not self.wave_id or self.parent == NO_DEVICE:
+            if is_minor or not self._reopen_wave():
                 return
-            self.is_open = True
-            self._send_replies((None,), is_final=False)
         self.pending.add(child)
         if self.monitor is not None:
             self.monitor.update_watches()
+
+    def _reopen_wave(self) -> bool:
+        if self.wave_id and self.parent != NO_DEVICE:
+            self.is_open = True
+            self._send_replies((None,), is_final=False)
+        return self.is_open
 
     def _send_replies(self, answers: Sequence[Answer | None], *, is_final: bool) -> None:
         """Send one reply per answer. `is_final` applies to the last."""

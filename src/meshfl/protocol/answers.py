@@ -60,6 +60,30 @@ class ValidationResult(WireStruct, frozen=True):
     failed_count: Count = 0
 
 
+class Choice(WireStruct, frozen=True):
+    """The model that an aggregator selected, with the other new values of its ClusterEntry."""
+
+    model_hash: bytes
+    validation_loss: float | None
+    best_hash: bytes
+    # As in ModelTransfer, for the members outside the aggregator's subtree.
+    model: bytes
+    base_hash: bytes
+
+
+class Outcome(WireStruct, frozen=True):
+    """An aggregator's answer to a Delegation."""
+
+    # Includes the update only if the aggregator could not decide.
+    total: ClusterSum
+    # A device index.
+    aggregator: Count
+    choice: Choice | None = None
+    is_rejected: bool = False
+    lacks_updates: bool = False
+    stall_reason: str | None = None
+
+
 class CensusAnswer(WireStruct, frozen=True, tag=1):
     votes: Votes | None = None
 
@@ -74,10 +98,13 @@ class CollectAnswer(WireStruct, frozen=True, tag=2):
     # The witnesses of the versions that these devices witness; see protocol.witness_filter.
     witness_filter: bytes | None = None
     health: Health | None = None
+    # By cluster index, further members that answered, whose updates are on another path.
+    diverted_counts: dict[ClusterIndex, Count] | None = None
 
 
 class ValidationAnswer(WireStruct, frozen=True, tag=3):
     results: tuple[ValidationResult, ...] = ()
+    outcomes: tuple[Outcome, ...] = ()
 
 
 class ProposeAnswer(WireStruct, frozen=True, tag=4):

@@ -3,10 +3,12 @@
 The only fields derived from readings are signatures with their aggregates, model updates with
 their validation losses, and models. Messages are immutable, so devices of one process share them.
 
-Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages, 60 and up here.
+Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages, 60 to 79 here,
+and 80 and up in cluster_messages.
 """
 
 from meshfl.protocol.archive_messages import ArchiveMessage
+from meshfl.protocol.cluster_messages import ClusterMessage
 from meshfl.protocol.mesh_messages import MeshMessage
 from meshfl.protocol.round_messages import RoundMessage
 from meshfl.protocol.seal_messages import SealMessage
@@ -21,4 +23,6 @@ class LinkDown(WireStruct, frozen=True, tag=18):
     """Sent by hosts, not devices: the source device stopped."""
 
 
-Message = MeshMessage | RoundMessage | ArchiveMessage | SealMessage | LinkUp | LinkDown
+Message = (
+    MeshMessage | RoundMessage | ClusterMessage | ArchiveMessage | SealMessage | LinkUp | LinkDown
+)

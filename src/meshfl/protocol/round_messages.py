@@ -36,6 +36,8 @@ class Collect(WireStruct, frozen=True, tag=5):
     substitutes: dict[ClusterIndex, tuple[int, bytes]]
     options: EpochOptions = EpochOptions()
     needs_health: bool = False
+    # Updates follow the trees of their clusters instead of the shared one.
+    uses_cluster_trees: bool = False
 
 
 class ValidationScope(IntEnum):
@@ -53,6 +55,18 @@ class ValidationGroup(WireStruct, frozen=True):
     score_stride: Count = 1
 
 
+class Delegation(WireStruct, frozen=True):
+    """Asks a device in the receiver's subtree to solve and validate one cluster's next model."""
+
+    # The wave whose retained sums belong to `total`.
+    collect_id: int
+    total: ClusterSum
+    # A candidate needs a majority of this many members.
+    member_count: Count
+    # The epochs just before this one in which all of the cluster's candidates were rejected.
+    rejection_count: Count
+
+
 class Validation(WireStruct, frozen=True, tag=6):
     """Receivers fetch and durably store the models, and members validate their cluster's."""
 
@@ -61,6 +75,7 @@ class Validation(WireStruct, frozen=True, tag=6):
     groups: tuple[ValidationGroup, ...]
     # Failure domains in the receiver's subtree that must get a copy of all groups.
     domains: tuple[int, ...]
+    delegations: tuple[Delegation, ...] = ()
 
 
 class Propose(WireStruct, frozen=True, tag=7):

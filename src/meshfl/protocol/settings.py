@@ -1,10 +1,16 @@
 """Provisioned configuration: the settings of a fleet and the identity of a device."""
 
-from typing import Annotated
+from struct import unpack_from
+from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 MAX_DEVICE_COUNT = 1 << 23
+# Further clusters reuse these planned trees. With 8 trees for 24 clusters, the busiest device sends
+# 85% more. Each tree costs a device 8 bytes of hints.
+CLUSTER_TREE_COUNT = 24
+
+AggregationMode = Literal["shared-tree", "cluster-parents", "cluster-aggregators"]
 
 
 class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -33,6 +39,13 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     eviction_timeout_seconds: float | UnsetType = UNSET
     # Relays forward each cluster's sum as soon as it is complete, instead of all sums at once.
     pipelined_waves: bool = True
+    # "cluster-parents" gives each cluster its own tree for sums and models, and
+    # "cluster-aggregators" also its own device to solve and validate.
+    aggregation_mode: AggregationMode = "shared-tree"
+
+    @property
+    def has_cluster_trees(self) -> bool:
+        return self.aggregation_mode != "shared-tree"
 
 
 class DeviceSpec(Struct, frozen=True, array_like=True):
@@ -49,3 +62,13 @@ class DeviceSpec(Struct, frozen=True, array_like=True):
     # The neighbors to prefer as parent, best first. They lead to the device of rank 0 without a
     # cycle, and affect speed only. None stands for the neighbors with a lower index.
     uplinks: tuple[int, ...] | None = None
+    # The same for each of CLUSTER_TREE_COUNT trees: two little-endian 32-bit indexes, or -1. Empty
+    # unless the device was provisioned with a fleet that has cluster trees.
+    cluster_uplinks: bytes = b""
+
+    def list_cluster_uplinks(self, cluster_index: int) -> tuple[int, ...] | None:
+        if not self.cluster_uplinks:
+            return None
+        return unpack_from(
+            "<2i", self.cluster_uplinks, 8 * cluster_index % len(self.cluster_uplinks)
+        )

@@ -3,10 +3,11 @@
 import logging
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from typing import NamedTuple
 
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
-from meshfl.protocol.workload import Aggregation, describe_error
+from meshfl.protocol.workload import Aggregation, Platform, describe_error
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet
@@ -15,19 +16,31 @@ from meshfl.rounds.sums import count_required_updates
 _logger = logging.getLogger(__name__)
 
 
+class RoundInputs(NamedTuple):
+    entries: Sequence[ClusterEntry]
+    sums: Mapping[int, ClusterSum]
+    # By cluster identifier; see CandidateSet.rejection_count.
+    rejection_counts: Mapping[str, int]
+    # For these cluster indexes, the only candidate is this model, if it is cached.
+    dictated_hashes: Mapping[int, bytes]
+
+
+def is_exchange_due(entry: ClusterEntry, cluster_index: int, interval_rounds: int) -> bool:
+    """Clusters take turns, which spreads the larger validations over the rounds."""
+    if not (entry.head.round and interval_rounds):
+        return False
+    return (entry.head.round + cluster_index) % interval_rounds == 0
+
+
 def build_candidate_sets(
-    entries: Sequence[ClusterEntry],
-    sums: Mapping[int, ClusterSum],
-    models: ModelCache,
-    aggregation: Aggregation,
-    exchange_interval_rounds: int,
-    rejection_counts: Mapping[str, int],
-    dictated_hashes: Mapping[int, bytes],
+    inputs: RoundInputs, models: ModelCache, platform: Platform
 ) -> list[CandidateSet]:
     """Return a candidate set for each cluster with enough answering members to witness a model.
 
-    For a cluster index in `dictated_hashes`, the only candidate is that model, if it is cached.
+    A blend uses the other clusters' candidates, and the cached heads of those without a sum here.
     """
+    entries, sums, rejection_counts, dictated_hashes = inputs
+    aggregation, interval_rounds = platform.aggregation, platform.settings.exchange_interval_rounds
     candidate_sets = []
     for cluster_index, entry in enumerate(entries):
         total = sums.get(cluster_index)
@@ -50,15 +63,11 @@ def build_candidate_sets(
         for c in candidate_sets
         if c.candidates and not c.is_rollback
     }
+    heads = {i: models.get_model(e.head.model_hash) for i, e in enumerate(entries) if i not in sums}
     for candidate_set in candidate_sets:
-        own_index, round_number = candidate_set.cluster_index, candidate_set.entry.head.round
-        # Clusters take turns, which spreads the larger validations over the rounds.
-        is_due = (
-            round_number
-            and exchange_interval_rounds
-            and not (round_number + own_index) % exchange_interval_rounds
-        )
-        donors = [model for cluster_index, model in plain.items() if cluster_index != own_index]
+        own_index = candidate_set.cluster_index
+        is_due = is_exchange_due(candidate_set.entry, own_index, interval_rounds)
+        donors = [model for index, model in (heads | plain).items() if model and index != own_index]
         if is_due and donors and own_index in plain and (update := sums[own_index].update):
             with _contain_errors(candidate_set):
                 blends = aggregation.build_blends(plain[own_index], update, donors)
@@ -76,6 +85,7 @@ def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> No
     update_count = 0 if is_stale else total.update_count
     required_count = count_required_updates(entry, total)
     if total.update is None or update_count < required_count:
+        candidate_set.lacks_updates = True
         candidate_set.stall_reason = (
             f"too few updates: {update_count} received, {required_count} required"
         )

@@ -1,9 +1,10 @@
 """The models that a device holds, and their transfer along the tree."""
 
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Collection, Container, Iterable, Mapping
+from typing import Protocol
 
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import Epoch, Model, open_model
+from meshfl.protocol.records import Epoch, Model, Version, open_model
 from meshfl.protocol.round_messages import ModelMissing, ModelPush, ModelRequest, ModelTransfer
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
@@ -14,6 +15,12 @@ MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
 _NO_HASHES: frozenset[bytes] = frozenset()
 
 _Batch = tuple[tuple[int, ModelTransfer], ...]
+
+
+class ModelRoute(Protocol):
+    @property
+    def cluster_mask(self) -> int:
+        """The clusters whose new models a neighbor needs."""
 
 
 class ModelCache:
@@ -91,8 +98,8 @@ class ModelCache:
 
         A delta whose base is missing is only forwarded. A member then requests the whole model.
         """
-        children = self._tree.children
-        batches: dict[int, _Batch] = dict.fromkeys(reversed(children), ())
+        children = self._list_routes()
+        batches: dict[int, _Batch] = dict.fromkeys(reversed([*children]), ())
         for cluster_mask, transfer in models:
             recipients: Container[int] = ()
             base = self.models.get(transfer.base_hash)
@@ -118,6 +125,12 @@ class ModelCache:
             self.repeat_requests()
         else:
             self.push_models(((0, transfer),))
+
+    def add_recipients(self, model_hash: bytes, neighbors: Iterable[int]) -> None:
+        self._recipients.setdefault(model_hash, set()).update(neighbors)
+
+    def request_head_model(self, cluster_index: int, head: Version) -> None:
+        self.request_model(head.model_hash)
 
     def request_model(
         self, model_hash: bytes, requester: int = NO_DEVICE, base_hash: bytes = b""
@@ -145,12 +158,15 @@ class ModelCache:
             for requester, base_hash in requesters.items():
                 self.request_model(model_hash, requester, base_hash)
 
+    def _list_routes(self) -> Mapping[int, ModelRoute]:
+        return self._tree.children
+
     def _evict_model(self) -> None:
         oldest = min(self.models.values(), key=self.pinned.__contains__)
         del self.models[oldest.hash]
         self._recipients.clear()
 
     def _send_model(self, model: Model, requesters: dict[int, bytes]) -> None:
-        self._recipients.setdefault(model.hash, set()).update(requesters)
+        self.add_recipients(model.hash, requesters)
         for requester, base_hash in requesters.items():
             self._port.send(requester, build_transfer(model, self.models.get(base_hash)))

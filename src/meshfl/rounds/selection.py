@@ -55,6 +55,8 @@ class CandidateSet:
     # The only candidate is the best earlier model, which replaces a clearly worse head.
     is_rollback: bool = False
     is_rejected: bool = False
+    # Enough members answered, but too few of their updates arrived.
+    lacks_updates: bool = False
     # Why the cluster gets no new model, unless too few members answered.
     stall_reason: str | None = None
     # Another validation wave may change the outcome.
@@ -62,6 +64,7 @@ class CandidateSet:
     # Enough devices to witness a version, which have stored the models.
     holders: tuple[Witness, ...] = ()
     selection: Selection | None = None
+    aggregator: int | None = None
 
     @property
     def cluster_index(self) -> int:

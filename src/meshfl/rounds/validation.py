@@ -53,7 +53,7 @@ def route_validation(
             if quota or domains or is_in_scope:
                 groups.append(replace(group, quota=quota or 0))
         if groups:
-            yield child, replace(validation, groups=tuple(groups), domains=domains)
+            yield child, replace(validation, groups=tuple(groups), domains=domains, delegations=())
 
 
 def choose_domains(

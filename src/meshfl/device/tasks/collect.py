@@ -118,10 +118,14 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             return False
         if not trainer.round.is_finished:
             return False
-        if self.waves.children and not self.vote_parts:
-            cluster_index = replica.head.cluster_indexes[cluster_id]
-            self.is_handed_over = trainer.hand_over_sum(request, replica.head, cluster_index)
+        self.is_handed_over = self._hand_over_sum(replica.head.cluster_indexes[cluster_id])
         return True
+
+    def _hand_over_sum(self, cluster_index: int) -> bool:
+        """Return whether the device's own term has left ahead of its reply."""
+        if not self.waves.children or self.vote_parts:
+            return False
+        return self.trainer.hand_over_sum(self.request, self.replica.head, cluster_index)
 
     def _add_own_answer(self) -> None:
         replica, request = self.replica, self.request
