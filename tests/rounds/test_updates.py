@@ -4,6 +4,7 @@ Each update is a one-hot vector, so a cluster's sum shows every device's exact w
 """
 
 import hashlib
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,7 +15,8 @@ from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
 from meshfl.protocol.round_messages import Gossip, HandOver, Signature
-from meshfl.rounds.candidates import build_candidate_sets
+from meshfl.protocol.settings import FleetSettings
+from meshfl.rounds.candidates import RoundInputs, build_candidate_sets
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.sums import merge_sums
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
@@ -122,9 +124,9 @@ def test_a_version_needs_over_half_of_the_eligible_members_and_three(
         *[ClusterSum(0, 1)] * late_count,
     ]
     sums, models = {0: merge_sums(parts, aggregation)}, ModelCache(None, None, frozenset())
-    (candidate_set,) = build_candidate_sets(
-        epoch.record.clusters, sums, models, aggregation, 0, {}, {}
-    )
+    platform = SimpleNamespace(aggregation=aggregation, settings=FleetSettings(fleet_id=""))
+    inputs = RoundInputs(epoch.record.clusters, sums, {}, {})
+    (candidate_set,) = build_candidate_sets(inputs, models, platform)
     assert bool(candidate_set.candidates) == is_expected
     assert is_expected or f"{update_count} received" in candidate_set.stall_reason
 
