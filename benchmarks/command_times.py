@@ -1,10 +1,11 @@
 """Times the commands at a given size, to find those that grow faster than their input.
 
 python benchmarks/command_times.py run --devices 20000
+python benchmarks/command_times.py offline --devices 20000
 python benchmarks/command_times.py operator --devices 400000
 
-`run` uses real nodes on this machine. `operator` provisions one node per device, which takes 45 kB
-of disk each, and starts none.
+`run` uses real nodes on this machine. `offline` generates, imports and simulates. `operator`
+provisions one node per device, which takes 45 kB of disk each, and starts none.
 """
 
 import argparse
@@ -15,6 +16,9 @@ import tempfile
 import time
 from contextlib import chdir
 from pathlib import Path
+
+import pyarrow.csv
+import pyarrow.parquet
 
 from meshfl.api import connect_fleet, open_fleet
 from meshfl.launcher.local_fleet import LocalFleet
@@ -48,12 +52,29 @@ def time_run_commands(device_count: int, node_count: int) -> None:
             time_command(f"{command} --state state")
         for name in ("first.parquet", "second.csv"):
             time_command(f"forecast --all --output {name} --state state")
+        for command in ("freeze", "set gossip_steps=0", "resume"):
+            time_command(f"fleet {command} --state state")
         time_command("backup state/node-0/node.toml --output backup")
     time_command("collect state/node-0/node.toml --history state/node-0/history.jsonl -o 0.xz")
     time_command("verify state")
     time_command("report fleet state --html report.html")
     time_command("audit --state state")
+    time_command("upgrade --state state")
+    time_command("format state/node-0/node.toml --data-dir formatted")
     time_command("recover --state state")
+
+
+def time_offline_commands(device_count: int) -> None:
+    time_command(f"generate fleet --devices {device_count} --write-readings")
+    time_command("import fleet/readings.parquet --output from-parquet")
+    source = pyarrow.parquet.ParquetFile("fleet/readings.parquet")
+    with pyarrow.csv.CSVWriter("export.csv", source.schema_arrow) as writer:
+        # A tenth of the devices, since CSV takes 14 times the disk.
+        for group in range(0, source.num_row_groups, 10):
+            writer.write_table(source.read_row_group(group))
+    time_command("import export.csv --output from-csv")
+    for outputs in ("", "--report report.json", "--predictions predictions.parquet"):
+        time_command(f"simulate fleet --rounds 2 {outputs}")
 
 
 def format_address(number: int) -> str:
@@ -86,13 +107,15 @@ def time_changes(device_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("commands", choices=["run", "operator"])
+    parser.add_argument("commands", choices=["run", "offline", "operator"])
     parser.add_argument("--devices", type=int, default=20_000)
     parser.add_argument("--nodes", type=int, default=3)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
         if arguments.commands == "run":
             time_run_commands(arguments.devices, arguments.nodes)
+        elif arguments.commands == "offline":
+            time_offline_commands(arguments.devices)
         else:
             time_operator_commands(arguments.devices)
 
