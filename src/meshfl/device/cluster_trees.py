@@ -114,13 +114,10 @@ class ClusterTrees:
         for relay in self._relays.values():
             relay.end_training()
 
-    def find_parent(self, cluster_index: int, excluded: Container[int] = ()) -> int:
+    def list_parents(self, cluster_index: int) -> list[int]:
         """No hint names a device without hints, so its shared parent closes no cycle."""
-        uplinks = self._spec.list_cluster_uplinks(cluster_index)
-        for uplink in (self._waves.parent,) if uplinks is None else uplinks:
-            if uplink in self._links and uplink not in excluded:
-                return uplink
-        return NO_DEVICE
+        uplinks = self._spec.list_cluster_uplinks(cluster_index) or (self._waves.parent,)
+        return [uplink for uplink in uplinks if uplink in self._links]
 
     def get_tick_seconds(self) -> float:
         return max(MIN_TICK_SECONDS, TICK_REPAIR_COUNT * self._waves.get_repair_seconds())

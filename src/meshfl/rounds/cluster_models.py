@@ -16,7 +16,7 @@ REQUEST_TICK_COUNT = 4
 
 
 class ModelRoutes(Protocol):
-    def find_parent(self, cluster_index: int) -> int: ...
+    def list_parents(self, cluster_index: int) -> list[int]: ...
 
     def get_tick_seconds(self) -> float: ...
 
@@ -34,13 +34,13 @@ class ClusterModelCache(ModelCache):
             self.handle_request(NO_DEVICE, ClusterModelRequest(cluster_index, head.model_hash))
 
     def handle_request(self, requester: int, request: ClusterModelRequest) -> None:
-        model_hash, parent = request.model_hash, self.routes.find_parent(request.cluster_index)
+        model_hash, parents = request.model_hash, self.routes.list_parents(request.cluster_index)
         is_known = model_hash in self.models or model_hash in self.requests
-        if is_known or parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
+        if is_known or not parents or len(self.requests) >= MAX_MODEL_COUNT:
             self.request_model(model_hash, requester)
             return
         self.requests[model_hash] = {requester: b""}
-        self._port.send(parent, request)
+        self._port.send(parents[0], request)
         delay_seconds = REQUEST_TICK_COUNT * self.routes.get_tick_seconds()
         self._port.call_later(delay_seconds, partial(self._handle_timeout, model_hash))
 

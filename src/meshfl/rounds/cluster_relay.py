@@ -9,7 +9,7 @@ the shared tree.
 Provisioned parents form no cycle, and every wait ends with a message, a LinkDown or a timeout.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from functools import partial
 from typing import Protocol
 
@@ -23,19 +23,22 @@ SILENCE_TICK_COUNT = 2
 # The longest time between the arrivals of one wave at two neighbors.
 SKEW_TICK_COUNT = 4
 # Time for the children of a lost child to reach another relay.
-HOLD_TICK_COUNT = 4
+HOLD_TICK_COUNT = 2
 # On field links, a relay probes a child after this silence, and its parent one tick later. Each
 # probe costs 0.3 kB; a longer interval loses more sums to parents that have just died.
 PROBE_TICK_COUNT = 4
 # A subtree with this share of the cluster's members is worth a hold, or a second sum.
-MAJOR_SHARE = 0.03
+MAJOR_SHARE = 0.02
+# So is one with this share of the updates that the relay has sent. Less loses fewer late updates.
+LATE_SHARE = 1 / 16
 
 # A member of ClusterRelay._pending that is no neighbor.
 _OWN_UPDATE = -3
 
 
 class RelayContext(Protocol):
-    def find_parent(self, cluster_index: int, excluded: Container[int] = ()) -> int: ...
+    def list_parents(self, cluster_index: int) -> list[int]:
+        """Return the possible parents whose link is up, best first."""
 
     def get_tick_seconds(self) -> float: ...
 
@@ -98,9 +101,7 @@ class ClusterRelay:
 
     def join_tree(self) -> None:
         """Become part of the tree for later waves."""
-        if (parent := self._context.find_parent(self._cluster_index)) != self._parent:
-            self._parent = parent
-            self._port.send(parent, ClusterJoin(self._cluster_index, 0, 1))
+        self._join_for_later(self._choose_parent(self._parent))
 
     def open_wave(self, wave_id: int, member_count: int, *, is_member: bool) -> None:
         """If `is_member`, the relay waits for add_own_sum or for the end of the training."""
@@ -109,6 +110,8 @@ class ClusterRelay:
             self._pending.add(_OWN_UPDATE)
         for child in self.children:
             self._request_sum(child)
+        if self._parent not in self._requests:
+            self._probe_times[self._parent] = self._port.get_time()
         self._advance()
 
     def close_wave(self) -> None:
@@ -145,7 +148,7 @@ class ClusterRelay:
     def handle_reply(self, source: int, reply: SumReply) -> None:
         if reply.cluster_sum is None:
             if reply.wave_id == self.wave_id or source not in self._pending:
-                self._remove_child(source)
+                self._remove_child(source, is_lost=False)
         elif reply.wave_id == self.wave_id:
             self.children[source] = reply.cluster_sum.update_count
             self._pending.discard(source)
@@ -153,7 +156,7 @@ class ClusterRelay:
         self._advance()
 
     def remove_link(self, neighbor: int) -> None:
-        self._remove_child(neighbor)
+        self._remove_child(neighbor, is_lost=True)
         self._requests.pop(neighbor, None)
         if neighbor == self._parent:
             self._parent = NO_DEVICE
@@ -164,8 +167,8 @@ class ClusterRelay:
         self._probe_times[child] = self._port.get_time()
         self._port.send(child, SumRequest(self._cluster_index, self.wave_id))
 
-    def _remove_child(self, child: int) -> None:
-        if self.children.pop(child, 0) >= self._major_count and child in self._pending:
+    def _remove_child(self, child: int, *, is_lost: bool) -> None:
+        if self.children.pop(child, 0) >= self._major_count and is_lost and child in self._pending:
             self._hold_tick = self._tick + HOLD_TICK_COUNT
         self._pending.discard(child)
 
@@ -174,11 +177,9 @@ class ClusterRelay:
         is_waiting = bool(self._pending) or self._tick < self._hold_tick
         update_count = sum(part.update_count for part in self._parts)
         update_count += sum(self.children.get(child, 1) for child in self._pending)
-        is_worthwhile = update_count >= min(self._sent_count, self._major_count)
+        is_worthwhile = update_count >= min(LATE_SHARE * self._sent_count, self._major_count)
         is_open = (is_waiting or bool(self._parts)) and is_worthwhile
-        parent = NO_DEVICE
-        if is_open:
-            parent = self._context.find_parent(self._cluster_index, self._failed_parents)
+        parent = self._choose_parent(self._parent) if is_open else NO_DEVICE
         self._decline_requests(parent)
         was_hub, self._is_hub = self._is_hub, is_open and parent == NO_DEVICE
         if self._is_hub:
@@ -192,6 +193,16 @@ class ClusterRelay:
             self._is_ticking = True
             self._port.call_later(self._context.get_tick_seconds(), self._handle_tick)
 
+    def _choose_parent(self, preferred: int) -> int:
+        parents = self._context.list_parents(self._cluster_index)
+        parents = [parent for parent in parents if parent not in self._failed_parents]
+        return preferred if preferred in parents else next(iter(parents), NO_DEVICE)
+
+    def _join_for_later(self, parent: int) -> None:
+        if parent != self._parent:
+            self._parent = parent
+            self._port.send(parent, ClusterJoin(self._cluster_index, 0, self._sent_count))
+
     def _contact_parent(self, parent: int, update_count: int, is_waiting: bool) -> None:
         if self._requests.get(parent) == self.wave_id:
             self._parent, self._join_tick = parent, None
@@ -199,9 +210,11 @@ class ClusterRelay:
                 del self._requests[parent]
                 total = self._context.build_sum(self._take_parts())
                 self._port.send(parent, SumReply(self._cluster_index, self.wave_id, total))
+                # A return from the backup within the wave could find the first parent finished.
+                self._join_for_later(self._choose_parent(NO_DEVICE))
         elif parent != self._parent or (self._sent_count and self._join_tick is None):
             self._parent, self._join_tick = parent, self._tick
-            self._probe_times[parent] = self._port.get_time()
+            self._probe_times.setdefault(parent, self._port.get_time())
             self._port.send(parent, ClusterJoin(self._cluster_index, self.wave_id, update_count))
 
     def _take_parts(self) -> list[ClusterSum]:
@@ -228,7 +241,7 @@ class ClusterRelay:
         self._tick += 1
         for child in sorted(self._pending - {_OWN_UPDATE}):
             if self._probe_neighbor(child, PROBE_TICK_COUNT):
-                self._remove_child(child)
+                self._remove_child(child, is_lost=True)
         if self._parent != NO_DEVICE and (self._pending or self._parts):
             self._check_parent()
         if not self._context.is_training(self.wave_id):
