@@ -1,6 +1,6 @@
 """The supported Python interface: generate, provision, run, simulate and query a fleet."""
 
-from meshfl.admin.control import roll_back_cluster, set_frozen, set_settings
+from meshfl.admin.control import roll_back_cluster, set_frozen, set_settings, start_fleet
 from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import NodeClient, NodeError
@@ -38,4 +38,5 @@ __all__ = [
     "set_frozen",
     "set_settings",
     "simulate_fleet",
+    "start_fleet",
 ]

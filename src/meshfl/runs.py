@@ -5,7 +5,7 @@ The drivers are imported on first use, so that a program that only queries nodes
 
 import secrets
 import shlex
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypedDict, Unpack
@@ -16,7 +16,7 @@ from rich.progress import Progress
 
 from meshfl.admin.settings import build_settings, convert_values, get_run_defaults
 from meshfl.errors import InputError
-from meshfl.launcher.topology_check import check_topology
+from meshfl.launcher.topology_check import check_topology, select_first_voters
 from meshfl.node.config import NodeEntry, TransportName
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet, open_fleet
@@ -72,6 +72,7 @@ def init_fleet(
     api_port: int | None = None,
     remote_api: bool = False,
     transport: str | None = None,
+    installed_ids: Collection[str] | None = None,
     **arguments: Unpack[SettingArguments],
 ) -> list[NodeEntry]:
     """Run `meshfl init`. Return the content of nodes.json."""
@@ -88,6 +89,7 @@ def init_fleet(
         fleet = _resolve_fleet(fleet)
         settings = build_settings(secrets.token_hex(8), fleet, values)
         load_model(settings)
+        first_rows, warning = select_first_voters(fleet, installed_ids)
         entries = provision_fleet(
             fleet,
             settings,
@@ -97,10 +99,13 @@ def init_fleet(
             api_port=api_port,
             remote_api=remote_api,
             transport=None if transport is None else TransportName(transport),
+            first_rows=first_rows,
             report_progress=lambda done, total: progress.update(task, completed=done, total=total),
         )
+    if warning:
+        console.out(f"warning: {warning}")
     try:
-        check_topology(fleet)
+        check_topology(fleet, requires_quorum=False)
     except InputError as error:
         # Devices can be enrolled later, and nodes forecast without a quorum.
         console.out(f"warning: {error}")

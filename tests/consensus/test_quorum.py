@@ -91,3 +91,24 @@ def test_only_a_large_vote_set_is_deflated_and_merges_like_any_other():
 def test_a_malformed_vote_set_is_refused(body):
     with pytest.raises(ValueError, match="malformed vote set"):
         decode_vote_set(b"\0" + body)
+
+
+@pytest.mark.parametrize(
+    ("installed_count", "voters", "empty", "expected"),
+    [
+        (11, range(11), (), (11, 11)),
+        (11, range(1, 15), (), (10, 11)),
+        (11, range(10), [10], (10, 11)),
+        (16, range(12), (), (12, 13)),
+        (16, range(13), (), (13, 13)),
+    ],
+)
+def test_installed_devices_need_half_the_roster_and_three_quarters_of_themselves(
+    installed_count, voters, empty, expected
+):
+    votes = [encode_vote(index, VoterStatus.UNCONFIRMED) for index in (*voters, 20)]
+    votes += [encode_vote(index, VoterStatus.EMPTY) for index in empty]
+    installed = BitMap([*range(installed_count), 20, 21, 22, 23])
+    tally = count_votes(merge_vote_sets(votes), BitMap(range(20)), installed)
+    assert tally.get_shortfall() == expected
+    assert tally.has_quorum() == (expected[0] == expected[1])

@@ -1,16 +1,18 @@
 """`meshfl fleet`: signs a directive, gives it to a running node and waits for its epoch."""
 
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, TypedDict, Unpack
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from meshfl.admin.discovery import connect_fleet
 from meshfl.admin.settings import convert_values, write_changed_settings
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
+from meshfl.node.config import build_first_roster
 from meshfl.protocol.policy import (
     DEFAULT_POLICY,
     Directive,
@@ -18,8 +20,12 @@ from meshfl.protocol.policy import (
     Rollback,
     SetFrozen,
     SetSettings,
+    StartFleet,
 )
-from meshfl.protocol.settings import FleetSettings
+
+# meshfl.api imports this module, and the operator's modules would add 0.3 s to every client.
+if TYPE_CHECKING:
+    from meshfl.admin.registry import Registry
 
 # A change starts an epoch at once. On radio, one takes about 3 minutes at 400,000 devices.
 DEFAULT_WAIT_SECONDS = 600.0
@@ -52,7 +58,9 @@ def set_settings(
     for name in sorted(values.keys() & _REFUSAL_REASONS):
         raise InputError(f"{name} cannot be set on a running fleet: {_REFUSAL_REASONS[name]}")
 
-    def build_directive(fleet: FleetInfo, policy: Policy, old: FleetSettings) -> Directive:
+    def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
+        policy = _build_policy(registry)
+        old = policy.override_settings(registry.nodes[0].config.settings)
         new = replace(old, **values)
         load_model(new)
         restarts_training = any(getattr(old, name) != getattr(new, name) for name in MODEL_SETTINGS)
@@ -106,6 +114,45 @@ def roll_back_cluster(
     return fleet
 
 
+def start_fleet(
+    state_directory: Path | str, installed_ids: Iterable[str], **arguments: Unpack[ControlArguments]
+) -> FleetInfo | None:
+    """Run `meshfl fleet start`: begin training with only the devices `installed_ids`."""
+    from meshfl.admin.life_cycle import FleetIndex
+
+    def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
+        if fleet.epoch != 0:
+            raise InputError(f"the fleet is at epoch {fleet.epoch}, and only epoch 0 needs a start")
+        installed = BitMap(map(FleetIndex(registry).find_device, installed_ids))
+        roster = build_first_roster(registry.count_initial_devices(), registry.first_roster)
+        if 2 * len(installed := installed & roster) <= len(roster):
+            raise InputError(
+                f"a start needs over half of the {len(roster):,} first voters, but only "
+                f"{len(installed):,} are listed; install more, or use `meshfl init --installed`"
+            )
+        for earlier in registry.build_change_log().directives.values():
+            # The quorums of two different sets could share too few disks to prevent a fork.
+            if (
+                isinstance(earlier, StartFleet)
+                and BitMap.deserialize(earlier.installed) != installed
+            ):
+                raise InputError(
+                    "the fleet was already told to start with other devices; start those"
+                )
+        installed.run_optimize()
+        return StartFleet(installed.serialize())
+
+    return _issue_directive(Path(state_directory), build_directive, **arguments)
+
+
+def _build_policy(registry: "Registry") -> Policy:
+    """Return the policy after all directives so far, whether or not they are in effect yet."""
+    policy = DEFAULT_POLICY
+    for directive in registry.build_change_log().directives.values():
+        policy = policy.apply_directive(directive, 0)
+    return policy
+
+
 def _find_cluster(fleet: FleetInfo, cluster_id: str) -> ClusterInfo:
     clusters = {cluster.cluster_id: cluster for cluster in fleet.clusters}
     if cluster_id not in clusters:
@@ -118,7 +165,7 @@ def _find_cluster(fleet: FleetInfo, cluster_id: str) -> ClusterInfo:
 
 def _issue_directive(
     state_directory: Path,
-    build_directive: Callable[[FleetInfo, Policy, FleetSettings], Directive],
+    build_directive: Callable[[FleetInfo, "Registry"], Directive],
     urls: Sequence[str] = (),
     wait_seconds: float = DEFAULT_WAIT_SECONDS,
 ) -> FleetInfo | None:
@@ -132,13 +179,10 @@ def _issue_directive(
         if not (urls := publish_changes(state, urls)):
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
         gateways = connect_fleet(state_directory, urls=urls)
-        policy, initial = DEFAULT_POLICY, state.registry.nodes[0].config.settings
-        for earlier in state.registry.build_change_log().directives.values():
-            policy = policy.apply_directive(earlier, 0)
-        directive = build_directive(gateways.get_fleet(), policy, policy.override_settings(initial))
+        directive = build_directive(gateways.get_fleet(), state.registry)
         issue_change(state, lambda sequence: PolicyChange(sequence, directive))
         state.save_registry()
-        write_changed_settings(state_directory, dict(policy.apply_directive(directive, 0).settings))
+        write_changed_settings(state_directory, dict(_build_policy(state.registry).settings))
     if not publish_changes(state, urls):
         raise MeshflError("the change is signed, but reached no node; run `meshfl device publish`")
     deadline = time.monotonic() + wait_seconds

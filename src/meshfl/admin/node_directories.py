@@ -10,7 +10,7 @@ from msgspec import msgpack
 
 from meshfl.admin.authority import decode_authority, encode_private_key
 from meshfl.admin.registry import NodeRecord, OperatorState, write_node_directory
-from meshfl.node.config import CHANGES_FILE, DATA_DIRECTORY, Provisioning
+from meshfl.node.config import CHANGES_FILE, DATA_DIRECTORY, Provisioning, build_first_roster
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
 from meshfl.node.storage.data_directory import STATE_FILE, Identity, encode_first_state
 from meshfl.protocol.records import build_epoch
@@ -76,7 +76,8 @@ def _encode_tasks(
 def _run_task(authority_pems: tuple[bytes, bytes], task: bytes) -> list[bytes]:
     authority = decode_authority(*authority_pems)
     nodes = msgpack.decode(task, type=Task)
-    epoch = build_epoch(0, range(nodes[0][1].initial_device_count or 0))
+    first = nodes[0][1]
+    epoch = build_epoch(0, build_first_roster(first.initial_device_count or 0, first.first_roster))
     for record, provisioning in nodes:
         directory = _get_directory(record)
         write_node_directory(authority, directory, record, provisioning)

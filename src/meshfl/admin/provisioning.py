@@ -11,7 +11,7 @@ from msgspec import Raw, msgpack
 
 from meshfl.admin.authority import create_authority, encode_private_key
 from meshfl.admin.node_directories import write_node_directories
-from meshfl.admin.placement import Placement, Topology, format_node_name, plan_placement
+from meshfl.admin.placement import Integers, Placement, Topology, format_node_name, plan_placement
 from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
 from meshfl.admin.settings import CHANGED_SETTINGS_FILE, RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
@@ -40,9 +40,13 @@ def provision_fleet(
     api_port: int | None = None,
     remote_api: bool = False,
     transport: TransportName | None = None,
+    first_rows: Integers | None = None,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
 ) -> list[NodeEntry]:
-    """Write the node directories, the operator's files and, last, nodes.json."""
+    """Write the node directories, the operator's files and, last, nodes.json.
+
+    `first_rows` are the fleet's rows of the voters of epoch 0. The default is all.
+    """
     state_directory = state_directory.absolute()
     if existing_paths := _list_state_paths(state_directory):
         raise InputError(
@@ -59,6 +63,9 @@ def provision_fleet(
     (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
     try:
         state = _create_operator_state(state_directory, settings.fleet_id, placement)
+        if first_rows is not None and len(first_rows) < len(placement.rows):
+            indexes = placement.rows.argsort()[first_rows].tolist()
+            state.registry.first_roster = build_epoch(0, indexes).encoded_roster
         nodes = _register_nodes(state, fleet.path, settings, placement, sites, transport)
         write_node_directories(state, nodes, len(sites), report_progress)
         state.save_registry()
@@ -80,7 +87,10 @@ def format_node(config_path: Path, data_directory: Path) -> None:
         data_directory,
         Identity(config.settings.fleet_id, config.name),
         [spec.index for spec in provisioning.specs],
-        build_epoch(0, range(provisioning.initial_device_count)),
+        build_epoch(
+            0,
+            files.build_first_roster(provisioning.initial_device_count, provisioning.first_roster),
+        ),
     )
     sync_trees([data_directory])
 
@@ -152,6 +162,7 @@ def _register_nodes(
             Provisioning(
                 initial_device_count=len(placement.device_ids),
                 specs=specs,
+                first_roster=state.registry.first_roster,
                 peer_devices={peers[peer][0]: ranges[peer] for peer in peer_nodes},
             ),
         )

@@ -55,6 +55,11 @@ class Registry(Struct, kw_only=True):
     # Signed changes, by sequence number.
     changes: list[bytes] = []
     last_serial: int = 0
+    # As in Provisioning.
+    first_roster: bytes | None = None
+
+    def count_initial_devices(self) -> int:
+        return max(record.initial_devices[1] for record in self.nodes)
 
     def allocate_serial(self) -> int:
         self.last_serial += 1

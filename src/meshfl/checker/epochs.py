@@ -100,10 +100,11 @@ class EpochLog:
             for status in ("confirmed", "vouched", "unconfirmed", "empty")
         )
         confirmed |= vouched
-        if is_quorum(len(roster), confirmed, unconfirmed, empty):
+        installed = expand_ranges(decide.installed if decide.epoch == 1 else ()) & roster
+        if is_quorum(len(roster), confirmed, unconfirmed, empty, installed):
             return
         unrecorded = self._evidence.find_unrecorded_devices(roster, decide.epoch)
-        if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty):
+        if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty, installed):
             self._findings.unverified_counts["quorums"] += 1
             return
         message = (
@@ -140,8 +141,12 @@ class EpochLog:
         self._findings.add_violation("P3", "two_clusters", message, *entries, device=device)
 
 
-def is_quorum(roster_size: int, confirmed: BitMap, unconfirmed: BitMap, empty: BitMap) -> bool:
+def is_quorum(
+    roster_size: int, confirmed: BitMap, unconfirmed: BitMap, empty: BitMap, installed: BitMap
+) -> bool:
     """Apply the quorum rule. It is restated here so that the checker shares no protocol logic."""
     full_voters = confirmed | unconfirmed
+    if len(full_voters & installed) > max(roster_size / 2, len(installed) * 3 / 4):
+        return True
     weight = len(full_voters) + len(empty - full_voters) / 2
     return len(confirmed) > roster_size / 2 or weight > roster_size * 3 / 4

@@ -1,10 +1,12 @@
 """`meshfl fleet`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from meshfl.admin import control
+from meshfl.admin.device_files import read_device_ids
 from meshfl.admin.settings import parse_assignments
 from meshfl.cli.operator_options import StateOption, UrlOption
 from meshfl.client.schema import FleetInfo
@@ -64,6 +66,21 @@ def run_rollback(
     _report_outcome(fleet)
     if fleet and not any(c.frozen for c in fleet.clusters if c.cluster_id == cluster_id):
         print(f"{cluster_id} is not frozen, so it trains on from that model.")
+
+
+@app.command("start")
+def run_start(
+    state: StateOption,
+    installed: Annotated[
+        Path,
+        typer.Option(metavar="FILE", help="Table with the device_id of each installed device."),
+    ],
+    urls: UrlOption = None,
+    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+) -> None:
+    """Begin training although up to half of the provisioned devices are not installed yet."""
+    device_ids = read_device_ids(installed)
+    _report_outcome(control.start_fleet(state, device_ids, urls=urls or (), wait_seconds=wait))
 
 
 def _report_outcome(fleet: FleetInfo | None) -> None:

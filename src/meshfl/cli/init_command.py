@@ -42,6 +42,14 @@ def run_init(
         TransportName | None,
         typer.Option(help="Default: dtls if every node has one device, otherwise stream."),
     ] = None,
+    installed: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE",
+            help="Table with the device_id of each device that is installed first. The fleet "
+            "starts with those, and admits the others when they run. Default: all.",
+        ),
+    ] = None,
     round_interval: options.RoundIntervalOption = None,
     train_fraction: options.TrainFractionOption = None,
     horizon: options.HorizonOption = None,
@@ -50,6 +58,7 @@ def run_init(
     assignments: options.SetOption = None,
 ) -> None:
     """Place a fleet's devices on nodes, and write each node's directory."""
+    from meshfl.admin.device_files import read_device_ids
     from meshfl.admin.sites import parse_hosts
     from meshfl.api import init_fleet
 
@@ -61,6 +70,7 @@ def run_init(
         api_port=api_port,
         remote_api=remote_api,
         transport=transport,
+        installed_ids=read_device_ids(installed) if installed else None,
         round_interval_seconds=round_interval,
         train_fraction=train_fraction,
         horizon=horizon,

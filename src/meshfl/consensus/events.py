@@ -3,6 +3,7 @@
 from msgspec import Struct
 from pyroaring import AbstractBitMap
 
+from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.protocol.policy import DEFAULT_POLICY, Policy
 from meshfl.protocol.records import Ballot, Bundle, ClusterEntry, Epoch
 from meshfl.protocol.votes import Votes
@@ -84,6 +85,8 @@ class Persisted(Event, frozen=True):
 
 class StartPoll(Event, frozen=True):
     head: Epoch
+    # If `head` is epoch 0, the devices of `meshfl fleet start`. A fleet has at most one such set.
+    installed: AbstractBitMap = NO_DEVICES
 
 
 class StartPrepare(Event, frozen=True):
@@ -92,6 +95,7 @@ class StartPrepare(Event, frozen=True):
     promised: Ballot
     # Unique across devices, boots and events.
     nonce: int
+    installed: AbstractBitMap = NO_DEVICES
 
 
 class VotesReceived(Event, frozen=True):

@@ -20,6 +20,7 @@ is therefore free to create a new record, which unlike a recovered one confirms 
 from enum import Enum, auto
 
 from msgspec import Struct
+from pyroaring import AbstractBitMap
 
 from meshfl.consensus.events import (
     Abandoned,
@@ -33,7 +34,7 @@ from meshfl.consensus.events import (
     StartPrepare,
     VotesReceived,
 )
-from meshfl.consensus.quorum import Tally, count_votes
+from meshfl.consensus.quorum import NO_DEVICES, Tally, count_votes
 from meshfl.protocol.records import NO_BALLOT, NO_EPOCH, Epoch, build_epoch, open_bundle
 from meshfl.protocol.round_messages import Receipt
 from meshfl.protocol.votes import Votes
@@ -84,6 +85,7 @@ class Proposer:
     def __init__(self) -> None:
         self.phase = Phase.IDLE
         self._head = NO_EPOCH
+        self._installed: AbstractBitMap = NO_DEVICES
         self._request: Request | None = None
         self._ballot = self._highest_refusal = NO_BALLOT
         # The newest head whose successor was proposed under _ballot.
@@ -97,7 +99,7 @@ class Proposer:
         match event:
             case StartPoll():
                 self.phase, self._head = Phase.POLLING, event.head
-                self._request = Poll(event.head.number)
+                self._request, self._installed = Poll(event.head.number), event.installed
                 return Ready(request=self._request)
             case StartPrepare():
                 return self._start_prepare(event)
@@ -118,7 +120,7 @@ class Proposer:
         if highest > self._ballot or highest == NO_BALLOT or self._is_ballot_used(event.head):
             self._ballot, self._used_head = (highest[0] + 1, event.nonce), NO_EPOCH
         self.phase, self._head, self._nonce = Phase.PREPARING, event.head, event.nonce
-        self._request = Prepare(event.head.number, self._ballot)
+        self._request, self._installed = Prepare(event.head.number, self._ballot), event.installed
         return Ready(request=self._request)
 
     def _is_ballot_used(self, head: Epoch) -> bool:
@@ -130,7 +132,7 @@ class Proposer:
         self._highest_refusal = max(self._highest_refusal, votes.refused)
         if votes.newer is not None:
             return Ready(learned=open_bundle(votes.newer[1], head))
-        tally = count_votes(votes.voters, head.roster)
+        tally = count_votes(votes.voters, head.roster, self._installed)
         if isinstance(request, Accept):
             if tally.has_quorum():
                 return Ready(tally=tally, decided=open_bundle(request.bundle, head))

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 import numpy as np
-from pyroaring import AbstractBitMap, BitMap
+from pyroaring import AbstractBitMap, BitMap, FrozenBitMap
 
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
@@ -32,6 +32,7 @@ class VoterStatus(IntEnum):
 STATUS_NAMES = tuple(status.name.lower() for status in VoterStatus)
 # Deflating costs about 50 us, and saves too few bytes below this size. See journal/vote-sets.md.
 MAX_ROARING_BYTES = 400
+NO_DEVICES = FrozenBitMap()
 _VOTE_LIMIT = len(VoterStatus) * MAX_DEVICE_COUNT
 _ALL_INDEXES = BitMap(range(MAX_DEVICE_COUNT))
 
@@ -90,6 +91,10 @@ class Tally:
     # All devices that answered, and the confirmed ones, in the roster or not.
     present: BitMap
     confirmed: BitMap
+    # For a fleet's first decision: the devices that the operator has declared installed, and the
+    # voters among them that are not empty.
+    installed_count: int = 0
+    installed_voter_count: int = 0
 
     @property
     def voter_count(self) -> int:
@@ -103,17 +108,28 @@ class Tally:
         return 4 * self.voter_count - 2 * self.empty_count > 3 * self.roster_size
 
     def has_quorum(self) -> bool:
-        return self.has_confirmed_majority() or self.has_supermajority()
+        return self.has_confirmed_majority() or self.has_supermajority() or self._has_first_quorum()
+
+    def _has_first_quorum(self) -> bool:
+        """Any other quorum shares over a quarter of the roster with such a one, as usual."""
+        return self.installed_voter_count >= self._count_required_installed()
+
+    def _count_required_installed(self) -> int:
+        return max(self.roster_size // 2, 3 * self.installed_count // 4) + 1
 
     def get_shortfall(self) -> tuple[int, int]:
         """Return the present and required voters under the rule that is closer to being met."""
+        if self.installed_count:
+            return self.installed_voter_count, self._count_required_installed()
         majority = self.confirmed_count, self.roster_size // 2 + 1
         weighted_count = self.voter_count - (self.empty_count + 1) // 2
         supermajority = weighted_count, 3 * self.roster_size // 4 + 1
         return min(majority, supermajority, key=lambda counts: counts[1] - counts[0])
 
 
-def count_votes(vote_set: bytes | None, roster: AbstractBitMap) -> Tally:
+def count_votes(
+    vote_set: bytes | None, roster: AbstractBitMap, installed: AbstractBitMap = NO_DEVICES
+) -> Tally:
     """Count a vote set. A device that restarted and voted twice counts at its weaker status."""
     votes = decode_vote_set(vote_set)
     confirmed, vouched, unconfirmed, empty = (
@@ -129,4 +145,6 @@ def count_votes(vote_set: bytes | None, roster: AbstractBitMap) -> Tally:
         empty.intersection_cardinality(roster),
         present=confirmed | vouched | unconfirmed | empty,
         confirmed=confirmed,
+        installed_count=len(installed & roster),
+        installed_voter_count=len(installed & roster & (vouched | unconfirmed)),
     )

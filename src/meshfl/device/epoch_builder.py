@@ -52,11 +52,8 @@ class EpochBuilder:
         if head.partition and policy.min_version != head.record.policy.min_version:
             renamed = rename_clusters(head.partition, f"m{policy.change_count}-")
             return ProposeRecord(roster, renamed, _restart_chains(entries, renamed), policy)
-        if (
-            survey.summary is not None
-            and may_repartition(present_count, head)
-            and not policy.is_frozen
-        ):
+        is_allowed = may_repartition(present_count, head) and not policy.is_frozen
+        if survey.summary is not None and (is_allowed or not head.partition):
             unsurveyed_counts = _count_unsurveyed_members(entries, survey)
             partition = _plan_next_partition(
                 survey.summary, head, entries, unsurveyed_counts, policy

@@ -32,8 +32,12 @@ def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
     )
 
 
-def describe_decision(epoch: Epoch, previous: Epoch, ballot: Ballot) -> Decide:
-    return Decide(epoch.number, epoch.hex_hash, _list_ranges(previous.roster), ballot)
+def describe_decision(
+    epoch: Epoch, previous: Epoch, ballot: Ballot, installed: AbstractBitMap
+) -> Decide:
+    return Decide(
+        epoch.number, epoch.hex_hash, _list_ranges(previous.roster), ballot, _list_ranges(installed)
+    )
 
 
 def _list_ranges(roster: AbstractBitMap) -> tuple[tuple[int, int], ...]:

@@ -9,9 +9,11 @@ from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
+from pyroaring import AbstractBitMap, FrozenBitMap
 
+from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.protocol.archive_messages import ANY_WITNESS, RestoreReply, RestoreRequest
-from meshfl.protocol.policy import Policy, Rollback
+from meshfl.protocol.policy import Policy, Rollback, StartFleet
 from meshfl.protocol.records import Epoch, compute_hash
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Platform
@@ -42,6 +44,12 @@ class PolicyPlanner:
         """Return whether an epoch should start at once."""
         newest_sequence = max(self._platform.directives, default=-1)
         return self._has_new_result or newest_sequence >= head.record.policy.change_count
+
+    def get_installed_devices(self, head: Epoch) -> AbstractBitMap:
+        for directive in self._platform.directives.values() if head.number == 0 else ():
+            if isinstance(directive, StartFleet):
+                return FrozenBitMap.deserialize(directive.installed)
+        return NO_DEVICES
 
     def plan_policy(self, head: Epoch) -> Policy:
         """Return the policy of the epoch after `head`, with its rollbacks still pending."""

@@ -10,6 +10,8 @@ or that leads to a new partition, skips validation and certification.
 from collections.abc import Callable
 from functools import partial
 
+from pyroaring import AbstractBitMap
+
 from meshfl.consensus.events import (
     Accept,
     Prepare,
@@ -118,6 +120,9 @@ class EpochDriver:
         inherited_seconds = self._replica.options.write_timeout_milliseconds / 1000
         return WriteTimeout(self._platform.settings.round_interval_seconds, inherited_seconds)
 
+    def _get_installed(self) -> AbstractBitMap:
+        return self._planner.get_installed_devices(self._replica.head)
+
     def _build_header(self, kind: WaveKind, plan: CensusPlan | None = None) -> WaveHeader:
         return self.runner.build_header(kind, self._validation.take_saved_heads(), plan)
 
@@ -142,7 +147,7 @@ class EpochDriver:
         return self._proposer.is_decided_by(self._get_votes())
 
     def _start_census(self, plan: CensusPlan) -> None:
-        ready = self._proposer.step(StartPoll(self._replica.head))
+        ready = self._proposer.step(StartPoll(self._replica.head, self._get_installed()))
         request = Census(self._build_header(WaveKind.CENSUS, plan))
         self._run_wave(ready, request, lambda _, tally, __: self._pacer.finish_census(tally))
 
@@ -150,7 +155,9 @@ class EpochDriver:
         head = self._replica.head
         self._follow_policy()
         self._policy = self._planner.plan_policy(head)
-        event = StartPrepare(head, self._replica.get_promise(), self._draw_nonce())
+        event = StartPrepare(
+            head, self._replica.get_promise(), self._draw_nonce(), self._get_installed()
+        )
         ready = self._proposer.step(event)
         assert isinstance(ready.request, Prepare)
         timeout_seconds = self._write_timeout.start_attempt(head, self._port.get_time())
@@ -186,6 +193,9 @@ class EpochDriver:
             self._start_propose(ready, None)
             return
         policy, revoked = self._policy, self._port.get_revoked_devices()
+        if installed := self._get_installed():
+            # These leave the roster too, and are admitted once they run.
+            revoked = revoked | (head.roster - installed - tally.present)
         record = self._builder.build_record(head, tally, answer, revoked, policy)
 
         def propose_round(selections: Selections) -> None:
@@ -229,7 +239,9 @@ class EpochDriver:
         if epoch is None:
             self._pacer.retry_later()
             return
-        self._port.record(describe_decision(epoch, self._replica.head, accept.ballot))
+        self._port.record(
+            describe_decision(epoch, self._replica.head, accept.ballot, self._get_installed())
+        )
         self._replica.commit_epoch(epoch)
         self._follow_policy()
         self._pacer.finish_epoch(epoch, is_recovered=selections is None)

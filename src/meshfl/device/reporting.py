@@ -70,7 +70,7 @@ def _describe_missing_quorum(device: Device) -> str | None:
         counts = f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
         remedy = "start or reconnect more nodes"
         if not device.get_head().partition:
-            return f"{counts}; {remedy}"
+            return f"{counts}; {remedy}, or if they are not installed run `meshfl fleet start`"
         return f"{counts}{cause}; {remedy}, or if they are lost run `meshfl recover`"
     if device.tree.term == 0 or device.tree.is_wave_overdue():
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4

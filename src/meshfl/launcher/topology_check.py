@@ -1,7 +1,10 @@
-"""Detects, before any node starts, a fleet that could never save a version."""
+"""Detects, before any node starts, a fleet that could never save a version, and its islands."""
+
+from collections.abc import Collection
 
 import numpy as np
 
+from meshfl.admin.placement import Integers
 from meshfl.errors import InputError
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.readings.fleet import Fleet
@@ -25,5 +28,30 @@ def check_topology(fleet: Fleet, *, requires_quorum: bool = True) -> None:
         raise InputError(
             f"the largest connected part of the mesh has {sizes.max():,} of {device_count:,} "
             "devices, and training starts only with more than three quarters; connect the "
-            f"others, such as {example_id!r}, in {fleet.path / 'links.csv'}"
+            f"others, such as {example_id!r}, in {fleet.path / 'links.csv'}, or run `meshfl init` "
+            "first, which starts the fleet with that part"
         )
+
+
+def select_first_voters(
+    fleet: Fleet, installed_ids: Collection[str] | None
+) -> tuple[Integers, str]:
+    """Return the rows of the largest island of installed devices, and a warning about others."""
+    rows, links = np.arange(len(fleet.device_ids)), np.asarray(fleet.links).reshape(-1, 2)
+    if installed_ids is not None:
+        if unknown_ids := (installed_ids := set(installed_ids)).difference(fleet.device_ids):
+            raise InputError(f"the installed device {min(unknown_ids)!r} is not in {fleet.path}")
+        if len(installed_ids) < WITNESS_COUNT:
+            raise InputError(f"at least {WITNESS_COUNT} devices must be installed")
+        is_installed = np.array([device_id in installed_ids for device_id in fleet.device_ids])
+        rows, links = rows[is_installed], links[is_installed[links].all(axis=1)]
+    islands = label_components(len(fleet.device_ids), links)[rows]
+    is_first = islands == np.bincount(islands).argmax()
+    if is_first.all():
+        return rows, ""
+    example_id = fleet.device_ids[rows[~is_first][0]]
+    return rows[is_first], (
+        f"the largest connected part of the mesh has {is_first.sum():,} of {len(rows):,} devices, "
+        f"and the fleet starts with it; the others, such as {example_id!r}, "
+        "only forecast locally until a link connects them (`meshfl link add`)"
+    )

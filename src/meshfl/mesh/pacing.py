@@ -137,7 +137,7 @@ class Pacer:
     def request_round(self) -> None:
         """Make the next round due now."""
         self._due_time, self._versionless_epoch_count = -math.inf, 0
-        if self._pause_start is not None and not self._is_blocked:
+        if self._pause_start is not None:
             self._runner.schedule_step(0, self.start_next_wave)
 
     def handle_progress(self, is_complete: bool) -> None:

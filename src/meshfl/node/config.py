@@ -9,6 +9,7 @@ from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
+from pyroaring import BitMap
 
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_address
@@ -74,7 +75,7 @@ class Provisioning(Struct, frozen=True, kw_only=True):
     """Content of devices.msgpack: the part of a node's configuration that nobody edits."""
 
     format_version: Literal[1] = 1
-    # Size of the roster of epoch 0; None for a node that was provisioned after the first start.
+    # The devices of `init`; None for a node that was provisioned after the first start.
     initial_device_count: int | None
     specs: list[DeviceSpec]
     # Signed changes that were issued before the node was provisioned.
@@ -83,6 +84,12 @@ class Provisioning(Struct, frozen=True, kw_only=True):
     fixed_settings: dict[str, Any] = {}
     # The half-open range of indexes that `init` placed on each peer; None in release 0.1.
     peer_devices: dict[str, tuple[int, int]] | None = None
+    # The serialized roster of epoch 0, unless it holds all initial devices.
+    first_roster: bytes | None = None
+
+
+def build_first_roster(initial_device_count: int, first_roster: bytes | None) -> BitMap:
+    return BitMap.deserialize(first_roster) if first_roster else BitMap(range(initial_device_count))
 
 
 class NodeEntry(Struct, frozen=True):

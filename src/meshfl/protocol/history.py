@@ -92,6 +92,8 @@ class Decide(BaseEvent, frozen=True, tag="decide"):
     epoch_hash: str
     previous_roster: tuple[tuple[int, int], ...]
     ballot: tuple[int, int] = (0, 0)
+    # For epoch 1, the devices of `meshfl fleet start`.
+    installed: tuple[tuple[int, int], ...] = ()
 
 
 class Commit(BaseEvent, frozen=True, tag="commit"):

@@ -34,7 +34,14 @@ class Rollback(Struct, frozen=True, tag="rollback"):
     state: Literal["pending", "committed", "failed"] = "pending"
 
 
-Directive = SetSettings | SetFrozen | Rollback
+class StartFleet(Struct, frozen=True, tag="start"):
+    """Lets the installed devices, over half of the first roster, decide epoch 1 by themselves."""
+
+    # A serialized bitmap of their indexes.
+    installed: bytes
+
+
+Directive = StartFleet | SetSettings | SetFrozen | Rollback
 
 
 class Policy(Struct, frozen=True, array_like=True):
@@ -77,6 +84,8 @@ class Policy(Struct, frozen=True, array_like=True):
                     item for item in self.rollbacks if item.cluster_id != directive.cluster_id
                 )
                 return replace(self, rollbacks=(*others, directive))
+            case StartFleet():
+                return self
 
 
 DEFAULT_POLICY = Policy()
