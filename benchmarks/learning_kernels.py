@@ -15,6 +15,7 @@ from meshfl.learning.codec import decode_update, encode_sum
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import load_buffer
+from meshfl.readings.sources import open_source
 from meshfl.synthetic.generator import generate_fleet
 
 DEVICE_COUNT = 400
@@ -61,6 +62,7 @@ def main() -> None:
         devices = dict(enumerate(fleet.device_ids))
         buffer = load_buffer(fleet.path, devices, train_fraction=arguments.train_fraction, **timing)
         buffer.load_histories(devices)
+        source = open_source(fleet.path)
     workload = ForecastWorkload(settings, buffer)
     aggregation = workload.aggregation
     first_updates = workload.compute_updates(list(devices), None, 1)
@@ -69,6 +71,9 @@ def main() -> None:
     pair = workload.compute_updates([0, 1], model, 2)
     print(f"bytes: updates {len(first_updates[0])} then {len(pair[0])}, model {len(model)}")
     batch = range(workload.batch_size)
+    print_time("recipe", lambda: source.load_series(fleet.device_ids, 900), DEVICE_COUNT)
+    print_time("signature", partial(workload.compute_signatures, batch), len(batch))
+    print_time("signature, one device", partial(workload.compute_signatures, [0]))
     for member_count in (16, 16_384):
         update = partial(workload.compute_updates, member_count=member_count)
         label = f"update in a cluster of {member_count}"

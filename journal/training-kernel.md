@@ -87,3 +87,36 @@ from 0.3 to 1.7, instead of 0.5 to 1.5, lowered it to 0.46, and from 0.23 to 0.1
 - Under 4 days of history, served error is 11% below local ridge on the Swiss meters, and 13% and 25%
   on two seeds of `new-rollout`. The goal is 15%.
 - A call for one device is still mostly NumPy call overhead.
+
+## Equal results in less time
+
+Time to model at 400,000 devices on 32 cores includes 12,500 times the expansion of a recipe, a
+signature and a first update. The old and new code ran alternately in one process, batch by batch,
+since the shared machine's speed varies twofold within seconds. Figures are medians of the ratio of CPU
+times, on 22 days of readings, with OpenBLAS's AVX2 kernels unless stated. Of 8,200 signatures from 19
+scenarios and two clock changes, 3 differ, by one quantization step. Updates differ by under 1e-6.
+
+| Change | Time by itself | Kept |
+|---|---|---|
+| Signature: variograms from the edges of gaps instead of four correlations, and the covariance inverted as two halves | The window head: 0.57 (line profile) | Yes |
+| Signature: integer sorts, one partition, no `np.pad` | Standardization: 0.70 (line profile) | Yes |
+| Signature: these, shared sums, heads without the grid's padding, and a batch of 40 no longer split into 32 and 8 | 0.52; 0.72 for one device; 0.63 with 2% of scattered gaps | Yes |
+| Signature: 80 devices a call instead of 40 | 0.87 | Yes |
+| Signature: the passes over readings in chunks of 10 or 14 devices, which fit the L2 cache | 1.16 | No |
+| Update: the integer sort | 0.98 | Yes |
+| Update: Toeplitz halves, and the blend solved again only for devices with a negative weight | 0.97 in round 1 | Yes |
+| Update: two general products instead of one symmetric | 1.01; 0.88 with AVX-512 kernels | Yes |
+| Update: 80 devices a call instead of 40 | 0.94 to 0.96. 120 and 160 gain no more | Yes |
+| Update: 10 or 20 devices a call, for the cache | 1.4 and 1.15 | No |
+| Update: all kept changes together | 0.91 in round 1, 0.93 later, 1.0 for one device | |
+| Recipes expanded 40 or 80 devices at a time instead of 20 | 0.97 and 1.09. Format 1 fixes every rounding, which leaves no other freedom | No |
+| A NumPy buffer of 64 to 1,024 elements | 0.95 to 1.0 | No |
+
+**Wrong guess: that the kernels were bound by the cache.** Every smaller chunk lost. A call makes
+several hundred NumPy calls, about 0.7 ms in all, and that outweighs the misses.
+
+**Roofline (computed).** A signature needs 0.4 MFLOP of products, two selections (5 µs), six
+transcendental passes (6 µs) and two 12 by 12 inverses: about 20 µs if fused, against 14 µs of products
+and 12 of hashing and sorting for an update. Both run at about 4 times that. In the update's profile,
+matrix products now take 25%, hashing 7%, and no other line over 3%. Only a fused, compiled kernel removes
+the rest, and Numba's 147 MB and 56 s of compilation exceed a sensor's memory and the whole time to model.

@@ -8,6 +8,7 @@ from functools import lru_cache
 import numpy as np
 
 from meshfl.learning.arrays import Floats, stack_lags, stack_leads
+from meshfl.learning.toeplitz import solve_toeplitz
 from meshfl.learning.window import split_devices
 
 ORDER = 24
@@ -54,9 +55,9 @@ def solve_filters(autocovariances: Floats) -> Floats:
     """Return [..., horizon, ORDER]: the least-squares weights of the lags for each lead."""
     correlations = compute_correlations(autocovariances)
     leads = np.arange(1, correlations.shape[-1] - ORDER + 1)
-    gram = correlations[..., _TOEPLITZ_INDEXES] + _RELATIVE_RIDGE
-    filters = np.linalg.solve(gram, correlations[..., _LAGS[:, None] + leads])
-    return np.ascontiguousarray(filters.mT, np.float32)
+    first_rows = correlations[..., :ORDER] + _RELATIVE_RIDGE[0]
+    filters = solve_toeplitz(first_rows, correlations.take(leads[:, None] + _LAGS, axis=-1))
+    return np.ascontiguousarray(filters, np.float32)
 
 
 @lru_cache(maxsize=128)

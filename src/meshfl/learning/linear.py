@@ -72,7 +72,7 @@ class LinearModel(ForecastModel):
         super().__init__(settings)
         self._groups = group_blocks(settings.horizon)
         self._slot_count = count_slots(settings.step_seconds)
-        self.batch_size = 40 // len(self._groups)
+        self.batch_size = 80 // len(self._groups)
 
     def create_parameters(self) -> Parameters:
         horizon = self.settings.horizon

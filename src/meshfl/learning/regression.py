@@ -34,24 +34,30 @@ def compute_newton_statistics(
     weights = np.divide(shares[:, None], magnitudes, out=magnitudes)
     lead_totals = sum_steps(weights)[:, :, None] + np.float32(1e-20)
     lead_factors = lead_totals.sum(axis=1, keepdims=True) / (lead_count * lead_totals)
-    roots = np.sqrt((lead_factors.mT / lead_count) @ weights)
-    # One symmetric product yields both results, in half the time of two general ones.
-    products = np.empty((device_count, size + lead_count, size + lead_count), np.float32)
+    curvature_weights = (lead_factors.mT / lead_count) @ weights
+    # Two general products cover the lower triangle. BLAS's symmetric product has no kernel for
+    # small matrices, and takes three times as long with AVX-512.
+    half = size // 8 * 4
+    products = np.empty((device_count, size + lead_count, size), np.float32)
     weights *= errors
-    weights /= roots + np.float32(1e-20)
     for devices in split_devices(device_count, origin_count):
-        rows = np.empty((*products[devices].shape[:2], origin_count), np.float32)
-        np.multiply(features[devices], roots[devices], out=rows[:, :size])
+        inputs, results = features[devices], products[devices]
+        rows = np.empty((len(inputs), size + lead_count, origin_count), np.float32)
+        np.multiply(inputs, curvature_weights[devices], out=rows[:, :size])
         rows[:, size:] = weights[devices]
-        np.matmul(rows, rows.mT, out=products[devices])
-    return products[:, :size, :size], lead_factors * products[:, size:, :size]
+        np.matmul(rows[:, :half], inputs[:, :half].mT, out=results[:, :half, :half])
+        np.matmul(rows[:, half:], inputs.mT, out=results[:, half:])
+    products[:, :half, half:] = products[:, half:size, :half].mT
+    return products[:, :size], lead_factors * products[:, size:]
 
 
 def solve_step(curvature: Floats, descent: Floats, damping: float) -> Floats:
     """Return descent / curvature, with the diagonal of `curvature` raised by `damping` times."""
     damped = curvature.astype(np.float64)
     diagonal = np.einsum("...ii->...i", damped)
-    diagonal += damping * (diagonal + 0.01 * diagonal.mean(axis=-1, keepdims=True)) + 1e-12
+    floor = diagonal.sum(axis=-1, keepdims=True) * (0.01 * damping / diagonal.shape[-1]) + 1e-12
+    diagonal *= 1 + damping
+    diagonal += floor
     return np.ascontiguousarray(np.linalg.solve(damped, descent.mT).mT, np.float32)
 
 
@@ -60,13 +66,13 @@ def solve_nonnegative(gram: Floats, products: Floats, damping: float) -> Floats:
 
     `gram` is [device, feature, feature] for very few features; `products` is [device, 1, feature].
     """
-    support = np.ones_like(products)
-    while True:
-        weights = solve_step(gram * (support * support.mT), products * support, damping)
-        lowest = weights.min(axis=2, keepdims=True)
-        if not (lowest < 0).any():
-            return weights[:, 0]
-        support *= (weights > lowest) | (lowest >= 0)
+    weights = solve_step(gram, products, damping)[:, 0]
+    lowest = weights.min(axis=1)
+    if len(rows := (lowest < 0).nonzero()[0]):
+        support = (weights > lowest[:, None])[rows, None]
+        reduced_gram = gram[rows] * (support & support.mT)
+        weights[rows] = solve_nonnegative(reduced_gram, products[rows] * support, damping)
+    return weights
 
 
 def count_statistics(feature_count: int, lead_count: int) -> int:

@@ -17,9 +17,9 @@ journal/signature.md compares this form with a single predictor on random featur
 
 from dataclasses import dataclass, replace
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from meshfl.clustering.encoding import (
     BLOCK_SIZES,
@@ -30,8 +30,11 @@ from meshfl.clustering.encoding import (
     Indexes,
     encode_signatures,
 )
+from meshfl.learning.arrays import count_steps, pad_steps, sum_steps
 from meshfl.learning.calendar import Calendar, build_calendar
-from meshfl.learning.standardization import compute_masked_mean, standardize_loads
+from meshfl.learning.standardization import standardize_loads
+from meshfl.learning.toeplitz import split_toeplitz
+from meshfl.learning.variograms import compute_variograms
 from meshfl.readings.series import DAY_SECONDS, SeriesBatch
 
 __all__ = ["SIGNATURE_FORMAT_VERSION", "compute_signatures"]
@@ -45,7 +48,8 @@ _RECENT_SECONDS = 28 * DAY_SECONDS
 _MIN_CHANGE_DAYS = 6.5
 _MIN_CHANGE_RATIO = 12.0
 _MIN_CHANGE_SIZE = 0.4
-_CHUNK_DEVICES = 32
+# Bounds the temporary arrays to about 10 MB. Half as many devices take 15% longer each.
+_CHUNK_DEVICES = 80
 _WINDOW_STEPS = 24
 _PROBES_PER_BAND = 5
 # [day of the week, day type]: Monday to Friday, and the weekend.
@@ -73,6 +77,8 @@ _RELATIVE_RIDGE = 0.03
 # absorbs the rest.
 _ROUNDING_CORRECTION = 0.7
 _SKETCH_WEEKS = 8
+# Added to counts of readings that may be 0.
+_EPSILON = 1e-3
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,11 +91,33 @@ class _TargetNetwork:
 
     def apply_load_head(self, loads: Floats) -> Floats:
         """Return a monotone, saturating function of `loads` with value 0 and slope 1 at 0."""
-        outputs = np.zeros_like(loads)
-        for weight, bias in zip(self.load_weights, self.load_biases, strict=True):
-            outputs += np.tanh(weight * loads + bias) - np.tanh(bias)
-        outputs /= self.load_weights @ np.cosh(self.load_biases) ** -2
-        return outputs
+        gain = 1 / (self.load_weights @ np.cosh(self.load_biases) ** -2)
+        outputs, second_unit = units = [weight * loads for weight in self.load_weights]
+        for unit, bias in zip(units, self.load_biases, strict=True):
+            unit += bias
+            np.tanh(unit, out=unit)
+        outputs += second_unit
+        outputs -= np.tanh(self.load_biases).sum()
+        outputs *= gain
+        return np.asarray(outputs)
+
+
+class _Statistics(NamedTuple):
+    """All that a signature needs of the readings. The first axis of each array is the device."""
+
+    # [day type, slot]: the load head's mean output, and the number of readings.
+    profiles: Floats
+    counts: Floats
+    # [week, day, interval]: means of the load head's residuals.
+    interval_means: Floats
+    # [week, day]: the share of the slots that have a reading.
+    coverage: Floats
+    # [1] and [lag], of the residuals.
+    variance: Floats
+    variograms: Floats
+    moments: Floats
+    variation: Floats
+    rounding_power: Floats
 
 
 def compute_signatures(batch: SeriesBatch, seed: int) -> list[bytes | None]:
@@ -97,9 +125,9 @@ def compute_signatures(batch: SeriesBatch, seed: int) -> list[bytes | None]:
     start = max(0, batch.values.shape[1] - _RECENT_SECONDS // batch.step_seconds)
     recent = replace(batch, values=batch.values[:, start:], first_step=batch.first_step + start)
     is_valid = np.isfinite(batch.values)
-    is_eligible = is_valid.sum(axis=1) >= max(3, _MIN_HISTORY_SECONDS / batch.step_seconds)
+    is_eligible = count_steps(is_valid) >= max(3, _MIN_HISTORY_SECONDS / batch.step_seconds)
     # After a long outage, older readings describe a device better than its few recent ones.
-    has_recent = is_valid[:, start:].sum(axis=1) * batch.step_seconds >= _RECENT_SECONDS / 4
+    has_recent = count_steps(is_valid[:, start:]) * batch.step_seconds >= _RECENT_SECONDS / 4
     signatures: list[bytes | None] = [None] * len(is_valid)
     for source, is_selected in ((recent, has_recent), (batch, ~has_recent)):
         selected = np.flatnonzero(is_eligible & is_selected)
@@ -140,29 +168,71 @@ def _compute_chunk(batch: SeriesBatch, target: _TargetNetwork) -> list[bytes]:
 
 def _distill_network(batch: SeriesBatch, target: _TargetNetwork) -> tuple[list[bytes], Indexes]:
     """Return each device's signature, and the column of its change point or 0."""
-    loads, mask, variation, rounding_power = standardize_loads(batch.values, batch.step_seconds)
-    calendar = build_calendar(batch.first_step, loads.shape[1], batch.step_seconds, batch.time_zone)
-    loads, mask = _arrange_by_week(loads, calendar), _arrange_by_week(mask, calendar)
-    blocks, residuals = _distill_load_head(target.apply_load_head(loads), mask)
-    interval_means = residuals @ _build_time_probes(calendar.slot_count, BLOCK_SIZES["weekend"])
-    change_days = _find_change_days(interval_means, mask.mean(axis=3)) - calendar.first_weekday
+    values = batch.values
+    calendar = build_calendar(
+        batch.first_step, values.shape[1], batch.step_seconds, batch.time_zone
+    )
+    statistics = _measure_readings(values, batch.step_seconds, calendar, target)
+    interval_means, variation = statistics.interval_means, statistics.variation
+    blocks = _distill_load_head(statistics)
+    change_days = _find_change_days(interval_means, statistics.coverage) - calendar.first_weekday
     # Weeks since 1970 begin on Thursdays, so the time zone does not change a Monday's week.
     first_monday = batch.first_step * batch.step_seconds // DAY_SECONDS - calendar.first_weekday
     sketches = _sketch_residuals(interval_means, first_monday // 7, target)
-    loads, mask, residuals = (array.reshape(len(array), -1) for array in (loads, mask, residuals))
-    powers = _distill_window_head(residuals, mask)
+    powers = _distill_window_head(statistics.variance, statistics.variograms)
     min_powers = np.maximum(_RIDGE, powers / 5)
-    log_powers = np.log(np.maximum(powers - _ROUNDING_CORRECTION * rounding_power, min_powers))
+    powers -= _ROUNDING_CORRECTION * statistics.rounding_power
+    log_powers = np.log(np.maximum(powers, min_powers))
     mean_log_power = log_powers.mean(axis=1, keepdims=True)
     blocks["dynamics"] = log_powers - mean_log_power
     blocks["level"] = np.hstack([mean_log_power + 2, 2 * np.log(variation + 0.05) + 2])
     blocks["history"][variation[:, 0] == 0, 0] = MAX_UNCERTAINTY
-    blocks["moments"] = _distill_moment_head(loads, residuals, mask, target)
+    blocks["moments"] = statistics.moments
     coordinates = [
         blocks[name] / (_BLOCK_RESOLUTIONS[name] * size**0.5) for name, size in BLOCK_SIZES.items()
     ]
     change_steps = np.searchsorted(calendar.cells, change_days * calendar.slot_count)
     return encode_signatures(np.hstack(coordinates), sketches), change_steps
+
+
+def _measure_readings(
+    values: Floats, step_seconds: int, calendar: Calendar, target: _TargetNetwork
+) -> _Statistics:
+    """Fit the load head's outputs by day type and slot, and summarize the residuals."""
+    loads, mask, variation, rounding_power = standardize_loads(values, step_seconds)
+    loads, mask = _arrange_by_cell(loads, calendar), _arrange_by_cell(mask, calendar)
+    device_count, slot_count = len(loads), calendar.slot_count
+    week_count = -(-(calendar.first_weekday + calendar.day_count) // 7)
+    start = calendar.first_weekday * slot_count + calendar.cells.min()
+    stop = start + loads.shape[1]
+    # The grids are by [device, day from the first Monday, slot].
+    grid, mask_grid = (
+        pad_steps(series, start, 7 * week_count * slot_count - stop).reshape(
+            device_count, -1, slot_count
+        )
+        for series in (target.apply_load_head(loads), mask)
+    )
+    day_types = _build_day_types(week_count)
+    sums, counts = day_types @ grid, day_types @ mask_grid
+    daily = sums.sum(axis=1) / (counts.sum(axis=1) + _EPSILON)
+    profiles = (sums + _EPSILON * daily[:, None]) / (counts + _EPSILON)
+    grid -= day_types.T @ profiles
+    grid *= mask_grid
+    # Corrects the residual variance for the fitted means, which matters in short histories.
+    inflation = counts.sum(axis=(1, 2)) / (np.maximum(counts - 1, 0).sum(axis=(1, 2)) + 1)
+    gains = np.sqrt(inflation)[:, None]
+    interval_means = grid @ _build_time_probes(slot_count, BLOCK_SIZES["weekend"]) * gains[:, None]
+    residuals = grid.reshape(device_count, -1)[:, start:stop] * gains
+    return _Statistics(
+        profiles,
+        counts,
+        interval_means.reshape(device_count, week_count, 7, -1),
+        sum_steps(mask_grid).reshape(device_count, week_count, 7) / slot_count,
+        *compute_variograms(residuals, mask, _WINDOW_STEPS),
+        _distill_moment_head(loads, residuals, mask, target),
+        variation,
+        rounding_power,
+    )
 
 
 def _find_change_days(interval_means: Floats, coverage: Floats) -> Indexes:
@@ -175,8 +245,8 @@ def _find_change_days(interval_means: Floats, coverage: Floats) -> Indexes:
     shapes = interval_means.reshape(device_count, 1, -1, interval_count)
     shapes = shapes @ (np.eye(interval_count, dtype=np.float32) - 1 / interval_count)
     # The arrays below are by [device, day type, last day before the change].
-    day_types = np.tile(_DAY_TYPES.T, week_count)
-    sums = (shapes * day_types[:, :, None]).cumsum(axis=2)
+    day_types = _build_day_types(week_count)
+    sums = np.tri(7 * week_count, dtype=np.float32) * day_types[:, None] @ shapes
     days_before = (coverage.reshape(device_count, 1, -1) * day_types).cumsum(axis=2)
     days_after = days_before[:, :, -1:] - days_before
     weights = 1 / np.maximum(days_before, 1) + 1 / np.maximum(days_after, 1)
@@ -201,11 +271,18 @@ def _sketch_residuals(interval_means: Floats, first_week: int, target: _TargetNe
     return sketches
 
 
-def _arrange_by_week(values: Floats, calendar: Calendar) -> Floats:
-    """Return `values` as [device, week, day, slot] in local time, padded with 0."""
-    padding = calendar.first_weekday, -(calendar.first_weekday + calendar.day_count) % 7
-    grid = np.pad(calendar.fold_series(np.asarray(values, np.float32)), ((0, 0), padding, (0, 0)))
-    return grid.reshape(len(values), -1, 7, calendar.slot_count)
+def _arrange_by_cell(series: Floats, calendar: Calendar) -> Floats:
+    """Return `series` on consecutive cells of local time. A clock change shifts them."""
+    if isinstance(calendar.cell_index, slice):
+        return series
+    cells = calendar.fold_series(series).reshape(len(series), -1)
+    return cells[:, calendar.cells.min() : calendar.cells.max() + 1]
+
+
+@lru_cache(maxsize=8)
+def _build_day_types(week_count: int) -> Floats:
+    """Return [day type, day from a Monday]."""
+    return np.tile(_DAY_TYPES.T, week_count)
 
 
 @lru_cache(maxsize=8)
@@ -222,26 +299,18 @@ def _shrink_effects(effects: Floats, variances: Floats, threshold: float) -> Flo
     return shrunk
 
 
-def _distill_load_head(targets: Floats, mask: Floats) -> tuple[dict[str, Floats], Floats]:
-    """Fit `targets` by day type and slot. Return the calendar blocks and the residuals."""
-    epsilon = 1e-3
-    day_slots = targets.shape[-1]
-    sums, counts = _DAY_TYPES.T @ targets.sum(axis=1), _DAY_TYPES.T @ mask.sum(axis=1)
-    daily = sums.sum(axis=1) / (counts.sum(axis=1) + epsilon)
-    profiles = (sums + epsilon * daily[:, None]) / (counts + epsilon)
-    residuals = (targets - (_DAY_TYPES @ profiles)[:, None]) * mask
-    # Corrects the residual variance for the fitted means, which matters in short histories.
-    inflation = counts.sum(axis=(1, 2)) / (np.maximum(counts - 1, 0).sum(axis=(1, 2)) + 1)
-    residuals *= np.sqrt(inflation)[:, None, None, None]
-
+def _distill_load_head(statistics: _Statistics) -> dict[str, Floats]:
+    """Return the calendar blocks."""
+    profiles, counts, interval_means, coverage, *_ = statistics
+    day_slots = profiles.shape[-1]
     probes = _build_time_probes(day_slots, BLOCK_SIZES["weekend"])
-    day_counts = counts @ probes + epsilon
-    variances = ((residuals @ probes) ** 2).sum(axis=(1, 2)) / day_counts.sum(axis=1)
+    day_counts = counts @ probes + _EPSILON
+    variances = (interval_means**2).sum(axis=(1, 2)) / day_counts.sum(axis=1)
     effects = (profiles[:, 1] - profiles[:, 0]) @ probes
     weekend = _shrink_effects(effects, variances * (1 / day_counts).sum(axis=1), _WEEKEND_THRESHOLD)
 
-    coverage, day_sums = mask.mean(axis=3), residuals.mean(axis=3)
-    week_counts = coverage.sum(axis=1) + epsilon
+    day_sums = sum_steps(interval_means) / interval_means.shape[3]
+    week_counts = coverage.sum(axis=1) + _EPSILON
     effects = day_sums.sum(axis=1) / week_counts
     squares = ((day_sums - effects[:, None] * coverage) ** 2).sum(axis=(1, 2))
     freedom = np.maximum(week_counts - 1, 0).sum(axis=1)
@@ -254,44 +323,35 @@ def _distill_load_head(targets: Floats, mask: Floats) -> tuple[dict[str, Floats]
     # The weekend block is unknown unless both day types have readings at every time of day.
     imbalance += 0.6 * np.exp(-day_counts.min(axis=1)).mean(axis=1)
     history = np.column_stack([standard_error / _BLOCK_RESOLUTIONS["daily"], imbalance])
-    return {"daily": daily, "weekend": weekend, "weekday": weekday, "history": history}, residuals
+    return {"daily": daily, "weekend": weekend, "weekday": weekday, "history": history}
 
 
 @lru_cache(maxsize=1)
 def _build_window_probes() -> Floats:
-    """Return [step, probe]: cosines, then sines, with periods from 48 steps down to 2."""
-    probe_count = BLOCK_SIZES["dynamics"] * _PROBES_PER_BAND
+    """Return [parity, step, probe]: cosines, then sines, with periods from 48 steps down to 2.
+
+    They are centered in the window, and given on its second half, as split_toeplitz requires.
+    """
+    probe_count, half = BLOCK_SIZES["dynamics"] * _PROBES_PER_BAND, _WINDOW_STEPS // 2
     frequencies = np.linspace((1 / 48) ** 0.5, 0.5**0.5, probe_count) ** 2
-    phases = 2 * np.pi * np.outer(np.arange(_WINDOW_STEPS), frequencies)
-    probes: Floats = np.hstack([np.cos(phases), np.sin(phases)]) / _WINDOW_STEPS**0.5
-    return probes.astype(np.float32)
+    phases = 2 * np.pi * np.outer(np.arange(half) + 0.5, frequencies)
+    return np.asarray(np.array([np.cos(phases), np.sin(phases)]) / half**0.5, np.float32)
 
 
-def _correlate_rows(first: Floats, second: Floats) -> Floats:
-    """Return [device, lag]: the sum over steps of first[step] * second[step + lag]."""
-    padded = np.hstack([second, np.zeros((len(second), _WINDOW_STEPS - 1), second.dtype)])
-    sums: Floats = np.vecdot(first[:, None], sliding_window_view(padded, first.shape[1], axis=1))
-    return sums
-
-
-def _distill_window_head(residuals: Floats, mask: Floats) -> Floats:
+def _distill_window_head(variance: Floats, variograms: Floats) -> Floats:
     """Return ridge / error per band of probes, which estimates the power in the band.
 
     Ridge regression on windows of covariance C leaves the error ridge * W (C + ridge)^-1 p for
     target weights W and probe p: small for a familiar probe, large for a novel one. An orthogonal
     W does not change the norm of the error, so it is omitted.
     """
-    lags, squares = np.arange(_WINDOW_STEPS), residuals**2
-    energies = _correlate_rows(squares, mask) + _correlate_rows(mask, squares)
-    pair_counts = np.maximum(_correlate_rows(mask, mask), 1)
-    variograms = (energies / 2 - _correlate_rows(residuals, residuals)) / pair_counts
-    variance = compute_masked_mean(squares, mask)
+    lags = np.arange(_WINDOW_STEPS)
     covariances = (variance - variograms) * np.cos(np.pi / 2 * lags / _WINDOW_STEPS) ** 2
     covariances[:, :1] += _RIDGE + _RELATIVE_RIDGE * variance
-    precisions = np.linalg.inv(covariances[:, np.abs(lags[:, None] - lags)]).astype(np.float32)
-    errors = precisions @ _build_window_probes()
-    squared_errors = (errors**2).reshape(len(errors), -1, BLOCK_SIZES["dynamics"], _PROBES_PER_BAND)
-    powers: Floats = (squared_errors.sum(axis=1) ** -0.5).mean(axis=2)
+    precisions = np.linalg.inv(split_toeplitz(covariances)).astype(np.float32)
+    errors = (precisions @ _build_window_probes()).reshape(len(variance), _WINDOW_STEPS, -1)
+    norms = np.sqrt(np.ones(_WINDOW_STEPS, np.float32) @ errors**2)
+    powers: Floats = (1 / norms).reshape(len(norms), -1, _PROBES_PER_BAND).mean(axis=2)
     return powers
 
 
@@ -299,15 +359,18 @@ def _distill_moment_head(
     loads: Floats, residuals: Floats, mask: Floats, target: _TargetNetwork
 ) -> Floats:
     """Return the means of random Fourier features, which respond to skewness and switching."""
-    pair_mask = mask[:, 1:] * mask[:, :-1]
-    steps = np.diff(residuals, axis=1)
-    steps /= np.sqrt(compute_masked_mean(steps**2, pair_mask) + 0.003)
-    weights = target.moment_weights
-    return np.hstack(
-        [
-            compute_masked_mean(np.cos(weights[0] * loads), mask),
-            compute_masked_mean(np.sin(weights[1] * loads), mask),
-            compute_masked_mean(np.cos(weights[2] * steps), pair_mask),
-            compute_masked_mean(np.sin(weights[3] * steps), pair_mask),
-        ]
-    )
+    pair_mask: Floats = mask[:, 1:] * mask[:, :-1]
+    counts, pair_counts = np.maximum([sum_steps(mask), sum_steps(pair_mask)], 1)
+    steps = residuals[:, 1:] - residuals[:, :-1]
+    steps *= pair_mask
+    steps /= np.sqrt(np.vecdot(steps, steps) / pair_counts + 0.003)[:, None]
+    means = []
+    for (series, valid, count), weights in zip(
+        [(loads, mask, counts), (steps, pair_mask, pair_counts)],
+        target.moment_weights.reshape(2, 2),
+        strict=True,
+    ):
+        for function, weight in zip((np.cos, np.sin), weights, strict=True):
+            phases = weight * series
+            means.append(np.vecdot(function(phases, out=phases), valid) / count)
+    return np.transpose(means)

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.clustering.encoding import Floats, Indexes
+from meshfl.learning.arrays import count_steps, pad_steps, select_order_statistics, sum_steps
 
 
 class StandardizedLoads(NamedTuple):
@@ -18,16 +19,19 @@ class StandardizedLoads(NamedTuple):
     rounding_power: Floats
 
 
-def _compute_quantiles(values: Floats, levels: list[float]) -> list[Floats]:
-    """Return one column per level, ignoring NaN. np.nanquantile loops over rows in Python."""
-    last_indexes = np.maximum((values == values).sum(axis=1, keepdims=True) - 1, 0)
-    indexes = np.rint(last_indexes * levels).astype(np.intp)
-    return np.hsplit(np.take_along_axis(np.sort(values, axis=1), indexes, axis=1), len(levels))
+def _compute_ranks(is_valid: NDArray[np.bool_], levels: list[float]) -> Indexes:
+    """Return [device, level]: the rank of each quantile among the valid values."""
+    last_ranks = np.maximum(count_steps(is_valid) - 1, 0)
+    return np.asarray(np.rint(last_ranks[:, None] * levels), np.intp)
 
 
-def compute_masked_mean(values: Floats, mask: Floats) -> Floats:
-    means: Floats = np.vecdot(values, mask) / np.maximum(mask.sum(axis=1), 1)
-    return means[:, None]
+def _compute_upper_quantile(magnitudes: Floats, level: float) -> Floats:
+    """Return [device, 1], ignoring NaN. This reorders `magnitudes`, which have no sign bit."""
+    ranks = _compute_ranks(magnitudes == magnitudes, [level])
+    keys, min_rank = magnitudes.view(np.int32), ranks.min()
+    keys.partition(min_rank, axis=1)
+    keys[:, min_rank:].sort(axis=1)
+    return magnitudes[np.arange(len(keys))[:, None], ranks]
 
 
 def _measure_run_lengths(is_repeat: NDArray[np.bool_]) -> Indexes:
@@ -55,38 +59,47 @@ def _remove_defects(values: Floats, step_seconds: int) -> Floats:
 
     Return each sensor's quantization step, or 0 if it never repeats a reading twice in a row.
     """
-    steps = np.diff(values, axis=1)
+    steps = values[:, 1:] - values[:, :-1]
     magnitudes = np.abs(steps)
-    rows = np.flatnonzero((magnitudes[:, 1:] + magnitudes[:, :-1] == 0).any(axis=1))
+    is_repeat = steps == 0
+    (rows,) = (is_repeat[:, 1:] & is_repeat[:, :-1]).any(axis=1).nonzero()
     quanta = np.zeros((len(values), 1), np.float32)
     if len(rows):
         quanta[rows, 0] = np.where(magnitudes[rows] > 0, magnitudes[rows], np.inf).min(axis=1)
         values[rows] = _mask_stuck_readings(values[rows], step_seconds)
-    (typical_step,) = _compute_quantiles(magnitudes, [0.9])
-    limit = 2.5 * np.maximum(typical_step, quanta)
+    limit = 2.5 * np.maximum(_compute_upper_quantile(magnitudes, 0.9), quanta)
     rises, falls = steps > limit, steps < -limit
     values[:, 1:-1][rises[:, :-1] & falls[:, 1:] | falls[:, :-1] & rises[:, 1:]] = np.nan
     return quanta
 
 
 def standardize_loads(values: Floats, step_seconds: int) -> StandardizedLoads:
-    values = values / 16  # Differences cannot overflow.
-    values[np.isinf(values)] = np.nan
+    # Differences cannot overflow.
+    values = np.multiply(values, 1 / 16, dtype=np.float32, order="C")
+    values[~np.isfinite(values)] = np.nan
     quanta = _remove_defects(values, step_seconds)
-    minimum, low, high, maximum = _compute_quantiles(values, [0, 0.02, 0.98, 1])
+    is_valid = np.isfinite(values)
+    quantiles = select_order_statistics(values, _compute_ranks(is_valid, [0, 0.02, 0.98, 1]))
+    minimum, low, high, maximum = quantiles.T[:, :, None]
     # A load that is rarely on consists of its extreme values.
     low, high = np.where(high > low, [low, high], [minimum, maximum])
     margin, scale = (high - low) / 4, np.maximum(np.maximum(high, -low), 1e-30)
-    clipped = np.fmin(np.fmax(values, low - margin), high + margin)
-    is_valid = np.isfinite(values)
-    # Outliers that last under three steps are spikes: two in a row, or one beside a gap.
-    is_outlier = np.pad(is_valid & (clipped != values), ((0, 0), (2, 2)))
-    is_valid &= ~is_outlier[:, 2:-2] | is_outlier[:, :-4] | is_outlier[:, 4:]
-    values, mask = clipped / scale, is_valid.astype(np.float32)
-    mean = compute_masked_mean(values, mask)
-    centered = (values - mean) * mask
-    deviation = np.sqrt(compute_masked_mean(centered**2, mask)) + 1e-4
+    loads = np.fmax(values, low - margin)
+    np.fmin(loads, high + margin, out=loads)
+    is_outlier = is_valid & (loads != values)
+    if is_outlier.any():
+        # Outliers that last under three steps are spikes: two in a row, or one beside a gap.
+        padded = pad_steps(is_outlier, 2, 2)
+        is_valid &= ~is_outlier | padded[:, :-4] | padded[:, 4:]
+    mask = is_valid.astype(np.float32)
+    counts = np.maximum(sum_steps(mask), 1)
+    loads /= scale
+    mean = (np.vecdot(loads, mask) / counts)[:, None]
+    loads -= mean
+    loads *= mask
+    deviation = np.sqrt(np.vecdot(loads, loads) / counts)[:, None] + 1e-4
+    loads /= deviation
     variation = np.where(high > low, deviation / np.hypot(mean, deviation), 0)
     # A load with under four levels is switched, not rounded.
     quanta = np.where(quanta < 0.4 * (high - low), quanta, 0) / scale / deviation
-    return StandardizedLoads(centered / deviation, mask, variation, quanta**2 / 12)
+    return StandardizedLoads(loads, mask, variation, quanta**2 / 12)

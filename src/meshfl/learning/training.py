@@ -30,7 +30,7 @@ def split_training_windows(
     row_count = _WINDOW_READING_COUNT // min(step_count, WINDOW_STEPS)
     if member_count >= 2 * MIN_MEMBERS_PER_PART:
         # Minibatches have smaller features, so more devices can share each NumPy call.
-        row_count *= 2
+        row_count *= min(member_count // MIN_MEMBERS_PER_PART, 4)
     for start in range(0, device_count, row_count):
         rows = slice(start, start + row_count)
         recent = slice_batch(batch, rows, step_count - WINDOW_STEPS, step_count)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from meshfl.learning.arrays import (
     Floats,
+    select_order_statistics,
     stack_leads,
     sum_steps,
 )
@@ -162,10 +163,8 @@ def build_batch_calendar(batch: SeriesBatch, horizon: int) -> Calendar:
 
 def _remove_spikes(loads: Floats, step_count: int | None, reading_counts: Floats) -> Floats:
     """Clip `loads` to their range on the first `step_count` steps, unless the excess has lasted."""
-    ordered = np.sort(loads[:, :step_count], axis=1)
     ranks = (reading_counts * _OUTLIER_FRACTION).astype(np.intp)
-    devices = np.arange(len(loads))
-    low, high = ordered[devices, ranks], ordered[devices, ~ranks]
+    low, high = select_order_statistics(loads[:, :step_count], np.array([ranks, ~ranks]).T).T
     margin = (high - low) * np.float32(_RANGE_MARGIN)
     low -= margin
     high += margin
@@ -208,7 +207,7 @@ def slice_batch(batch: SeriesBatch, rows: slice, start: int, stop: int) -> Serie
 
 def split_devices(device_count: int, step_count: int) -> list[slice]:
     """Return groups of devices whose feature matrices fit the processor's cache together."""
-    size = max(WINDOW_STEPS // max(step_count, 1), 1)
+    size = max(2 * WINDOW_STEPS // max(step_count, 1), 1)
     return [slice(start, start + size) for start in range(0, device_count, size)]
 
 
