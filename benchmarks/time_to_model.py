@@ -25,6 +25,7 @@ from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.state import count_available_cores, plan_state
 from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
 from meshfl.node.config import read_node_list
+from meshfl.report.observer import RunObserver
 from meshfl.report.summary import build_summary, format_summary, write_json_report
 from meshfl.report.time_to_model import DEFAULT_SAMPLE_SIZE, measure_time_to_model
 from meshfl.synthetic.generator import generate_fleet
@@ -114,12 +115,23 @@ def format_measurements(summary: dict[str, Any]) -> str:
     )
 
 
+def format_timeline(observer: RunObserver) -> str:
+    """Return the start and the end of each wave up to round 1."""
+    end_seconds = observer.rounds[0].elapsed_seconds if observer.rounds else math.inf
+    return "Timeline (s): " + ", ".join(
+        f"{wave.kind} {seconds - wave.duration_seconds:.2f}-{seconds:.2f}"
+        for seconds, wave in observer.waves
+        if seconds <= end_seconds and 2 * wave.reply_count > observer.device_count
+    )
+
+
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     local_fleet, measurements = run_nodes(arguments, directory)
     check_outcome(local_fleet)
     observer, fleet = local_fleet.observer, local_fleet.fleet
     summary = build_summary(observer, fleet) | measurements
     print(format_summary(summary), format_measurements(summary), sep="\n", flush=True)
+    print(format_timeline(observer), flush=True)
     verdict = verify_histories(local_fleet.history_paths)
     print(verdict.format_text(), flush=True)
     log_step("Training the reference and evaluating each round (not timed)")

@@ -101,6 +101,8 @@ class Churn:
         self._departures = DepartureProcess(fraction_per_hour * len(host.specs), self._random, now)
         self._epoch_number = host.newest_epoch.number
         self._return_times: dict[int, float] = {}
+        # The host's devices, listed anew in each round and whenever their number changes.
+        self._indexes: list[int] = []
         self._update_deadline()
 
     def set_rate(self, fraction_per_hour: float, now: float) -> None:
@@ -124,6 +126,7 @@ class Churn:
 
     def _start_round(self, now: float) -> None:
         self._departures.start_round(now)
+        self._indexes.clear()
         round_seconds = self._departures.round_seconds
         for index, return_time in self._return_times.items():
             if return_time > now + round_seconds:
@@ -136,8 +139,9 @@ class Churn:
                 self._host.start_device(index, now)
 
     def _stop_devices(self, count: int, now: float) -> None:
-        indexes = list(self._host.specs) if count else []
-        for index in self._random.sample(indexes, min(count, len(indexes))):
+        if len(self._indexes) != len(self._host.specs):
+            self._indexes = list(self._host.specs)
+        for index in self._random.sample(self._indexes, min(count, len(self._indexes))):
             if self._host.get_status(index) is not None:
                 self._host.stop_device(index, now)
                 self._return_times[index] = now + self._departures.round_seconds

@@ -70,9 +70,8 @@ class HostDriver:
             slice_seconds = time.monotonic() - start_time
             self.busy_seconds += slice_seconds
             if slice_seconds > LONG_SLICE_SECONDS:
-                # Allocations and frees balance in a round, so the young generations would grow
-                # for many slices without reaching their threshold, and then take 100 ms.
-                gc.collect(1)
+                # See meshfl.node.garbage_collection.
+                gc.freeze()
             self.request_gate.record_slice(time.monotonic() - start_time)
             if slice_seconds > LONG_SLICE_SECONDS:
                 await yield_until_idle(max(slice_seconds, IO_BUDGET_SECONDS))

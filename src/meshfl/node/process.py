@@ -18,6 +18,7 @@ from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
 from meshfl.node.background_fits import run_background_fits
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
+from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
 from meshfl.node.http.api import serve_api
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
@@ -27,9 +28,6 @@ __all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
 
 # A writer thread waits this long for the GIL after each call into SQLite; the default is 5 ms.
 GIL_SWITCH_SECONDS = 0.0002
-# Messages form no cycles, and a full collection visits the state of every device.
-GC_THRESHOLDS = (20_000, 5, 1_000)
-FULL_COLLECTION_INTERVAL_SECONDS = 300.0
 EXIT_CODES = (
     (InputError, ExitCode.INVALID_CONFIGURATION),
     (CorruptStoreError, ExitCode.STORE_CORRUPTED),
@@ -87,12 +85,6 @@ def _install_signal_handlers(node: Node) -> None:
         signal.signal(signal_number, handle_signal)
 
 
-async def _collect_old_garbage() -> None:
-    while True:
-        await asyncio.sleep(FULL_COLLECTION_INTERVAL_SECONDS)
-        gc.collect()
-
-
 async def _serve(
     options: NodeOptions,
     config: NodeConfig,
@@ -106,9 +98,7 @@ async def _serve(
         _install_signal_handlers(node)
         if prepare_node:
             prepare_node(node)
-        gc.freeze()
-        gc.set_threshold(*GC_THRESHOLDS)
-        gc.enable()
+        enable_collection()
         logger.info(
             "%s hosts %d devices; mesh on %s, API on %s",
             *(config.name, len(node.host.specs), config.mesh_listen, config.api_listen),
@@ -120,7 +110,7 @@ async def _serve(
         tasks = [
             asyncio.create_task(serve_api(node, api_socket)),
             asyncio.create_task(node.run_maintenance()),
-            asyncio.create_task(_collect_old_garbage()),
+            asyncio.create_task(collect_frozen_garbage()),
         ]
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
