@@ -59,8 +59,8 @@ class PeerWorkload:
     """Pass this class as a node's `workload_factory`. All devices form one cluster."""
 
     batch_size = 128
-    # Devices per kernel call: their networks and one minibatch each fit the processor's cache.
-    kernel_batch_size = 32
+    # Devices per kernel call: half as many take 5% longer, for NumPy's overhead.
+    kernel_batch_size = 64
 
     def __init__(self, settings: FleetSettings, specs: Sequence[DeviceSpec]) -> None:
         self.aggregation = ModelAggregation(PeerModel(settings))

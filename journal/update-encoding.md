@@ -54,3 +54,14 @@ per device on the wire, the busiest device from 52 to 41 kB, and time to model f
 fell as much, and the ratio stayed near 6, and near 7 at 4,000 devices. A third of a busy relay's bytes are now
 acknowledgments and probes. Only separate paths per cluster would change the ratio
 ([shared-tree.md](shared-tree.md)).
+
+## Time per call
+
+Measured by alternating the versions on a loaded machine. The formats are unchanged.
+
+| Change | Before | After |
+|---|---|---|
+| 24-bit encoding: byte operations instead of `np.trim_zeros` and a strided copy | 25 µs | 7 µs |
+| 24-bit decoding through overlapping words | 7.8 µs | 5.8 µs |
+| Merging three 16-bit updates: a scalar unit instead of a batch of one | 33.5 µs | 25.0 µs |
+| Encoding a batch, per device: no pass for clipping when no norm exceeds the bound | 3.6 µs | 3.1 µs |

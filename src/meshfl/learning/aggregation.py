@@ -43,8 +43,9 @@ class ModelAggregation:
         max_norm = self._model.max_update_norm
         with np.errstate(all="ignore"):
             norms = np.sqrt(np.vecdot(vectors, vectors))
-            clipped = vectors * (max_norm / np.maximum(norms, max_norm))[:, None]
-            updates = codec.encode_updates(clipped, quantize=self._model.quantize_updates)
+            if not norms.max(initial=0) <= max_norm:
+                vectors = vectors * (max_norm / np.maximum(norms, max_norm))[:, None]
+            updates = codec.encode_updates(vectors, quantize=self._model.quantize_updates)
         return [
             update if is_finite else None
             for update, is_finite in zip(updates, np.isfinite(norms).tolist(), strict=True)

@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 import safetensors.numpy
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from safetensors import SafetensorError
 
 Parameters = Mapping[str, NDArray[Any]]
@@ -32,6 +32,9 @@ _FLOAT24_HEADER = bytes([UPDATE_FORMAT_VERSION, 2, 0, 0])
 _MAX_VALUE_COUNT = 1 << 23
 _FLOAT32 = np.dtype("<f4")
 _INT16 = np.dtype("<i2")
+_MAX_MULTIPLE = np.iinfo(np.int16).max
+# The unit of a vector of zeros.
+_MIN_UNIT = 1e-30
 _MODEL_METADATA = {"meshfl": str(MODEL_FORMAT_VERSION)}
 _MODEL_HEADER_PREFIX = b'{"__metadata__":{"meshfl":"%d"}' % MODEL_FORMAT_VERSION
 
@@ -43,12 +46,16 @@ def encode_updates(
     if not quantize:
         prefix = _FLOAT32_HEADER + struct.pack("<f", weight)
         return [prefix + row.tobytes() for row in vectors.astype(_FLOAT32, copy=False)]
-    units = np.abs(vectors).max(axis=1, keepdims=True) / np.float32(32767) + np.float32(1e-30)
-    rows = np.rint(vectors / units).astype(_INT16)
+    units = np.abs(vectors).max(axis=1, keepdims=True) / _MAX_MULTIPLE + _MIN_UNIT
     return [
         _INT16_HEADER + struct.pack("<ff", weight, unit) + row.tobytes()
-        for (unit,), row in zip(units.tolist(), rows, strict=True)
+        for (unit,), row in zip(units.tolist(), _quantize_values(vectors, units), strict=True)
     ]
+
+
+def _quantize_values(values: NDArray[np.float32], units: ArrayLike) -> NDArray[np.int16]:
+    multiples = np.divide(values, units)
+    return np.asarray(np.rint(multiples, out=multiples), _INT16)
 
 
 def decode_update(update: bytes) -> NDArray[np.float32]:
@@ -74,7 +81,7 @@ def compact_update(update: bytes) -> bytes:
         return update
     total = decode_update(update)
     # A term that rounding removes from a mean leaves it unbiased. From a sum, it would shrink it.
-    mean = (total[1:] if total[-1] else np.trim_zeros(total[1:], "b")) / total[0]
+    mean = total[1 : (total != 0).tobytes().rfind(1) + 1] / total[0]
     values = bytearray((mean.view(np.uint32) + 0x80).astype("<u4", copy=False).data)
     del values[::4]
     return _FLOAT24_HEADER + struct.pack("<fI", total[0], len(total) - 1) + values
@@ -96,8 +103,12 @@ def _decode_compact_update(update: bytes) -> NDArray[np.float32]:
 
 def encode_sum(total: NDArray[np.float32], operand: bytes) -> bytes:
     """Encode the result of arithmetic on decoded updates, of which `operand` was one."""
-    if operand[:4] == _INT16_HEADER and total[0] <= MAX_QUANTIZED_WEIGHT:
-        return encode_updates(total[None, 1:], quantize=True, weight=float(total[0]))[0]
+    if operand[:4] == _INT16_HEADER and (weight := total.item(0)) <= MAX_QUANTIZED_WEIGHT:
+        values = total[1:]
+        # For one short row, `argmax` takes a third of the time of `max`.
+        unit = abs(values.item(np.abs(values).argmax())) / _MAX_MULTIPLE + _MIN_UNIT
+        multiples = _quantize_values(values, unit)
+        return _INT16_HEADER + struct.pack("<ff", weight, unit) + multiples.tobytes()
     return _FLOAT32_HEADER + total.astype(_FLOAT32, copy=False).tobytes()
 
 
