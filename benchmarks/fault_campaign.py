@@ -14,12 +14,14 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 from msgspec import json
 from threadpoolctl import threadpool_limits
 
 from meshfl.faults.schedule import Outage, get_target_groups
+from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.light_fleet import compute_signature_pool
 
@@ -31,6 +33,7 @@ def get_case_options(arguments):
         "beyond_model": arguments.beyond_model,
         "min_device_count": arguments.min_devices,
         "on_radio": arguments.radio,
+        "aggregation_mode": arguments.aggregation_mode,
     }
 
 
@@ -126,6 +129,9 @@ def main():
     parser.add_argument("--beyond-model", action="store_true", help="add mass disk loss")
     parser.add_argument("--min-devices", type=int, default=0, help="enlarge smaller fleets")
     parser.add_argument("--radio", action="store_true", help="use lossy field links")
+    parser.add_argument(
+        "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
+    )
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")
     arguments = parser.parse_args()

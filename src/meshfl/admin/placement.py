@@ -8,6 +8,7 @@ from typing import Any, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.admin.cluster_uplinks import plan_cluster_uplinks
 from meshfl.admin.uplinks import NO_UPLINK, plan_uplinks
 from meshfl.errors import InputError
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
@@ -51,6 +52,8 @@ class Placement:
     neighbor_indexes: Integers
     # One row per device; see plan_uplinks.
     uplinks: Integers
+    # Likewise; see plan_cluster_uplinks. The rows are empty in a fleet without cluster trees.
+    cluster_uplinks: Integers
 
     def get_neighbors(self, index: int) -> tuple[int, ...]:
         return tuple(self._get_link_targets(range(index, index + 1)).tolist())
@@ -59,9 +62,12 @@ class Placement:
         indexes = self.node_ranges[node]
         ranks, rows = self.election_ranks[indexes].tolist(), self.uplinks[indexes]
         counts = (rows != NO_UPLINK).sum(axis=1).tolist()
+        hints = map(np.ndarray.tobytes, self.cluster_uplinks[indexes].astype("<i4"))
         return [
-            DeviceSpec(i, self.device_ids[i], self.get_neighbors(i), rank, tuple(row[:count]))
-            for i, rank, row, count in zip(indexes, ranks, rows.tolist(), counts, strict=True)
+            DeviceSpec(i, self.device_ids[i], self.get_neighbors(i), rank, tuple(row[:count]), hint)
+            for i, rank, row, count, hint in zip(
+                indexes, ranks, rows.tolist(), counts, hints, strict=True
+            )
         ]
 
     def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
@@ -82,7 +88,9 @@ def format_node_name(node: int) -> str:
     return f"node-{node}"
 
 
-def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement:
+def plan_placement(
+    fleet: Topology, failure_domains: Sequence[int], *, has_cluster_trees: bool = False
+) -> Placement:
     """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
 
     With one device per node, the nodes are the sensors themselves, so node i hosts row i.
@@ -109,6 +117,10 @@ def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement
     device_nodes = np.repeat(region_nodes, np.diff(boundaries))
     election_ranks = _rank_candidates(graph, np.take(failure_domains, device_nodes))
     center = int(election_ranks.argmin())
+    uplinks = plan_uplinks(graph.indptr, graph.indices, center, device_nodes)
+    cluster_uplinks = uplinks[:, :0]
+    if has_cluster_trees:
+        cluster_uplinks = plan_cluster_uplinks(graph.indptr, graph.indices, uplinks[:, 0])
     return Placement(
         rows=rows,
         device_ids=[device_ids[row] for row in rows.tolist()],
@@ -118,7 +130,8 @@ def plan_placement(fleet: Topology, failure_domains: Sequence[int]) -> Placement
         election_ranks=election_ranks,
         neighbor_offsets=graph.indptr,
         neighbor_indexes=graph.indices,
-        uplinks=plan_uplinks(graph.indptr, graph.indices, center, device_nodes),
+        uplinks=uplinks,
+        cluster_uplinks=cluster_uplinks,
     )
 
 

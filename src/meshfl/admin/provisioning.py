@@ -54,7 +54,8 @@ def provision_fleet(
             "start that fleet with `meshfl up`, or choose another --state directory"
         )
     sites = plan_sites(node_count, hosts, api_port, remote_api)
-    placement = plan_placement(fleet, [site.failure_domain for site in sites])
+    domains = [site.failure_domain for site in sites]
+    placement = plan_placement(fleet, domains, has_cluster_trees=settings.has_cluster_trees)
     if transport is None:
         has_one_device_per_node = len(sites) == len(placement.device_ids)
         transport = TransportName.DTLS if has_one_device_per_node else TransportName.STREAM

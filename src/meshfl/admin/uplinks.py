@@ -81,7 +81,7 @@ class _TreePlanner:
         batches = []
         links = np.arange(len(sources))
         while len(links := links[self._compute_excess(sources[links], targets[links]) <= 0]):
-            chosen = links[_find_minima(sources[links], penalties[links])]
+            chosen = links[find_minima(sources[links], penalties[links])]
             batches.append(self._accept_children(sources[chosen], targets[chosen]))
             links = links[parents[sources[links]] == NO_UPLINK]
         while len(unassigned := devices[parents[devices] == NO_UPLINK]):
@@ -106,7 +106,7 @@ class _TreePlanner:
         for column in range(1, UPLINK_COUNT):
             links = np.flatnonzero(is_unused & (self.uplinks[sources, column] == NO_UPLINK))
             if len(links):
-                best = links[_find_minima(sources[links], penalties[links])]
+                best = links[find_minima(sources[links], penalties[links])]
                 self.uplinks[sources[best], column] = targets[best]
                 is_unused[best] = False
 
@@ -121,7 +121,7 @@ class _TreePlanner:
         links = np.flatnonzero(is_attached & (excess <= max(0, excess[is_attached].min())))
         sources, targets = sources[links], targets[links]
         detours = np.where(steps[links] == 0, 1 + self._detours[targets], 0)
-        best = _find_minima(sources, detours + self._compute_penalties(sources, targets))
+        best = find_minima(sources, detours + self._compute_penalties(sources, targets))
         self._detours[sources[best]] = detours[best]
         return self._accept_children(sources[best], targets[best])
 
@@ -160,7 +160,7 @@ class _TreePlanner:
         return self._loads[parents] + self._compute_weights(children) - MAX_LOAD
 
 
-def _find_minima(groups: Integers, values: Floats) -> Integers:
+def find_minima(groups: Integers, values: Floats) -> Integers:
     """Return the index of the first least value in each run of equal `groups`."""
     is_start = np.concatenate([[True], groups[1:] != groups[:-1]])
     starts = np.flatnonzero(is_start)

@@ -164,14 +164,16 @@ class EpochDriver:
         options = EpochOptions(
             round(1000 * timeout_seconds), self._builder.get_roll_call_mask(head)
         )
+        needs_edges = any(entry.conductance_permille is None for entry in head.record.clusters)
         request = Collect(
             self._build_header(WaveKind.COLLECT),
             ready.request.ballot,
             needs_summary=self._builder.is_survey_due(head, self._policy),
-            needs_edges=any(entry.conductance_permille is None for entry in head.record.clusters),
+            needs_edges=needs_edges,
             substitutes=self._validation.prepare_substitutes(),
             options=options,
             needs_health=self._is_health_due(len(head.roster)),
+            uses_cluster_trees=self._validation.plan_cluster_trees(needs_edges),
         )
         self._run_wave(ready, request, self._handle_collect)
 

@@ -135,6 +135,8 @@ class Candidate(BaseEvent, frozen=True, tag="candidate"):
     # Members whose update it holds, and members that are not known to lack enough history.
     update_count: int
     eligible_count: int
+    # The index of the device that solved and validated it, if the proposer delegated that.
+    aggregator: int | None = None
 
 
 class Save(BaseEvent, frozen=True, tag="save"):

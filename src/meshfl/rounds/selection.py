@@ -105,6 +105,7 @@ class CandidateSet:
             compute_hash(self.selection.model).hex(),
             self.total.update_count,
             count_eligible_members(self.entry, self.total),
+            self.aggregator,
         )
 
     def _select_model(self, result: ValidationResult) -> Selection | None:

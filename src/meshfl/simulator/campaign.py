@@ -11,13 +11,14 @@ from meshfl.checker.verify import verify_entries
 from meshfl.faults.random_schedule import draw_duel, draw_schedule
 from meshfl.faults.schedule import Fault, FaultSchedule, PowerLoss
 from meshfl.protocol.history import Entry, Propose, Provision
+from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.enrollments import add_enrollments
 from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, plan_light_fleet
 from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.minorities import MinorityCheck
-from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.plan import SimulationOptions, SimulationPlan
 from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
 from meshfl.simulator.simulation import Simulation
 from meshfl.synthetic.scenarios import Territory
@@ -44,10 +45,13 @@ class Case:
     fleet: LightFleet
     options: SimulationOptions
 
-    def build_simulation(self) -> Simulation:
+    def build_plan(self) -> SimulationPlan:
         pool, plan = compute_signature_pool(), plan_light_fleet(self.fleet, self.options)
         load_node_data = partial(ContributorWorkload, self.fleet, pool, self.options.seed)
-        simulation = Simulation(replace(plan, load_node_data=load_node_data))
+        return replace(plan, load_node_data=load_node_data)
+
+    def build_simulation(self) -> Simulation:
+        simulation = Simulation(self.build_plan())
         add_enrollments(simulation)
         return simulation
 
@@ -77,7 +81,12 @@ class CaseResult:
 
 
 def draw_case(
-    seed: int, *, beyond_model: bool = False, min_device_count: int = 0, on_radio: bool = False
+    seed: int,
+    *,
+    beyond_model: bool = False,
+    min_device_count: int = 0,
+    on_radio: bool = False,
+    aggregation_mode: AggregationMode = "shared-tree",
 ) -> Case:
     random = Random(f"{seed}/case")
     [size_range] = random.choices(list(SIZE_SHARES), list(SIZE_SHARES.values()))
@@ -104,6 +113,7 @@ def draw_case(
         nodes_per_domain=random.choice([1, 1, 1, 2]),
         round_interval_seconds=round_seconds,
         has_local_steps=seed % 2 == 1,
+        aggregation_mode=aggregation_mode,
     )
     has_duel = random.choice([False, False, True])
     if has_drift:

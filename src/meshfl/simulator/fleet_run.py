@@ -50,7 +50,9 @@ class FleetSimulation(Simulation):
         keep_history: bool = True,
     ) -> None:
         node_count = node_count or choose_node_count(len(fleet.device_ids))
-        placement = plan_placement(fleet, range(node_count))
+        placement = plan_placement(
+            fleet, range(node_count), has_cluster_trees=settings.has_cluster_trees
+        )
         self._readings = SharedReadings(fleet, settings.step_seconds)
         load_node_data = partial(FleetData, self._readings, settings, replay_steps)
         plan = SimulationPlan(placement, settings, load_node_data, options)

@@ -19,7 +19,7 @@ import numpy as np
 from meshfl.admin.placement import Coordinates, Integers, plan_placement
 from meshfl.learning.signature import compute_signatures
 from meshfl.protocol.records import Epoch
-from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.settings import AggregationMode, FleetSettings
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan
 from meshfl.synthetic.generator import generate_fleet
 from meshfl.synthetic.geometry import generate_mesh
@@ -43,6 +43,7 @@ class LightFleet:
     drift_epoch: int | None = None
     # Members exchange estimates between local steps, as with the mlp model.
     has_local_steps: bool = False
+    aggregation_mode: AggregationMode = "shared-tree"
 
 
 @dataclass(frozen=True)
@@ -62,9 +63,11 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
     settings = FleetSettings(
         fleet_id="light",
         round_interval_seconds=fleet.round_interval_seconds,
+        aggregation_mode=fleet.aggregation_mode,
     )
     load_node_data = partial(LightWorkload, fleet, compute_signature_pool(), options.seed)
-    return SimulationPlan(plan_placement(mesh, domains), settings, load_node_data, options)
+    placement = plan_placement(mesh, domains, has_cluster_trees=settings.has_cluster_trees)
+    return SimulationPlan(placement, settings, load_node_data, options)
 
 
 @cache
