@@ -24,8 +24,9 @@ BINARY_ENCODINGS = {
     "uint8": ("u1", (1,)),
 }
 # Only numbers with a fraction, which leaves out the timestamps and indexes between readings.
-DECIMAL_PATTERN = re.compile(rb"-?(?<!\d)\d{1,40}\.\d{1,40}(?:[eE][-+]?\d{1,3})?")
-INTEGER_PATTERN = re.compile(rb"-?\d{1,18}")
+# A pattern that starts with a character class skips other bytes several times faster.
+DECIMAL_PATTERN = re.compile(rb"[-0-9](?<!\d\d)\d{0,40}(?<=\d)\.\d{1,40}(?:[eE][-+]?\d{1,3})?")
+INTEGER_PATTERN = re.compile(rb"[-0-9]\d{0,18}(?<=\d)")
 
 
 class NumberView(NamedTuple):

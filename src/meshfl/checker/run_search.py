@@ -25,6 +25,8 @@ WORD_MULTIPLIERS = np.array([0x9E3779B1, 0x85EBCA77, 0xC2B2AE3D], np.uint32)
 # The leading bits of a hash index a filter that passes one window in 128, and has at most 256 MB.
 FILTER_SPARE_BITS = 7
 MAX_FILTER_BITS = 28
+# Its trailing bits first index a smaller filter, which fits the processor's cache.
+PREFILTER_MASK = np.uint32((1 << 22) - 1)
 
 
 class RunIndex:
@@ -40,13 +42,16 @@ class RunIndex:
         self._filter_shift = np.uint32(32 - filter_bits)
         self._filter = np.zeros(1 << filter_bits, bool)
         self._filter[hashes >> self._filter_shift] = True
+        self._prefilter = np.zeros(PREFILTER_MASK + 1, bool)
+        self._prefilter[hashes & PREFILTER_MASK] = True
 
     def find_tags(self, values: NDArray[Any], stride: int) -> Iterator[int]:
         """Yield the index of each tag whose samples occur in `values`, `stride` apart."""
         if len(values) <= (TAG_LENGTH - 1) * stride:
             return
         hashes = hash_order_codes(values, stride)
-        starts = np.flatnonzero(self._filter.take(hashes >> self._filter_shift))
+        starts = np.flatnonzero(self._prefilter.take(hashes & PREFILTER_MASK))
+        starts = starts[self._filter.take(hashes[starts] >> self._filter_shift)]
         # Sorted keys make the binary searches cache-friendly.
         starts = starts[np.argsort(hashes[starts])]
         positions = np.searchsorted(self._hashes, hashes[starts])
