@@ -4,12 +4,12 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from enum import IntEnum
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.readings.files import group_indexes
 from meshfl.readings.importing.options import IntervalLabel, Unit
 from meshfl.readings.importing.units import MissingUnit
 
@@ -94,8 +94,14 @@ class RawReadings:
         """Yield each series once, with its readings in file order."""
         if not self._chunks:
             return
-        codes, *columns = (np.concatenate(arrays) for arrays in zip(*self._chunks, strict=True))
+        # One column at a time is joined and ordered, so that only that one is in memory twice.
+        parts = list(zip(*self._chunks, strict=True))
         self._chunks.clear()
-        keys = list(self._codes)
-        for code, rows in group_indexes(codes):
-            yield keys[code], RawSeries(*(column[rows] for column in columns))
+        codes = np.concatenate(parts.pop(0))
+        order = slice(None) if (codes[1:] >= codes[:-1]).all() else codes.argsort(kind="stable")
+        bounds = codes[order].searchsorted(np.arange(len(self._codes) + 1, dtype=np.int32))
+        del codes
+        columns = [np.concatenate(parts.pop(0))[order] for _ in RawSeries._fields]
+        for key, (start, stop) in zip(self._codes, pairwise(bounds.tolist()), strict=True):
+            if start < stop:
+                yield key, RawSeries(*(column[start:stop] for column in columns))

@@ -34,6 +34,10 @@ from meshfl.readings.topology import find_summary_label
 
 _ROUNDED_IDENTIFIER = re.compile(r"\d([.,]\d+)?e\+\d\d", re.IGNORECASE)
 
+# A result of encode_text, and that of an absent column, which broadcasts to any row count.
+_EncodedText = tuple[list[str], NDArray[np.int32]]
+_NO_TEXT: _EncodedText = [""], np.zeros(1, np.int32)
+
 
 class TableReader:
     def __init__(self, export: Export, options: ImportOptions, readings: RawReadings) -> None:
@@ -78,15 +82,20 @@ class TableReader:
         seconds, clocks = self._times.parse_chunk(chunk)
         is_blank = seconds == NO_TIMESTAMP
         check_present(self._table, is_blank[:, None], values, "timestamp")
-        if layout.device is not None:
-            is_blank |= np.asarray(compute.equal(parse_text(chunk[layout.device]), ""))
+        texts = [
+            _NO_TEXT if index is None else encode_text(chunk[index])
+            for index in (layout.device, layout.channel, layout.unit)
+        ]
+        device_ids, device_codes = texts[0]
+        if layout.device is not None and "" in device_ids:
+            is_blank |= device_codes == device_ids.index("")
             check_present(self._table, is_blank[:, None], values, "meter identifier")
         if layout.times.offsets:
             values = self._remove_placeholders(values)
         rows = np.flatnonzero(~is_blank)
         if not len(rows):
             return
-        keys, key_indexes = self._index_series(chunk, rows)
+        keys, key_indexes = self._index_series(texts, rows, len(is_blank))
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
         is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
         if is_overflow.any():
@@ -126,18 +135,18 @@ class TableReader:
         return np.where(is_placeholder, np.nan, days)
 
     def _index_series(
-        self, chunk: Chunk, rows: NDArray[np.intp]
+        self, texts: list[_EncodedText], rows: NDArray[np.intp], row_count: int
     ) -> tuple[list[SeriesKey], NDArray[np.intp]]:
-        """Return the distinct series in `rows`, and their indexes by [row, value column]."""
+        """Return the distinct series in `rows`, and their indexes by [row, value column].
+
+        `texts` holds the device, channel and unit cells of all `row_count` rows.
+        """
         layout = self._layout
-        (devices, channels, units), codes = zip(
-            *(encode_text(chunk[index]) for index in (layout.device, layout.channel, layout.unit)),
-            strict=True,
-        )
+        (devices, channels, units), codes = zip(*texts, strict=True)
         shape = (len(devices), len(channels), len(units))
-        combinations, indexes = np.unique(
-            np.ravel_multi_index(codes, shape)[rows], return_inverse=True
-        )
+        combined = np.broadcast_to(np.ravel_multi_index(codes, shape), row_count)[rows]
+        combinations = np.sort(compute.unique(combined))
+        indexes = combinations.searchsorted(combined)
         keys = []
         for device, channel, unit in zip(*np.unravel_index(combinations, shape), strict=True):
             cells = devices[device], channels[channel], units[unit]
