@@ -57,6 +57,14 @@ beyond it (measured), and a worker's devices never fit.
 | The controller decodes and publishes a window's entries while the workers run the next | Takes 0.1 ms per device off the critical path: 40 s at 400,000 (computed from a profile) | From 10,000 devices |
 | A greedy assignment that knows each window's measured cost | 3.3, 5.4 and 7.9: no better | No |
 | Workers up to 4 windows apart, instead of in lockstep | At most 2% to 9% more speedup (computed by merging windows). A node stays busy for many windows | Not built |
+| Rebuilding the heap of link deadlines instead of popping obsolete entries | 2% less CPU time | No: too little |
+| Slices of 1 or 4 ms instead of 20 µs, so that events share them | 1% or 5% less CPU time, and another history | No: it distorts the figures |
+| Nodes of 100 devices instead of 400 | 21% more CPU time | No |
 | Transparent huge pages for the interpreter's heap | A pointer chase gains 35%; the simulation took 48.8 s instead of 44.5 | No |
 
-Garbage collection was suspected, but takes 0.4% of the workers' time.
+Garbage collection was suspected, but takes 0.4% of the workers' time, and 2.5% with 33,000 devices each.
+Afterwards the profile is flat: link layer and packet exchange 31%, kernels 14%, and no function over 7%.
+
+**The costs were too low on radio.** They came from batches, but a field device computes alone and pays
+NumPy's overhead itself: 1.1 ms for a signature, 1.05 for an update and 0.6 for a score, against the 0.4,
+0.5 and 0.25 charged. Each cost now has a part per call and a part per device.

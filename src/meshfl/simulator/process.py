@@ -15,7 +15,7 @@ from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.store import WriteBatch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.connections import Connections, Peer
-from meshfl.simulator.costs import MESSAGE_SECONDS, SLICE_SECONDS, MeteredWorkload
+from meshfl.simulator.costs import MESSAGE_SECONDS, SLICE_SECONDS, KernelCost, MeteredWorkload
 from meshfl.simulator.events import (
     Connect,
     Disconnect,
@@ -142,11 +142,12 @@ class SimulatedProcess:
             deadline = churn_deadline
         return max(self._idle_time, self._clock.get_reference_time(deadline) + TIMER_SLACK_SECONDS)
 
-    def _charge_devices(self, devices: Sequence[int], seconds: float) -> None:
-        seconds *= self._profile.processor_slowdown
+    def _charge_devices(self, devices: Sequence[int], cost: KernelCost) -> None:
+        slowdown = self._profile.processor_slowdown
         if self.medium is None:
-            self._idle_time += seconds * len(devices)
+            self._idle_time += slowdown * (cost.call_seconds + cost.device_seconds * len(devices))
         else:
+            seconds = slowdown * (cost.call_seconds + cost.device_seconds)
             self.medium.radios.charge_computation(devices, seconds, self._now)
 
     def _apply_input(self, source: int, event: Event, time: float) -> None:
