@@ -2,15 +2,15 @@
 
 import shlex
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
-from meshfl.admin.settings import parse_assignments
 from meshfl.cli import options
 from meshfl.node.config import NODE_LIST_FILE, OPERATOR_DIRECTORY, TransportName
 
 
+@options.add_options(options.SETTING_OPTIONS)
 def run_init(
     fleet_directory: options.FleetArgument,
     state: Annotated[Path, typer.Option(metavar="DIR", help="State directory to create.")],
@@ -50,12 +50,7 @@ def run_init(
             "starts with those, and admits the others when they run. Default: all.",
         ),
     ] = None,
-    round_interval: options.RoundIntervalOption = None,
-    train_fraction: options.TrainFractionOption = None,
-    horizon: options.HorizonOption = None,
-    model: options.ModelOption = None,
-    seed: options.SeedOption = 0,
-    assignments: options.SetOption = None,
+    **arguments: Any,
 ) -> None:
     """Place a fleet's devices on nodes, and write each node's directory."""
     from meshfl.admin.device_files import read_device_ids
@@ -71,13 +66,7 @@ def run_init(
         remote_api=remote_api,
         transport=transport,
         installed_ids=read_device_ids(installed) if installed else None,
-        round_interval_seconds=round_interval,
-        train_fraction=train_fraction,
-        horizon=horizon,
-        model=model,
-        seed=seed,
-        settings=parse_assignments(assignments),
-        verbose=True,
+        **arguments,
     )
     device_count = sum(entry.device_count for entry in entries)
     print(f"Placed {device_count:,} devices on {len(entries):,} nodes.")

@@ -1,9 +1,14 @@
 """Options that `init`, `up` and `simulate` share."""
 
+from collections.abc import Callable, Mapping
+from functools import wraps
+from inspect import Parameter, Signature, signature
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+
+from meshfl.admin.settings import parse_assignments
 
 FleetArgument = Annotated[Path, typer.Argument(metavar="FLEET", help="Fleet directory.")]
 RoundIntervalOption = Annotated[
@@ -70,7 +75,8 @@ RandomFaultsOption = Annotated[
     bool, typer.Option("--random-faults", help="Apply a fault schedule drawn from --seed.")
 ]
 CaptureOption = Annotated[
-    Path | None, typer.Option(metavar="DIR", help="Record every message, for `meshfl audit`.")
+    Path | None,
+    typer.Option("--capture", metavar="DIR", help="Record every message, for `meshfl audit`."),
 ]
 ReportOption = Annotated[
     Path | None, typer.Option("--report", metavar="FILE", help="Write the run's report as JSON.")
@@ -91,3 +97,48 @@ ReplayOption = Annotated[
         help="In each round, reveal this many steps of the readings beyond --train-fraction.",
     ),
 ]
+
+Command = Callable[..., None]
+# By the keyword of meshfl.api: the annotation and the default.
+OptionTable = Mapping[str, tuple[Any, Any]]
+
+SETTING_OPTIONS: OptionTable = {
+    "round_interval_seconds": (RoundIntervalOption, None),
+    "train_fraction": (TrainFractionOption, None),
+    "horizon": (HorizonOption, None),
+    "model": (ModelOption, None),
+    "seed": (SeedOption, 0),
+    "settings": (SetOption, None),
+}
+RUN_OPTIONS: OptionTable = {
+    "rounds": (RoundsOption, None),
+    **SETTING_OPTIONS,
+    "churn_per_hour": (ChurnOption, 0.0),
+    "faults_path": (FaultsOption, None),
+    "random_faults": (RandomFaultsOption, False),
+    "replay_steps": (ReplayOption, 0),
+    "report_path": (ReportOption, None),
+    "predictions_path": (PredictionsOption, None),
+    "html_path": (HtmlOption, None),
+    "capture_directory": (CaptureOption, None),
+}
+
+
+def add_options(table: OptionTable) -> Callable[[Command], Command]:
+    """Give a command these options. Its last parameter, `**arguments`, gets them for meshfl.api."""
+
+    def decorate_command(command: Command) -> Command:
+        @wraps(command)
+        def run_command(settings: list[str] | None, **arguments: Any) -> None:
+            command(settings=parse_assignments(settings), verbose=True, **arguments)
+
+        *parameters, _ = signature(command).parameters.values()
+        parameters += [
+            Parameter(name, Parameter.KEYWORD_ONLY, default=default, annotation=annotation)
+            for name, (annotation, default) in table.items()
+        ]
+        vars(run_command)["__signature__"] = Signature(parameters)
+        run_command.__annotations__ = {item.name: item.annotation for item in parameters}
+        return run_command
+
+    return decorate_command
