@@ -14,6 +14,7 @@ from meshfl.node.addresses import parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
+from meshfl.node.storage.change_store import read_provisioned_changes
 from meshfl.node.transport import change_exchange, dtls_carrier, field
 from meshfl.node.transport.carrier import MAX_ACCEPTED_HANDSHAKE_COUNT
 from meshfl.node.transport.dtls_carrier import HEADER, DatagramKind, DtlsSession
@@ -48,7 +49,7 @@ class Endpoint:
         self.credentials = Credentials(directory)
         self.changes = ChangeLog(self.credentials.verify_signature)
         provisioning = read_provisioning(config_path)
-        for signed_change in provisioning.changes:
+        for signed_change in map(bytes, read_provisioned_changes(config_path)):
             self.changes.add_change(signed_change)
         self.peers, self.frames, self.wire_bytes = {}, [], 0
         self.transport = create_transport(

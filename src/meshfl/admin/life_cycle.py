@@ -104,7 +104,7 @@ def enroll_devices(
         state,
         partial(
             EnrollmentBatch,
-            specs=specs,
+            specs=[Raw(msgpack.encode(spec)) for spec in specs],
             device_nodes={index: entry.name for index, entry in hosts.items()},
             addresses=addresses,
             initial_devices={name: bounds for name, bounds in ranges.items() if range(*bounds)},

@@ -67,7 +67,7 @@ class Registry(Struct, kw_only=True):
 
     def get_initial_devices(self, node_names: Iterable[str]) -> dict[str, tuple[int, int]]:
         return {
-            name: self.nodes[int(name.removeprefix("node-"))].initial_devices for name in node_names
+            name: self.nodes[files.parse_node_number(name)].initial_devices for name in node_names
         }
 
     def build_change_log(self) -> ChangeLog:

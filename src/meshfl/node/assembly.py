@@ -14,14 +14,12 @@ from meshfl.errors import InputError, ProtocolError
 from meshfl.host.host import Host
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
-    CHANGE_KEY_PREFIX,
     DeviceReset,
     DeviceRevocation,
     Enrollment,
     LinkChange,
     PolicyChange,
     SingleChange,
-    build_change_key,
     split_change,
 )
 from meshfl.node.config import NodeConfig, read_provisioning
@@ -32,6 +30,7 @@ from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
+from meshfl.node.storage.change_store import ChangeStore
 from meshfl.node.storage.data_directory import Stores
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.selection import create_transport
@@ -62,8 +61,9 @@ class Node:
         self.state_writer = StoreWriter(stores.state, self.request_stop)
         self.readings_writer = StoreWriter(stores.readings, self.request_stop)
         self.credentials = Credentials(options.config_path.parent)
-        self.changes = ChangeLog(self.credentials.verify_signature, config.name)
-        self._unstored_changes: dict[bytes, bytes] = {}
+        self._change_store = ChangeStore(stores.state, self.state_writer)
+        self.store_changes = self._change_store.store_changes
+        self.changes = ChangeLog(self.credentials.verify_signature, config.name, self._change_store)
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
         self.transport = create_transport(
@@ -103,6 +103,7 @@ class Node:
             for store in self._stores:
                 store.are_checkpoints_paused = is_being_copied(store.path)
             await self.store_changes()
+            self._change_store.release_memory()
             await self.readings_writer.probe_failing_store()
 
     async def follow_reading_files(self, forecasting: Forecasting) -> None:
@@ -144,30 +145,16 @@ class Node:
         if change is None:
             return
         logger.info("applying change %d (%s)", change.sequence, type(change).__name__)
-        self._unstored_changes[build_change_key(change.sequence)] = signed_change
         self.store_changes()
         # Peers get the change before any frame that depends on it.
         self.transport.broadcast_change(signed_change)
         self.transport.apply_access_rules()
         now = self.driver.get_time()
-        for single_change in split_change(change):
+        for single_change in split_change(change, self.config.name):
             self._apply_change(single_change, now)
         self.driver.schedule_slice()
         if error := self._find_own_revocation():
             self.request_stop(error)
-
-    def store_changes(self) -> asyncio.Future[bool]:
-        """Return a future that tells whether all changes received so far are durable."""
-        batch = dict(self._unstored_changes)
-
-        def forget_stored(result: asyncio.Future[bool]) -> None:
-            if not result.cancelled() and result.result():
-                for key in batch:
-                    self._unstored_changes.pop(key, None)
-
-        result = self.state_writer.submit_batch(batch)
-        result.add_done_callback(forget_stored)
-        return result
 
     def _has_write_failure(self) -> bool:
         return self.state_writer.is_failing or self.readings_writer.is_failing
@@ -192,9 +179,8 @@ class Node:
                 f"for {self.credentials.certificate.name}; copy the whole node directory"
             )
         provisioning = read_provisioning(config_path)
-        stored_changes = [value for _, value in self.store.scan_prefix(CHANGE_KEY_PREFIX)]
         try:
-            for signed_change in provisioning.changes + stored_changes:
+            for signed_change in self._change_store.load_changes(config_path):
                 self.changes.add_change(signed_change)
         except ProtocolError as error:
             raise InputError(f"a device change of {self.config.name} is invalid: {error}") from None

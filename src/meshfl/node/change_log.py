@@ -1,9 +1,11 @@
 """The devices, links, peers and access rules that follow from the signed changes."""
 
+from array import array
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
 from meshfl.errors import ProtocolError
@@ -12,12 +14,16 @@ from meshfl.node.changes import (
     Change,
     DeviceRevocation,
     Enrollment,
+    EnrollmentBatch,
     LinkChange,
     PolicyChange,
+    SignedChanges,
     SingleChange,
+    decode_specs,
     open_change,
     split_change,
 )
+from meshfl.node.config import parse_node_number
 from meshfl.node.credentials import NodeCertificate
 from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
@@ -39,16 +45,23 @@ class ChangeLog:
     """The verified changes that are known to a node, or to the operator."""
 
     def __init__(
-        self, verify_signature: Callable[[bytes, bytes], None], node: str | None = None
+        self,
+        verify_signature: Callable[[bytes, bytes], None],
+        node: str | None = None,
+        signed_changes: SignedChanges | None = None,
     ) -> None:
-        """With `node`, it keeps the links and peers of that node only."""
+        """With `node`, it keeps the links and peers of that node only.
+
+        `signed_changes` must be empty. The default keeps them in memory.
+        """
         self._verify_signature, self._node = verify_signature, node
         self._minimum_serials: dict[str, int] = {}
         # None for a node without a successor.
         self._new_addresses: dict[str, str | None] = {}
-        self._enrolled_devices: dict[str, list[int]] = defaultdict(list)
+        # Each enrolled device, and the number of its node. Any node may yet become a peer.
+        self._enrolled_indexes, self._enrolled_nodes = array("I"), array("I")
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
-        self.signed_changes: list[bytes] = []
+        self.signed_changes: SignedChanges = [] if signed_changes is None else signed_changes
         self.revoked_devices: set[int] = set()
         self.directives: dict[int, Directive] = {}
         self.initial_devices: dict[str, tuple[int, int]] = {}
@@ -56,7 +69,8 @@ class ChangeLog:
     def add_change(self, signed_change: bytes) -> Change | None:
         """Verify and record a change. Return None unless it is the next in sequence."""
         change = open_change(signed_change, self._verify_signature)
-        for known in self.signed_changes[change.sequence : change.sequence + 1]:
+        if change.sequence < len(self.signed_changes):
+            known = self.signed_changes[change.sequence]
             if known != signed_change and change != open_change(known, self._verify_signature):
                 raise ProtocolError(
                     f"another change has the sequence number {change.sequence}; "
@@ -65,7 +79,12 @@ class ChangeLog:
         if change.sequence != len(self.signed_changes):
             return None
         self.signed_changes.append(signed_change)
-        for single_change in split_change(change):
+        if isinstance(change, EnrollmentBatch):
+            for spec in decode_specs(change):
+                self._record_owner(spec.index, change.device_nodes[spec.index])
+        elif isinstance(change, Enrollment):
+            self._record_owner(change.spec.index, change.node)
+        for single_change in split_change(change, self._node):
             self._record_change(single_change)
         return change
 
@@ -73,7 +92,8 @@ class ChangeLog:
         return certificate.serial < self._minimum_serials.get(certificate.name, 0)
 
     def get_devices(self, node: str, initial_devices: range) -> Container[int]:
-        enrolled = frozenset(self._enrolled_devices.get(node, ()))
+        is_hosted = np.asarray(self._enrolled_nodes) == parse_node_number(node)
+        enrolled = frozenset(np.asarray(self._enrolled_indexes)[is_hosted].tolist())
         if enrolled or not self.revoked_devices.isdisjoint(initial_devices):
             return DeviceGrant(initial_devices, enrolled, self.revoked_devices)
         return initial_devices
@@ -116,11 +136,13 @@ class ChangeLog:
                 specs[index] = replace(spec, neighbors=tuple(sorted(linked - revoked)))
         return [spec for index, spec in specs.items() if index not in revoked]
 
+    def _record_owner(self, index: int, node: str) -> None:
+        self._enrolled_indexes.append(index)
+        self._enrolled_nodes.append(parse_node_number(node))
+
     def _record_change(self, change: SingleChange) -> None:
         match change:
             case Enrollment() | LinkChange():
-                if isinstance(change, Enrollment):
-                    self._enrolled_devices[change.node].append(change.spec.index)
                 nodes = [node for node in change.addresses if self._node in (None, node)]
                 for node in nodes:
                     self._link_changes[node].append(change)

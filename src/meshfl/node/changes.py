@@ -5,9 +5,9 @@ which needs no consensus.
 """
 
 from collections.abc import Callable, Iterator
-from typing import Annotated
+from typing import Annotated, Protocol
 
-from msgspec import Meta, MsgspecError, Struct, msgpack
+from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.protocol.policy import Directive
@@ -15,7 +15,16 @@ from meshfl.protocol.settings import DeviceSpec
 
 # Starts every signed payload: it versions the format, and no certificate starts like it.
 PAYLOAD_PREFIX = b"meshfl change v1\n"
-CHANGE_KEY_PREFIX = b"node/change/"
+
+
+class SignedChanges(Protocol):
+    """By sequence number."""
+
+    def __len__(self) -> int: ...
+
+    def __getitem__(self, sequence: int, /) -> bytes: ...
+
+    def append(self, signed_change: bytes, /) -> None: ...
 
 
 class BaseChange(Struct, frozen=True, tag_field="type"):
@@ -68,7 +77,8 @@ class LinkChange(BaseChange, frozen=True, tag="link"):
 class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):
     """Each spec names its neighbors of lower index. The dictionaries cover all named devices."""
 
-    specs: list[DeviceSpec]
+    # Encoded, since most nodes need none of them.
+    specs: list[Raw]
     device_nodes: dict[int, str]
     addresses: dict[str, str]
     # Omits empty ranges.
@@ -95,10 +105,17 @@ SingleChange = (
 Change = SingleChange | EnrollmentBatch | RevocationBatch
 
 
-def split_change(change: Change) -> Iterator[SingleChange]:
+def decode_specs(batch: EnrollmentBatch) -> Iterator[DeviceSpec]:
+    return map(msgpack.Decoder(DeviceSpec).decode, batch.specs)
+
+
+def split_change(change: Change, own_node: str | None) -> Iterator[SingleChange]:
+    """With `own_node`, omit a batch of enrollments that does not name it."""
     match change:
-        case EnrollmentBatch(sequence, specs, device_nodes, addresses, ranges):
-            for spec in specs:
+        case EnrollmentBatch() if own_node is not None and own_node not in change.addresses:
+            pass
+        case EnrollmentBatch(sequence, _, device_nodes, addresses, ranges):
+            for spec in decode_specs(change):
                 nodes = [device_nodes[index] for index in (spec.index, *spec.neighbors)]
                 yield Enrollment(
                     sequence,
@@ -128,7 +145,3 @@ def open_change(signed_change: bytes, verify_signature: Callable[[bytes, bytes],
     except MsgspecError:
         raise ProtocolError("the signed change is malformed") from None
     return change
-
-
-def build_change_key(sequence: int) -> bytes:
-    return CHANGE_KEY_PREFIX + sequence.to_bytes(8)

@@ -26,7 +26,7 @@ CA_CERTIFICATE_FILE = "ca.crt"
 # In a node directory.
 CONFIG_FILE = "node.toml"
 PROVISIONING_FILE = "devices.msgpack"
-# Provisioning.changes, in a file that the nodes of one enrollment share by hard links.
+# The signed changes before the node's provisioning. An enrollment's nodes share it by hard links.
 CHANGES_FILE = "changes.msgpack"
 CERTIFICATE_FILE = "node.crt"
 KEY_FILE = "node.key"
@@ -78,7 +78,7 @@ class Provisioning(Struct, frozen=True, kw_only=True):
     # The devices of `init`; None for a node that was provisioned after the first start.
     initial_device_count: int | None
     specs: list[DeviceSpec]
-    # Signed changes that were issued before the node was provisioned.
+    # In release 0.1, the content of CHANGES_FILE.
     changes: list[bytes] = []
     # The values of agreed_settings.FIXED_SETTINGS; empty in a directory of release 0.1.
     fixed_settings: dict[str, Any] = {}
@@ -106,6 +106,10 @@ class NodeEntry(Struct, frozen=True):
         # Path objects would take 5 s for 400,000 nodes.
         config_path = "/".join([str(state_directory.absolute()), *self.config.split("/")[-2:]])
         return msgspec.structs.replace(self, config=config_path)
+
+
+def parse_node_number(name: str) -> int:
+    return int(name.removeprefix("node-"))
 
 
 def hash_token(token: str) -> str:
@@ -148,11 +152,7 @@ def write_config(path: Path | str, config: NodeConfig) -> None:
 
 def read_provisioning(config_path: Path | str) -> Provisioning:
     path = Path(config_path).with_name(PROVISIONING_FILE)
-    provisioning = decode_file(path, msgspec.msgpack.Decoder(Provisioning).decode)
-    if not (path := path.with_name(CHANGES_FILE)).exists():
-        return provisioning
-    changes = decode_file(path, msgspec.msgpack.Decoder(list[bytes]).decode)
-    return msgspec.structs.replace(provisioning, changes=changes)
+    return decode_file(path, msgspec.msgpack.Decoder(Provisioning).decode)
 
 
 def is_provisioned(state_directory: Path) -> bool:

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from meshfl.errors import ProtocolError
+from meshfl.node.changes import SignedChanges
 from meshfl.node.transport.carrier import Session
 from meshfl.node.transport.field_records import RecordKind, encode_record
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES
@@ -54,7 +55,7 @@ class Download:
 class ChangeExchange:
     def __init__(
         self,
-        signed_changes: list[bytes],
+        signed_changes: SignedChanges,
         receive_change: Callable[[bytes], None],
         send_record: Callable[[Session, bytes], None],
     ) -> None:

@@ -219,8 +219,9 @@ class StreamTransport(Transport):
             replaced, link.outbound = link.outbound, connection
             connection.connection_id = secrets.token_bytes(8)
             self._send_greeting(connection)
-            for signed_change in self._changes.signed_changes[greeting.change_count :]:
-                connection.send_frame(FrameKind.CHANGE, signed_change)
+            signed_changes = self._changes.signed_changes
+            for sequence in range(len(signed_changes))[greeting.change_count :]:
+                connection.send_frame(FrameKind.CHANGE, signed_changes[sequence])
         if replaced:
             replaced.abort("a newer connection replaced it")
         if link.outbound and link.inbound:

@@ -1,0 +1,108 @@
+"""A node's signed changes. They stay on disk, since enrolling 400,000 devices takes 56 MB."""
+
+import asyncio
+import ctypes
+import mmap
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+
+from msgspec import MsgspecError, msgpack
+
+from meshfl.errors import CorruptStoreError, InputError
+from meshfl.node.config import CHANGES_FILE, read_provisioning
+from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
+from meshfl.node.storage.store_writer import StoreWriter
+
+CHANGE_KEY_PREFIX = b"node/change/"
+# Handling a change takes buffers of about 10 times its size. Releasing them takes a few ms.
+MIN_RELEASED_BYTES = 100_000
+
+
+class ChangeStore:
+    """Implements meshfl.node.changes.SignedChanges."""
+
+    def __init__(self, store: SqliteStore, writer: StoreWriter) -> None:
+        self._store, self._writer = store, writer
+        self._count = 0
+        self._unstored: dict[bytes, bytes] = {}
+        # A peer downloads one change in many chunks.
+        self._cached = -1, b""
+        # The bytes of changes that were in memory since the last `release_memory`.
+        self._handled_bytes = 0
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __getitem__(self, sequence: int) -> bytes:
+        if (signed_change := self._read_change(sequence)) is None:
+            raise CorruptStoreError(f"{self._store.path} has lost signed change {sequence}")
+        return signed_change
+
+    def append(self, signed_change: bytes) -> None:
+        if self._cached != (self._count, signed_change):
+            self._unstored[_build_key(self._count)] = signed_change
+        self._count += 1
+        self._handled_bytes += len(signed_change)
+
+    def load_changes(self, config_path: Path) -> Iterator[bytes]:
+        """Yield the stored and the provisioned changes, for the caller to verify and append."""
+        provisioned = read_provisioned_changes(config_path)
+        for sequence in count():
+            if signed_change := self._read_change(sequence):
+                yield signed_change
+            elif sequence < len(provisioned):
+                yield bytes(provisioned[sequence])
+                with suppress(UnavailableStoreError):
+                    self._store.write_batch(self._unstored)
+                    self._unstored = {}
+            else:
+                return
+
+    def store_changes(self) -> asyncio.Future[bool]:
+        """Return a future that tells whether all changes appended so far are durable."""
+        batch = dict(self._unstored)
+
+        def forget_stored(result: asyncio.Future[bool]) -> None:
+            if not result.cancelled() and result.result():
+                for key in batch:
+                    self._unstored.pop(key, None)
+
+        result = self._writer.submit_batch(batch)
+        result.add_done_callback(forget_stored)
+        return result
+
+    def release_memory(self) -> None:
+        """Return the buffers of large changes to the system, which glibc would keep for good."""
+        if self._handled_bytes >= MIN_RELEASED_BYTES and not self._unstored:
+            self._cached, self._handled_bytes = (-1, b""), 0
+            if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
+                trim_heap(0)
+
+    def _read_change(self, sequence: int) -> bytes | None:
+        if (key := _build_key(sequence)) in self._unstored:
+            return self._unstored[key]
+        if self._cached[0] != sequence:
+            self._cached = -1, b""
+            if (signed_change := self._store.read_value(key)) is None:
+                return None
+            self._cached = sequence, signed_change
+            self._handled_bytes += len(signed_change)
+        return self._cached[1]
+
+
+def read_provisioned_changes(config_path: Path) -> Sequence[bytes | memoryview]:
+    """Return the changes that were issued before the node was provisioned, without loading them."""
+    if not (path := config_path.with_name(CHANGES_FILE)).exists():
+        return read_provisioning(config_path).changes
+    try:
+        with path.open("rb") as file:
+            content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        return msgpack.decode(content, type=list[memoryview])
+    except (OSError, ValueError, MsgspecError) as error:
+        raise InputError(f"cannot read {path}: {error}; restore it") from None
+
+
+def _build_key(sequence: int) -> bytes:
+    return CHANGE_KEY_PREFIX + sequence.to_bytes(8)
