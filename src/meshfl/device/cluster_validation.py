@@ -2,7 +2,8 @@
 
 The shared tree is the fallback. If a cluster's tree loses the majority of its updates, or retained
 sums are lost with a device, the root repeats the collect wave without cluster trees. Members keep
-their update for the epoch, so nobody trains again.
+their update for the epoch, so nobody trains again. After any wave without cluster trees, the root
+has all sums, and solving them is faster than sending them to aggregators.
 """
 
 from collections.abc import Callable
@@ -48,6 +49,7 @@ class ClusterValidationDriver(ValidationDriver):
             )
             for index, total in inputs.sums.items()
             if has_aggregators
+            and collect.uses_cluster_trees
             and total.member_count >= WITNESS_COUNT
             and index not in (*collect.substitutes, *inputs.dictated_hashes)
         }

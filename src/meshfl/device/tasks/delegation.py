@@ -90,8 +90,7 @@ class DelegationTask(ValidationTask, kw_only=True):
         election = Election(children, collect.member_counts, collect.update_counts, is_proposer)
         totals = [delegation.total for delegation in delegations]
         routes = election.route_clusters(totals, fixed_routes)
-        if collect.request.uses_cluster_trees:
-            collect.planned_routes = election.plan_retention(totals, routes)
+        collect.planned_routes = election.plan_retention(totals, routes)
         by_child: dict[int, list[Delegation]] = {}
         for delegation in delegations:
             by_child.setdefault(routes[delegation.total.cluster_index], []).append(delegation)
