@@ -3,7 +3,8 @@
 import heapq
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from functools import partial
+from operator import attrgetter
+from types import MethodType
 
 from pyroaring import AbstractBitMap, BitMap
 
@@ -19,6 +20,7 @@ from meshfl.protocol.records import Epoch
 
 # Receives the source, the target and the encoding of a message.
 CaptureCallback = Callable[[int, int, bytes], None]
+_get_is_failing = attrgetter("is_failing")
 
 
 @dataclass(slots=True)
@@ -65,10 +67,11 @@ class DevicePort:
         self._routes = routes
         self._queues = queues
         # Each of these runs several times per epoch. A method would add a Python call.
-        self.persist = partial(queues.storage.queue_state, index)
-        self.is_storage_failing = partial(getattr, queues.storage.health, "is_failing")
-        self.compute = partial(queues.jobs.add_job, index)
-        self.record = partial(queues.recorder.add_event, index)
+        # MethodType binds one argument in a third of the memory of functools.partial.
+        self.persist = MethodType(queues.storage.queue_state, index)
+        self.is_storage_failing = MethodType(_get_is_failing, queues.storage.health)
+        self.compute = MethodType(queues.jobs.add_job, index)
+        self.record = MethodType(queues.recorder.add_event, index)
 
     def get_time(self) -> float:
         return self._queues.now

@@ -15,6 +15,9 @@ _EPOCH_WEEKDAY = 3
 _SATURDAY, _SUNDAY = 5, 6
 # Working days and weekend days.
 DAY_TYPE_COUNT = 2
+# A calendar takes 0.25 MB with the layouts and kernels derived from it. A node needs one for each
+# step at which some of its devices' readings end, and one for the fits in progress.
+CACHED_CALENDAR_COUNT = 12
 
 
 @dataclass(frozen=True, eq=False)
@@ -70,7 +73,7 @@ def count_slots(step_seconds: int) -> int:
     return -(-DAY_SECONDS // step_seconds)
 
 
-@lru_cache(maxsize=32)
+@lru_cache(maxsize=CACHED_CALENDAR_COUNT)
 def build_calendar(
     first_step: int, step_count: int, step_seconds: int, time_zone: str, holidays: str = ""
 ) -> Calendar:

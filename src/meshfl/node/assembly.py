@@ -186,7 +186,13 @@ class Node:
             raise InputError(f"a device change of {self.config.name} is invalid: {error}") from None
         if revocation := self._find_own_revocation():
             raise revocation
-        return self.changes.apply_to_specs(self.config.name, provisioning.specs)
+        specs = self.changes.apply_to_specs(self.config.name, provisioning.specs)
+        # One int object per index, instead of one per link, saves 0.6 kB per device.
+        get_shared = {spec.index: spec.index for spec in specs}.setdefault
+        return [
+            replace(spec, neighbors=tuple(map(get_shared, spec.neighbors, spec.neighbors)))
+            for spec in specs
+        ]
 
     def _load_readings(
         self, options: NodeOptions, specs: list[DeviceSpec], stores: Stores
