@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from typing import Any
 
 import msgspec
@@ -27,6 +28,7 @@ from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SealExchange
 from meshfl.host.store import Store, WriteBatch
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
+from meshfl.host.transit import TransitQueue
 from meshfl.protocol import history
 from meshfl.protocol.effects import DurableState
 from meshfl.protocol.policy import Directive
@@ -120,6 +122,7 @@ class Host:
         self._seals = SealExchange(
             self._queues, self._devices, self._ports, self._draw_nonce(), hop_seconds
         )
+        self._messages = TransitQueue(self._router, self._devices)
         self._halt_reasons: dict[int, str] = {}
         # Finished writes and computations that their devices have yet to handle.
         self._completions: deque[tuple[Device, Callback, Any]] = deque()
@@ -174,6 +177,7 @@ class Host:
     def has_work(self) -> bool:
         return bool(
             self._router.inbox
+            or self._router.deferred
             or self._completions
             or self._jobs.batches
             or self._packets.changed_links
@@ -367,10 +371,12 @@ class Host:
         self._recorder.flush_entries()
 
     def _deliver_messages(self, budget: int) -> int:
-        inbox, devices = self._router.inbox, self._devices
-        while inbox and budget:
+        devices = self._devices
+        if not (self._router.inbox or self._router.deferred):
+            return budget
+        messages = self._messages.take_messages(self._queues.now)
+        for source, target, message in islice(messages, budget):
             budget -= 1
-            source, target, message = inbox.popleft()
             if type(message) is SealMessage:
                 self._seals.handle_message(source, target, message)
             elif target in devices:

@@ -47,6 +47,8 @@ class Router(ABC):
     ) -> None:
         self.specs = {spec.index: spec for spec in specs}
         self.inbox: deque[Envelope] = deque()
+        # Messages of the inbox that others have overtaken; see meshfl.host.transit.
+        self.deferred: deque[Envelope] = deque()
         self.packets = PacketExchange(self, options, draw_nonce, add_wire_bytes)
         # Has an entry for each running device.
         self._routes: dict[int, Routes] = {}
@@ -78,6 +80,10 @@ class Router(ABC):
 
     def is_remote(self, index: int) -> bool:
         return index not in self.specs
+
+    def list_boundary_devices(self) -> set[int]:
+        """Return the local devices that have a neighbor on another node."""
+        return set().union(*self._boundary.values())
 
     def stop_device(self, index: int) -> None:
         self._routes.pop(index).clear()
@@ -133,8 +139,8 @@ class Router(ABC):
         peer = self._peers.get(name)
         if peer is None:
             raise ProtocolError(f"peer {name} is not connected")
-        if len(self.inbox) > self._inbox_limit:
-            raise ProtocolError(f"peer {name} sent a frame while {len(self.inbox)} messages wait")
+        if (waiting_count := len(self.inbox) + len(self.deferred)) > self._inbox_limit:
+            raise ProtocolError(f"peer {name} sent a frame while {waiting_count} messages wait")
         for envelope in decode_frame(frame):
             source = envelope[0]
             if source not in peer.devices or source in self.specs:

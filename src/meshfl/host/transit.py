@@ -1,0 +1,55 @@
+"""Orders a large host's messages so that a wave reaches the next nodes before it fills this one.
+
+In arrival order, a wave spreads as a ring, and only the nodes on that ring have work. So messages
+to *transit* devices, those with a descendant on another node, overtake the others. Each device
+still gets its own messages in order. journal/transit-priority.md has the measurements.
+"""
+
+import math
+from collections.abc import Iterator, Mapping
+
+from meshfl.device.device import Device
+from meshfl.host.router import Router
+from meshfl.protocol.frames import Envelope
+
+# A smaller host passes a whole wave on within one slice.
+MIN_DEVICE_COUNT = 1000
+# Repairs change the transit devices. Finding them takes 1 ms on a host of 12,500.
+REFRESH_SECONDS = 0.2
+
+
+class TransitQueue:
+    def __init__(self, router: Router, devices: Mapping[int, Device]) -> None:
+        self._router = router
+        self._devices = devices
+        self._transit: set[int] = set()
+        self._refresh_time = -math.inf
+
+    def take_messages(self, now: float) -> Iterator[Envelope]:
+        """Yield messages until none is left, including those that are sent meanwhile."""
+        inbox, deferred = self._router.inbox, self._router.deferred
+        # A device with a deferred message must not become a transit device.
+        if not deferred and abs(now - self._refresh_time) >= REFRESH_SECONDS and inbox:
+            self._transit, self._refresh_time = self._find_transit_devices(), now
+        transit = self._transit
+        while True:
+            while inbox:
+                envelope = inbox.popleft()
+                if envelope[1] in transit or not transit:
+                    yield envelope
+                else:
+                    deferred.append(envelope)
+            if not deferred:
+                return
+            yield deferred.popleft()
+
+    def _find_transit_devices(self) -> set[int]:
+        devices, specs = self._devices, self._router.specs
+        transit: set[int] = set()
+        for index in self._router.list_boundary_devices() if len(specs) >= MIN_DEVICE_COUNT else ():
+            if index in devices and not devices[index].waves.children.keys() <= specs.keys():
+                ancestor = index
+                while ancestor in devices and ancestor not in transit:
+                    transit.add(ancestor)
+                    ancestor = devices[ancestor].waves.parent
+        return transit
