@@ -103,6 +103,17 @@ def test_a_short_history_keeps_following_a_step_or_its_end(source, step_seconds,
         assert np.abs(ratios - 1).max() < 0.2, (factor, ratios.round(2))
 
 
+@pytest.mark.parametrize("source", ["local", "linear"])
+def test_the_median_keeps_the_base_load_of_an_office_on_an_unlisted_holiday(source):
+    hours = np.arange(24 * 96 + 48) / 4 % 24
+    loads = np.where((hours >= 8) & (hours < 18), 40.0, 10.0)
+    loads[-48:] = 10
+    loads *= np.random.default_rng(0).normal(1, 0.02, len(loads))
+    medians = forecast_histories([loads], source, horizon=96)[0, 1]
+    # From noon to 7:00 on the next day.
+    assert np.abs(medians[:76] - 10).mean() < 1
+
+
 @pytest.mark.parametrize("source", SOURCES)
 @pytest.mark.parametrize("sign", [1, -1])
 def test_a_forecast_has_no_sign_that_the_device_never_showed(source, sign):

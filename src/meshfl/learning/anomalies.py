@@ -222,11 +222,13 @@ def screen_readings(
         recent_limits[:, 0] / units,
         is_outside | is_hidden[:, recent],
         bands["is_regular"],
+        limits[:, 0] / units,
         calendar.slot_count,
         origin_count,
     )
     if shift:
-        shift = shift._replace(forecasts=shift.forecasts * units[:, None])
+        units = units[:, None]
+        shift = shift._replace(forecasts=shift.forecasts * units, levels=shift.levels * units)
     newest = loads[:, -origin_count - 2 :]
     newest = np.where(newest == newest, newest, np.float32(0))
     lasting_loads = compute_median_of_three(newest)[:, None, -origin_count:]

@@ -146,6 +146,7 @@ def forecast_loads(
         shifted = shift.forecasts + shift.ratios * (loads - loads[1])
         # A few shifts last very long, which keeps the mean up longer than the quantiles.
         loads[0] += shift.weights**0.25 * (shifted[1] - loads[0])
+        shifted[1] = shift.limit_medians(loads[1], shifted[1])
         loads[1:] += shift.weights * (shifted[1:] - loads[1:])
     mean, median, lower, upper = np.fmax(np.fmin(loads, screened.max_loads), screened.min_loads)
     return LoadDistribution(mean, median, np.minimum(lower, median), np.maximum(upper, median))

@@ -3,6 +3,9 @@
 While half of the last two hours lies outside the band, the forecast is the device's median day,
 fitted to those readings. A large, unbroken shift of a regular load is a step, and holds for the
 whole horizon. Any other gives way to the model, the sooner the shorter it has lasted.
+
+A load that only shows a usual level at an unusual time, as on a holiday, has rarely stepped. Its
+median therefore moves no further than that level.
 """
 
 from typing import NamedTuple
@@ -13,6 +16,7 @@ from numpy.typing import NDArray
 from meshfl.learning.arrays import (
     Floats,
     compute_median_of_three,
+    compute_moving_mean,
     select_ranked,
     stack_lags,
     stack_shifts,
@@ -30,6 +34,9 @@ _REMAINING_DURATION = 2
 # The slope is drawn toward 1 as by readings of this fraction of the mean load.
 _SLOPE_PRIOR_LOAD = 0.025
 _SHIFT_HOURS = 2
+# Usual levels reach from this multiple of the median day's lowest load to that of its highest.
+_MIN_LEVEL_RATIO = 0.7
+_MAX_LEVEL_RATIO = 1.3
 
 
 class Shift(NamedTuple):
@@ -38,6 +45,15 @@ class Shift(NamedTuple):
     weights: Floats
     # [device, 1, origin]: the size of the load, relative to the usual one.
     ratios: Floats
+    # [device, 1, origin]: the level that limits the median's shift, or NaN for no limit.
+    levels: Floats
+
+    def limit_medians(self, medians: Floats, shifted_medians: Floats) -> Floats:
+        bounds = np.minimum(medians, self.levels), np.maximum(medians, self.levels)
+        limited = np.fmin(np.fmax(shifted_medians, bounds[0]), bounds[1])
+        # Half of such rises end three times sooner than `weights` assumes.
+        shares = np.where(self.levels > medians, self.weights**2, np.float32(1))
+        return np.asarray(medians + shares * (limited - medians))
 
 
 def count_shift_steps(slot_count: int) -> int:
@@ -50,13 +66,15 @@ def forecast_shifts(
     expected_loads: Floats,
     is_outside: NDArray[np.bool_],
     is_regular: NDArray[np.bool_],
+    median_days: Floats,
     slot_count: int,
     origin_count: int,
 ) -> Shift | None:
     """Return None if no load has shifted at any of the last `origin_count` steps.
 
     `loads` is [device, step] in units of the device's mean, with NaN for a gap, and starts a day
-    before the origins. `expected_loads` also covers the horizon.
+    before the origins. `expected_loads` also covers the horizon. `median_days` holds the
+    expected loads of all day types.
     """
     step_count = count_shift_steps(slot_count)
     origins = slice(None), None, slice(-origin_count, None)
@@ -67,7 +85,8 @@ def forecast_shifts(
     is_shifted = shares >= _MIN_SHIFT_SHARE
     if not is_shifted.any():
         return None
-    slopes, offsets = _fit_lines(loads, expected_loads[:, : loads.shape[1]], is_regular, step_count)
+    expected_past = expected_loads[:, : loads.shape[1]]
+    slopes, offsets = _fit_lines(loads, expected_past, is_regular, step_count)
     slopes = np.where(is_shifted, slopes[origins], np.float32(1))
     is_step = (slopes > MIN_STEP_RATIO) | (slopes < 1 / MIN_STEP_RATIO)
     is_step &= is_regular[:, None, None] & (shares > _MIN_STEP_SHARE)
@@ -75,7 +94,27 @@ def forecast_shifts(
     usual = stack_shifts(expected_loads[:, loads.shape[1] - origin_count + 1 :], origin_count).mT
     leads = np.arange(usual.shape[1], dtype=np.float32)[:, None]
     weights = is_shifted * np.exp(-leads * decay_rates)
-    return Shift(usual * slopes + offsets[origins], weights, np.abs(slopes))
+    levels = _find_usual_levels(loads, is_outside, is_regular, median_days, slot_count)
+    # One reading suffices to show that the load is returning.
+    levels = loads.clip(np.minimum(levels, expected_past), np.maximum(levels, expected_past))
+    return Shift(usual * slopes + offsets[origins], weights, np.abs(slopes), levels[origins])
+
+
+def _find_usual_levels(
+    loads: Floats,
+    is_outside: NDArray[np.bool_],
+    is_regular: NDArray[np.bool_],
+    median_days: Floats,
+    slot_count: int,
+) -> Floats:
+    """Return the level at each step, or NaN for a day after a regular load had an unusual one."""
+    levels = compute_median_of_three(loads)
+    low = _MIN_LEVEL_RATIO * median_days.min(axis=1, keepdims=True)
+    high = _MAX_LEVEL_RATIO * median_days.max(axis=1, keepdims=True)
+    # An exporting load passes through every level, so none indicates a holiday.
+    is_unusual = is_outside & is_regular[:, None] & ((levels < low) | (levels > high) | (low < 0))
+    has_stepped = compute_moving_mean(is_unusual.astype(np.float32), slot_count) > 0
+    return np.where(has_stepped, np.float32(np.nan), levels)
 
 
 def _fit_lines(
