@@ -7,6 +7,7 @@ Both are shared by the whole fleet. The output is the held-out error over that w
 import argparse
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -14,28 +15,30 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import TRAIN_FRACTION, load_workload, train_round
-from meshfl.learning import network, regression
+from meshfl.learning import layer_samples, network, regression
 from meshfl.learning.model import flatten_parameters, unflatten_parameters
 from meshfl.learning.optimizers import Adam
-from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
+from meshfl.learning.window import WINDOW_STEPS, build_window, draw_private_noise, slice_batch
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.batch_evaluation import load_forecaster
 
 UNIT_COUNT = 16
-# Runs of origins end within this many steps of the end of their range.
-RANGE_STEPS = 800
+# The runs of origins lie after this share of their window, so that the later ones are held out.
+MIN_PAST_FRACTION = 0.7
 
 
 def collect_samples(forecaster, series, stop: int):
     """Return features [1, feature, sample], errors in units [1, 1, sample] and their weights."""
-    horizon, random = forecaster.model.settings.horizon, np.random.default_rng(0)
-    batch = slice_batch(series, slice(None), stop - WINDOW_STEPS, stop)
-    window, runs = build_window(batch, horizon, is_training=True), []
-    for row in np.flatnonzero(window.loads.any(axis=1)):
-        stops = window.loads.shape[1] - horizon - random.integers(RANGE_STEPS, size=2)
-        runs.append(forecaster.model._replay_runs(forecaster.parameters, window, row, stops))
-    features, errors, shares = (np.concatenate(a, axis=-1) for a in zip(*runs, strict=True))
-    return features.reshape(1, len(features), -1), errors.reshape(1, 1, -1), shares.reshape(1, -1)
+    model, batch = forecaster.model, slice_batch(series, slice(None), stop - WINDOW_STEPS, stop)
+    window = build_window(batch, model.settings.horizon, is_training=True)
+    noise = draw_private_noise(window.loads, layer_samples.NOISE_COUNT)
+    with patch.object(layer_samples, "MIN_PAST_FRACTION", MIN_PAST_FRACTION):
+        runs = [
+            layer_samples.replay_runs(model, forecaster.parameters, window, row, noise[row])
+            for row in np.flatnonzero(window.loads.any(axis=1))
+        ]
+    features, errors, shares, _ = map(np.concatenate, zip(*filter(None, runs), strict=True))
+    return features.reshape(1, errors.size, -1).mT, errors.reshape(1, 1, -1), shares.reshape(1, -1)
 
 
 def train_layer(features, errors, shares, round_count: int):

@@ -77,9 +77,13 @@ def test_only_a_sample_of_a_large_cluster_trains_the_layer_and_only_in_some_roun
     workload = create_workload(create_buffer(generate_loads(120, days=5)))
     model = train_model(workload, range(8))
     sizes = [len(workload.compute_updates([0], model, number)[0]) for number in range(2, 17)]
-    assert [number for number, size in enumerate(sizes, 2) if size != sizes[0]] == [4, 5, 6, 10, 14]
-    assert max(sizes) < 1.11 * sizes[0]
-    member_count = 8 * refined.MAX_CONTRIBUTOR_COUNT
+    assert [number for number, size in enumerate(sizes, 2) if size != sizes[0]] == [
+        4,
+        5,
+        *range(6, 17, 2),
+    ]
+    assert max(sizes) < 1.3 * sizes[0]
+    member_count = 8 * refined.MIN_CONTRIBUTOR_COUNT
     updates = workload.compute_updates(range(120), model, 4, member_count)
     assert 7 <= sum(has_layer_statistics(update) for update in updates) <= 25
     assert updates == [workload.compute_updates([i], model, 4, member_count)[0] for i in range(120)]

@@ -12,7 +12,7 @@ from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import Calendar
 from meshfl.learning.window import LoadWindow
 
-ANALOG_COUNT = 15
+ANALOG_COUNT = 20
 # A moment is described by its mean load over these (first lag, step count), the time of day and the
 # day type. A count is 1 or twice an earlier one.
 _LAG_RANGES = ((0, 1), (1, 1), (2, 1), (3, 1), (4, 2), (6, 4), (10, 8), (18, 8))

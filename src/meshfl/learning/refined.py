@@ -1,7 +1,7 @@
 """The default model: the linear stages, and a residual layer after the device's correction.
 
 The layer trains by Newton steps on summed statistics. A contribution replays the device's serving
-path, which costs about 30 ordinary updates. So only a few rounds train the layer, and in each only
+path, which costs about 60 ordinary updates. So only some rounds train the layer, and in each only
 a sample of the cluster contributes to it. Its statistics replace those of the output layer, so
 every member still trains the blend and the autoregression:
 
@@ -9,55 +9,60 @@ every member still trains the blend and the autoregression:
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
-from meshfl.learning import baseline, correction, regression, residual
-from meshfl.learning.arrays import Floats, stack_shifts
+from meshfl.learning import baseline, regression, residual
+from meshfl.learning.arrays import Floats
+from meshfl.learning.attention import ATTRIBUTE_COUNT, HEAD_COUNT
 from meshfl.learning.codec import RESIDUAL_TENSOR, Parameters
-from meshfl.learning.correction import CorrectionInputs, LoadDistribution
+from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.layer_samples import NOISE_COUNT, RUN_LEAD_COUNT, Samples, replay_runs
 from meshfl.learning.linear import LinearModel
+from meshfl.learning.residual import decode_layer
 from meshfl.learning.window import (
-    SECRET_WEIGHT_RANGE,
     LoadWindow,
-    build_window,
     draw_private_noise,
-    slice_batch,
 )
 from meshfl.protocol.records import WITNESS_COUNT
-from meshfl.readings.series import SeriesBatch
 
 # The layer waits for the linear stages, which settle in a cluster's first three rounds. After
 # these rounds it trains in 54, 70 and so on. None of them carries a profile.
-FIRST_ROUNDS = (4, 5, *range(6, 39, 4))
+FIRST_ROUNDS = (4, 5, *range(6, 39, 2))
 INTERVAL_ROUNDS = 16
-# The expected share of contributors, which keeps a node's round within about three times its usual
-# duration, and the bounds on their number.
-CONTRIBUTOR_FRACTION = 1 / 8
+# The expected share of contributors, which cost a node with 400 members about 0.15 s a round, and
+# the bounds on their number.
+CONTRIBUTOR_FRACTION = 1 / 32
 MIN_CONTRIBUTOR_COUNT = 6
-MAX_CONTRIBUTOR_COUNT = 128
-# A contribution covers this many runs of consecutive origins, at secret positions.
-RUN_COUNT = 3
-_RUN_STEPS = 96
-# Bound on one device's statistics for a range of leads.
-MAX_LAYER_NORM = 4.0
-# Ridge penalty, relative to the curvature. The features of one set are strongly correlated.
-LAYER_PENALTY = 0.01
+MAX_CONTRIBUTOR_COUNT = 32
+# Bounds on one device's statistics for a range of leads, and for a head.
+MAX_LAYER_NORM = 8.0
+MAX_HEAD_NORM = 1.0
+# Ridge penalties, relative to the curvature. The features of one head are strongly correlated.
+LAYER_PENALTY = 0.002
+HEAD_PENALTY = 0.02
+# The empirical Fisher matrix is only right near the optimum, so a head takes shortened steps.
+HEAD_RELAXATION = 0.7
+MAX_HEAD_STEP = 1.0
+# Keeps the exponentials of the attention finite.
+MAX_COEFFICIENT = 8.0
 # This many contributors take half a step, which averages their noise over several rounds.
-HALF_STEP_CONTRIBUTOR_COUNT = 20
+HALF_STEP_CONTRIBUTOR_COUNT = 12
+_HEAD_VALUE_COUNT = HEAD_COUNT * regression.count_statistics(ATTRIBUTE_COUNT, 1)
 
 
 class RefinedLinearModel(LinearModel):
     def create_parameters(self) -> Parameters:
-        shape = len(residual.split_leads(self.settings.horizon)), residual.FEATURE_COUNT
-        return {**super().create_parameters(), RESIDUAL_TENSOR: np.zeros(shape, np.float16)}
+        weight_count = len(residual.split_leads(self.settings.horizon)) * residual.FEATURE_COUNT
+        layer = np.zeros(weight_count + HEAD_COUNT * ATTRIBUTE_COUNT, np.float16)
+        return {**super().create_parameters(), RESIDUAL_TENSOR: layer}
 
     def refine_medians(
         self, parameters: Parameters, window: LoadWindow, loads: LoadDistribution, forecasts: Floats
     ) -> Floats:
-        weights = parameters[RESIDUAL_TENSOR].astype(np.float32)
-        if not weights.any():
+        if not parameters[RESIDUAL_TENSOR].any():
             return loads.median
-        return residual.apply_layer(weights, window, loads, forecasts)
+        return residual.apply_layer(
+            *decode_layer(parameters[RESIDUAL_TENSOR]), window, loads, forecasts
+        )
 
     def compute_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int
@@ -81,14 +86,9 @@ class RefinedLinearModel(LinearModel):
         for row in np.flatnonzero(
             draws * member_count < _count_contributors(member_count)
         ).tolist():
-            noise = draw_private_noise(secrets[row, None], 3 + RUN_COUNT * (1 + _RUN_STEPS))[0, 3:]
-            (steps,) = window.observed[row, : -window.horizon].nonzero()
-            # At least a quarter of the history precedes a run.
-            if len(stops := steps[len(steps) // 4 + _RUN_STEPS :]):
-                stops = stops[((noise[:RUN_COUNT] + 1) / 2 * (len(stops) - 1)).astype(np.intp)]
-                features, errors, shares = self._replay_runs(parameters, window, row, stops)
-                shares *= 1 + SECRET_WEIGHT_RANGE * noise[RUN_COUNT:]
-                statistics[row] = _compute_statistics(parameters, features, errors, shares)
+            noise = draw_private_noise(secrets[row, None], 3 + NOISE_COUNT)[0, 3:]
+            if samples := replay_runs(self, parameters, window, row, noise):
+                statistics[row] = _compute_statistics(parameters, samples)
                 is_contributor[row] = 1
         return updates
 
@@ -104,11 +104,8 @@ class RefinedLinearModel(LinearModel):
         count = round(fraction.item() * device_count)
         if count < min(WITNESS_COUNT, device_count):
             return parameters
-        weights = parameters[RESIDUAL_TENSOR].astype(np.float32)
-        size = regression.RELAXATION * count / (count + HALF_STEP_CONTRIBUTOR_COUNT)
-        for lead_weights, means in zip(weights, statistics.reshape(len(weights), -1), strict=True):
-            lead_weights += size * _solve_layer_step(means * device_count, lead_weights)
-        return {**parameters, RESIDUAL_TENSOR: weights}
+        step_size = count / (count + HALF_STEP_CONTRIBUTOR_COUNT)
+        return {**parameters, **_step_layer(parameters, statistics / fraction, step_size)}
 
     def _count_layer_update_values(self, parameters: Parameters) -> int:
         """Return the size that identifies the update of a round that trains the layer."""
@@ -121,28 +118,6 @@ class RefinedLinearModel(LinearModel):
         sizes = sum(self._list_stage_sizes(parameters)[:2]), 1, _count_statistics(parameters)
         return np.split(updates, np.cumsum(sizes), axis=-1)[:-1]
 
-    def _replay_runs(
-        self, parameters: Parameters, window: LoadWindow, row: int, stops: NDArray[np.intp]
-    ) -> list[Floats]:
-        """Return the features, the errors in units and their weights, as [..., horizon, origin]."""
-        settings, horizon = self.settings, window.horizon
-        values = np.where(window.observed[row], window.typical_loads[row, None], np.nan)
-        timing = window.calendar.first_step, settings.step_seconds, settings.time_zone
-        batch = SeriesBatch(values, *timing, settings.holidays)
-        fit = correction.fit_correction(build_window(batch, horizon, is_training=True), None)
-        runs = []
-        for stop in stops.tolist():
-            past = build_window(slice_batch(batch, slice(1), 0, stop), horizon, is_training=False)
-            forecasts = self.predict_newest_loads(parameters, past, _RUN_STEPS)
-            inputs = CorrectionInputs(past, _RUN_STEPS)
-            loads = correction.blend_forecasts(fit, inputs, forecasts, self.equivalent_history_days)
-            targets = stack_shifts(values[:, stop - _RUN_STEPS + 1 : stop + horizon], horizon)
-            units = residual.compute_units(loads)
-            errors = np.nan_to_num((targets / past.scales - loads.median) / units)
-            shares = units * (targets == targets) * past.observed[:, None, -_RUN_STEPS:]
-            runs.append((residual.build_features(past, loads, forecasts)[0], errors[0], shares[0]))
-        return [np.concatenate(arrays, axis=-1) for arrays in zip(*runs, strict=True)]
-
 
 def _count_contributors(member_count: float) -> float:
     count = max(CONTRIBUTOR_FRACTION * member_count, MIN_CONTRIBUTOR_COUNT)
@@ -150,23 +125,47 @@ def _count_contributors(member_count: float) -> float:
 
 
 def _count_statistics(parameters: Parameters) -> int:
-    return len(parameters[RESIDUAL_TENSOR]) * regression.count_statistics(residual.FEATURE_COUNT, 1)
+    layer_count = regression.count_statistics(residual.FEATURE_COUNT, 1)
+    return _HEAD_VALUE_COUNT + len(decode_layer(parameters[RESIDUAL_TENSOR])[0]) * layer_count
 
 
-def _solve_layer_step(statistics: Floats, weights: Floats) -> Floats:
-    curvature, descent = regression.unpack_statistics(statistics, len(weights))
-    descent = descent - LAYER_PENALTY * curvature.diagonal() * weights
-    return np.asarray(regression.solve_step(curvature, descent, LAYER_PENALTY)[0])
+def _compute_statistics(parameters: Parameters, samples: Samples) -> Floats:
+    """Return each head's Fisher matrix and gradient, then the Newton statistics of each range."""
+    weights = decode_layer(parameters[RESIDUAL_TENSOR])[0]
+
+    def group_ranges(values: Floats) -> Floats:
+        """Convert [origin, lead, ...] to [range of leads, value, sample]."""
+        grouped = values.reshape(len(values), len(weights), RUN_LEAD_COUNT, -1)
+        return grouped.transpose(1, 3, 0, 2).reshape(len(weights), grouped.shape[3], -1)
+
+    features, errors, shares = map(group_ranges, samples[:3])
+    layer = regression.compute_newton_statistics(
+        features, errors - weights[:, None] @ features, shares[:, 0]
+    )
+    scores = samples.scores.reshape(-1, HEAD_COUNT, ATTRIBUTE_COUNT).swapaxes(0, 1)
+    weighted = scores * (samples.weights.reshape(-1, 1) / max(samples.weights.sum(), 1))
+    heads = weighted.mT @ scores, weighted.sum(axis=1)
+    parts = [
+        regression.clip_rows(regression.pack_statistics(*sums), max_norm)
+        for sums, max_norm in [(heads, MAX_HEAD_NORM), (layer, MAX_LAYER_NORM)]
+    ]
+    return np.concatenate(parts, axis=None)
 
 
-def _compute_statistics(
-    parameters: Parameters, features: Floats, errors: Floats, shares: Floats
-) -> Floats:
-    parts = []
-    lead_ranges = residual.split_leads(len(errors))
-    for leads, weights in zip(lead_ranges, parameters[RESIDUAL_TENSOR], strict=True):
-        inputs = features[:, leads].reshape(1, len(features), -1)
-        remaining = errors[leads].ravel() - weights[None].astype(np.float32) @ inputs
-        sums = regression.compute_newton_statistics(inputs, remaining, shares[leads].reshape(1, -1))
-        parts.append(regression.clip_rows(regression.pack_statistics(*sums), MAX_LAYER_NORM)[0])
-    return np.concatenate(parts)
+def _step_layer(parameters: Parameters, statistics: Floats, step_size: float) -> Parameters:
+    weights, coefficients = decode_layer(parameters[RESIDUAL_TENSOR])
+    heads, layer = np.split(statistics, [_HEAD_VALUE_COUNT])
+    weights += step_size * regression.RELAXATION * _solve_steps(layer, weights, LAYER_PENALTY)
+    steps = step_size * HEAD_RELAXATION * _solve_steps(heads, coefficients, HEAD_PENALTY)
+    coefficients += steps.clip(-MAX_HEAD_STEP, MAX_HEAD_STEP)
+    coefficients = coefficients.clip(-MAX_COEFFICIENT, MAX_COEFFICIENT)
+    return {RESIDUAL_TENSOR: np.concatenate([weights, coefficients], axis=None)}
+
+
+def _solve_steps(statistics: Floats, weights: Floats, penalty: float) -> Floats:
+    steps = []
+    for row, values in zip(weights, statistics.reshape(len(weights), -1), strict=True):
+        curvature, descent = regression.unpack_statistics(values, len(row))
+        descent = descent - penalty * curvature.diagonal() * row
+        steps.append(regression.solve_step(curvature, descent, penalty)[0])
+    return np.array(steps)

@@ -1,44 +1,31 @@
 """The residual layer, which moves a device's median toward loads that its history makes likely.
 
-The device collects candidates for each target, such as what followed the analogs of the origin.
-Each set of candidates gives three features: on which side of the median they lie, where they are
-dense near it, and where their nearest mode is. The weights belong to the cluster.
+Each head of attention.py, and the set of the last loads, gives two features: on which side of the
+median the candidates lie, and where they are dense near it. The weights belong to the cluster.
 """
 
-from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.analogs import ANALOG_COUNT, find_analogs
-from meshfl.learning.arrays import Floats
-from meshfl.learning.calendar import Calendar
+from meshfl.learning.arrays import Floats, stack_shifts, sum_steps
+from meshfl.learning.attention import (
+    ATTRIBUTE_COUNT,
+    HEAD_COUNT,
+    TINY_WEIGHT,
+    Attention,
+    Candidates,
+    sum_candidates,
+)
 from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.window import LoadWindow
 
-_NEAREST_COUNT = 3
-_DAY_COUNT = 7
-_SIMILAR_DAY_COUNT = 5
-_LAG_COUNT = 7
-# Candidates: what followed the analogs; the target's time on days of its type, and on any day; the
-# last loads; and the first two again, shifted to start from the last load.
-_SET_SIZES = (
-    ANALOG_COUNT,
-    _SIMILAR_DAY_COUNT,
-    _DAY_COUNT,
-    _LAG_COUNT,
-    ANALOG_COUNT,
-    _SIMILAR_DAY_COUNT,
-)
-# [set, candidate]. The last set is that of the nearest analogs.
-_MEMBERSHIP = np.vstack(
-    [
-        np.eye(len(_SET_SIZES)).repeat(_SET_SIZES, axis=1),
-        np.arange(sum(_SET_SIZES)) < _NEAREST_COUNT,
-    ]
-).astype(np.float32)
-# Three features per set, then the model's forecast, the mean and yesterday's load.
-FEATURE_COUNT = 3 * len(_MEMBERSHIP) + 3
+LAG_COUNT = 7
+# Two per head and for the lags; the median of all heads; how the present differs from the analogs
+# and from the days, over three spans; the model's forecast and the mean.
+FEATURE_COUNT = 2 * (HEAD_COUNT + 1) + 1 + 6 + 2
 # The leads between these bounds share their weights.
 _LEAD_BOUNDS = (0, 4, 16)
 # An 80% interval spans about this many standard deviations, which are the unit of the layer.
@@ -46,102 +33,103 @@ _INTERVAL_UNITS = 2.5
 _MIN_UNIT = 1e-3
 # No feature and no result exceeds this many units.
 MAX_OFFSET = 5.0
-# Candidates per chunk of devices. More fall out of the processor's cache.
+# Weiszfeld iterations for the median, and their smoothing in units. Sorting is no more accurate.
+_MEDIAN_ITERATION_COUNT = 3
+_MEDIAN_SMOOTHING = np.float32(0.1)
+# Candidates per chunk of devices and leads. More fall out of the processor's cache.
 _CHUNK_VALUE_COUNT = 1 << 16
 
 
-def split_leads(horizon: int) -> list[slice]:
-    starts = [start for start in _LEAD_BOUNDS if start < horizon]
-    return list(map(slice, starts, [*starts[1:], horizon]))
+class LayerInputs(NamedTuple):
+    # [device, origin, lead]
+    medians: Floats
+    units: Floats
+    # [device, origin, lead, the model's forecast or the mean]
+    alternatives: Floats
+    # [device, origin, 1, lag]
+    lags: Floats
 
 
-def compute_units(loads: LoadDistribution) -> Floats:
-    return np.asarray(np.abs(loads.upper - loads.lower) / _INTERVAL_UNITS + _MIN_UNIT, np.float32)
+def decode_layer(tensor: NDArray[np.generic]) -> tuple[Floats, Floats]:
+    """Return the weights [range of leads, feature] and the coefficients [head, attribute]."""
+    values, split = tensor.astype(np.float32), -HEAD_COUNT * ATTRIBUTE_COUNT
+    return values[:split].reshape(-1, FEATURE_COUNT), values[split:].reshape(HEAD_COUNT, -1)
+
+
+def split_leads(horizon: int) -> list[NDArray[np.intp]]:
+    """Return the leads, from 1, that share each row of weights."""
+    return np.split(np.arange(1, horizon + 1), [b for b in _LEAD_BOUNDS[1:] if b < horizon])
+
+
+def select_inputs(
+    window: LoadWindow,
+    loads: LoadDistribution,
+    model_forecasts: Floats,
+    rows: slice,
+    leads: NDArray[np.intp],
+) -> LayerInputs:
+    mean, median, lower, upper, model = (a[rows, leads - 1].mT for a in (*loads, model_forecasts))
+    origin_count = median.shape[1]
+    lags = stack_shifts(window.loads[rows, 1 - LAG_COUNT - origin_count :], origin_count)
+    units = np.abs(upper - lower) / _INTERVAL_UNITS + _MIN_UNIT
+    return LayerInputs(median, units, np.stack([model, mean], axis=-1), lags[:, :, None])
 
 
 def apply_layer(
-    weights: Floats, window: LoadWindow, loads: LoadDistribution, model_forecasts: Floats
+    weights: Floats,
+    coefficients: Floats,
+    window: LoadWindow,
+    loads: LoadDistribution,
+    model_forecasts: Floats,
 ) -> Floats:
     """Return the refined median of `loads`. `weights` is [range of leads, feature]."""
-    features = build_features(window, loads, model_forecasts)
-    offsets = np.empty_like(loads.median)
-    for leads, lead_weights in zip(split_leads(window.horizon), weights, strict=True):
-        offsets[:, leads] = lead_weights @ features[:, :, leads].swapaxes(1, 2)
-    return np.asarray(loads.median + compute_units(loads) * offsets.clip(-MAX_OFFSET, MAX_OFFSET))
-
-
-def build_features(window: LoadWindow, loads: LoadDistribution, model_forecasts: Floats) -> Floats:
-    """Return [device, feature, horizon, origin] for the last origins of `window`."""
     device_count, horizon, origin_count = loads.median.shape
-    analogs = find_analogs(window, origin_count)
-    steps = _list_candidate_steps(window.calendar, horizon, origin_count)
-    medians, units = loads.median[:, None], compute_units(loads)[:, None]
-    features = np.empty((device_count, FEATURE_COUNT, horizon, origin_count), np.float32)
-    features[:, -3], features[:, -2] = model_forecasts, loads.mean
-    chunk_size = max(_CHUNK_VALUE_COUNT // (sum(_SET_SIZES) * horizon * origin_count), 1)
-    for start in range(0, device_count, chunk_size):
-        rows = slice(start, start + chunk_size)
-        candidates = _collect_candidates(window, rows, analogs[rows], steps)
-        features[rows, -1] = candidates[:, ANALOG_COUNT + _SIMILAR_DAY_COUNT]
-        features[rows, :-3] = _summarize_sets((candidates - medians[rows]) / units[rows])
-    offsets = np.nan_to_num((features[:, -3:] - medians) / units)
-    features[:, -3:] = offsets / (1 + offsets * offsets)
-    return features
+    analogs, medians = find_analogs(window, origin_count), np.empty_like(loads.median)
+    weights = weights.repeat(list(map(len, split_leads(horizon))), axis=0)
+    lead_count = max(_CHUNK_VALUE_COUNT // (HEAD_COUNT * ANALOG_COUNT * origin_count), 1)
+    row_count = max(lead_count // horizon, 1)
+    for start in range(0, device_count, row_count):
+        rows = slice(start, start + row_count)
+        attention = Attention(coefficients, window, rows, analogs[rows])
+        for first in range(0, horizon, lead_count):
+            leads = np.arange(first, min(first + lead_count, horizon)) + 1
+            inputs = select_inputs(window, loads, model_forecasts, rows, leads)
+            features = build_features(attention, attention.collect_candidates(leads), inputs)
+            offsets = np.vecdot(features, weights[leads - 1]).clip(-MAX_OFFSET, MAX_OFFSET)
+            medians[rows, leads - 1] = (inputs.medians + inputs.units * offsets).mT
+    return medians
 
 
-@lru_cache(maxsize=2)
-def _list_candidate_steps(calendar: Calendar, horizon: int, origin_count: int) -> NDArray[np.intp]:
-    """Return the steps [candidate, horizon, origin] that all devices share; -1 precedes the window.
-
-    They are those of the similar days, the days, the lags, and the origin on the similar days.
-    """
-    step_count = len(calendar.cells) - horizon
-    leads = np.arange(1, horizon + 1)[:, None]
-    targets = np.arange(step_count - origin_count, step_count) + leads
-    # Three weeks hold enough days of either type. The newest is the last that the origin has seen.
-    ages = np.arange(3 * _DAY_COUNT)[:, None, None] - (-leads // calendar.slot_count)
-    days = np.maximum(targets - ages * calendar.slot_count, -1)
-    is_other_type = calendar.step_day_types[days] != calendar.step_day_types[targets]
-    order = np.argsort(is_other_type, axis=0, kind="stable")
-    similar_days = np.take_along_axis(days, order[:_SIMILAR_DAY_COUNT], axis=0)
-    lags = targets - leads - np.arange(_LAG_COUNT)[:, None, None]
-    steps = np.concatenate([similar_days, days[:_DAY_COUNT], lags, similar_days - leads])
-    return np.asarray(np.maximum(steps, -1))
-
-
-def _collect_candidates(
-    window: LoadWindow, rows: slice, analogs: NDArray[np.int32], steps: NDArray[np.intp]
-) -> Floats:
-    """Return loads [device, candidate, horizon, origin], with NaN where there is no reading."""
-    device_count, _, origin_count = analogs.shape
-    step_count, horizon = window.loads.shape[1], window.horizon
-    # Steps of -1 select the padding.
-    readings = np.full((device_count, step_count + horizon + 1), np.nan, np.float32)
-    np.copyto(readings[:, :step_count], window.loads[rows], where=window.observed[rows] > 0)
-    starts = np.where(analogs < 0, step_count, analogs)
-    starts = starts + readings.shape[1] * np.arange(device_count)[:, None, None]
-    courses = readings.take(starts[:, :, None] + np.arange(horizon + 1)[:, None])
-    others = readings.take(steps, axis=1)
-    last_loads = window.loads[rows, None, None, -origin_count:]
-    sets = [
-        courses[:, :, 1:],
-        others[:, :-_SIMILAR_DAY_COUNT],
-        courses[:, :, 1:] + (last_loads - courses[:, :, :1]),
-        others[:, :_SIMILAR_DAY_COUNT] + (last_loads - others[:, -_SIMILAR_DAY_COUNT:]),
+def build_features(attention: Attention, candidates: Candidates, inputs: LayerInputs) -> Floats:
+    """Return [device, origin, lead, feature], in units."""
+    medians, units, weights = inputs.medians[..., None], inputs.units[..., None], candidates.weights
+    offsets = (candidates.loads - medians[..., None]) / units[..., None]
+    shares = 1 / (sum_candidates(weights) + TINY_WEIGHT)
+    differences = attention.sum_differences(weights) * shares[..., :2, None]
+    alternatives = (inputs.alternatives - medians) / units
+    lags = np.asarray((inputs.lags - medians) / units)[..., None, :]
+    features = [
+        *(shares * total for total in _sum_kernels(offsets, offsets * weights)),
+        *_sum_kernels(lags, lags * np.float32(1 / LAG_COUNT)),
+        _compute_median(offsets, weights, shares),
+        differences.reshape(*units.shape[:3], -1) / units,
+        alternatives / (1 + alternatives * alternatives),
     ]
-    return np.concatenate(sets, axis=1)
+    return np.asarray(np.concatenate(features, axis=-1).clip(-MAX_OFFSET, MAX_OFFSET))
 
 
-def _summarize_sets(candidates: Floats) -> Floats:
-    """Convert offsets from the median, [device, candidate, ...], to three features per set."""
-    offsets = candidates.reshape(*candidates.shape[:2], -1)
-    is_missing = np.isnan(offsets)
-    offsets[is_missing] = 0
-    weights = (~is_missing).astype(np.float32)
-    counts = np.maximum(_MEMBERSHIP @ weights, 1)
-    sides = _MEMBERSHIP @ (offsets / (1 + np.abs(offsets)))
-    weights /= 1 + offsets * offsets
-    pulls = _MEMBERSHIP @ (offsets * weights)
-    modes = (pulls / (_MEMBERSHIP @ weights + np.float32(1e-12))).clip(-MAX_OFFSET, MAX_OFFSET)
-    features = np.concatenate([sides / counts, pulls / counts, modes], axis=1)
-    return features.reshape(len(features), -1, *candidates.shape[2:])
+def _sum_kernels(offsets: Floats, weighted_offsets: Floats) -> list[Floats]:
+    return [sum_candidates(weighted_offsets / (1 + f(offsets))) for f in (np.abs, np.square)]
+
+
+def _compute_median(offsets: Floats, weights: Floats, shares: Floats) -> Floats:
+    """Return the median of all heads' `offsets`, whose `weights` sum to the inverse `shares`."""
+    shape = *offsets.shape[:3], -1
+    offsets, weights = offsets.reshape(shape), (weights * shares[..., None]).reshape(shape)
+    median, factors = np.zeros_like(shares[..., :1]), np.empty_like(offsets)
+    for _ in range(_MEDIAN_ITERATION_COUNT):
+        np.abs(np.subtract(offsets, median, out=factors), out=factors)
+        factors += _MEDIAN_SMOOTHING
+        np.divide(weights, factors, out=factors)
+        median = (np.vecdot(factors, offsets) / (sum_steps(factors) + TINY_WEIGHT))[..., None]
+    return median
