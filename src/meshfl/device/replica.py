@@ -320,8 +320,10 @@ class Replica:
                 self._raise_version_floor()
             if not self.is_confirmed:
                 self.version_floor = self.head.number
+            was_confirmed = self.is_confirmed or ready.is_newly_confirmed
             self.is_confirmed = self._membership.is_counted and self._acceptor.status is _CONFIRMED
-            if ready.is_newly_confirmed and not self.is_confirmed:
+            if was_confirmed and not self.is_confirmed:
+                # No commit as a member shows the confirmation, unless one has become durable.
                 self._port.record(history.Confirm(self.head.number))
             self.request_head_model()
         if ready.state is not None:
