@@ -20,6 +20,13 @@ def test_promises_hold_and_the_fleet_recovers(seed):
     assert result.saved_version_count > 0
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 6, 7, 8, 9])
+def test_promises_hold_and_the_fleet_recovers_on_radio(seed):
+    result = run_seed(seed, on_radio=True)
+    assert result.failures == []
+    assert result.saved_version_count > 0
+
+
 @pytest.mark.parametrize(
     "seed",
     [seed for seed in range(60) if draw_case(seed, beyond_model=True).has_reachable_evidence()],
