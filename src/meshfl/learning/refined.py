@@ -28,9 +28,9 @@ from meshfl.protocol.records import WITNESS_COUNT
 # these rounds it trains in 54, 70 and so on. None of them carries a profile.
 FIRST_ROUNDS = (4, 5, *range(6, 39, 2))
 INTERVAL_ROUNDS = 16
-# The expected share of contributors, which cost a node with 400 members about 0.15 s a round, and
+# The expected share of contributors, which cost a node with 400 members about 0.1 s a round, and
 # the bounds on their number.
-CONTRIBUTOR_FRACTION = 1 / 32
+CONTRIBUTOR_FRACTION = 1 / 64
 MIN_CONTRIBUTOR_COUNT = 6
 MAX_CONTRIBUTOR_COUNT = 32
 # Bounds on one device's statistics for a range of leads, and for a head.
