@@ -22,6 +22,17 @@ def test_summary_is_bounded_and_preserves_moments(fan_out):
     assert variance == pytest.approx(points.var(axis=0).sum(), rel=0.05)
 
 
+def test_a_summary_for_stream_links_is_complete_and_is_compacted_at_the_root():
+    signatures = draw_groups(1500, 300, 7)
+    summary, *others = (summarize_signature(s, str(i), 1807) for i, s in enumerate(signatures))
+    for other in others:
+        summary = merge_summaries([summary, other], is_compact=False)
+    sample, supernodes = decode_summary(merge_summaries([summary]))
+    nodes = sample.append_rows(supernodes)
+    assert len(supernodes) <= 71
+    assert np.bincount(nodes.centroids.argmax(axis=1), nodes.counts).tolist() == [1500, 300, 7]
+
+
 def test_identical_signatures_are_contracted():
     sample, others = decode_summary(summarize_fleet(draw_groups(1) * 1000))
     assert len(sample) + others.counts.sum() == 1000

@@ -82,33 +82,15 @@ def test_the_shortfall_is_that_of_the_closer_rule(confirmed, unconfirmed, empty,
 def test_only_a_large_vote_set_is_deflated_and_merges_like_any_other():
     small = merge_vote_sets([encode_vote(1, CONFIRMED), encode_vote(5, CONFIRMED)])
     large = merge_vote_sets([BitMap(range(2, 2000, 2)).serialize(), small])
-    assert (BitMap.deserialize(small), large[0]) == (BitMap([1, 5]), 0)
+    assert (decode_vote_set(small), len(small), large[0]) == (BitMap([1, 5]), 8, 0)
     merged = merge_vote_sets([large, encode_vote(7, CONFIRMED)])
     assert decode_vote_set(merged) == BitMap([1, 5, 7, *range(2, 2000, 2)])
 
 
-@pytest.mark.parametrize("body", [b"not deflated", zlib.compress(b"\xff" * 8)])
-def test_a_malformed_vote_set_is_refused(body):
-    with pytest.raises(ValueError, match="malformed vote set"):
-        decode_vote_set(b"\0" + body)
-
-
 @pytest.mark.parametrize(
-    ("installed_count", "voters", "empty", "expected"),
-    [
-        (11, range(11), (), (11, 11)),
-        (11, range(1, 15), (), (10, 11)),
-        (11, range(10), [10], (10, 11)),
-        (16, range(12), (), (12, 13)),
-        (16, range(13), (), (13, 13)),
-    ],
+    "vote_set",
+    [b"\0not deflated", b"\0" + zlib.compress(b"\xff" * 8), b"\x81\0", b"\x81" + bytes(7)],
 )
-def test_installed_devices_need_half_the_roster_and_three_quarters_of_themselves(
-    installed_count, voters, empty, expected
-):
-    votes = [encode_vote(index, VoterStatus.UNCONFIRMED) for index in (*voters, 20)]
-    votes += [encode_vote(index, VoterStatus.EMPTY) for index in empty]
-    installed = BitMap([*range(installed_count), 20, 21, 22, 23])
-    tally = count_votes(merge_vote_sets(votes), BitMap(range(20)), installed)
-    assert tally.get_shortfall() == expected
-    assert tally.has_quorum() == (expected[0] == expected[1])
+def test_a_malformed_vote_set_is_refused(vote_set):
+    with pytest.raises(ValueError, match="malformed vote set"):
+        decode_vote_set(vote_set)

@@ -5,7 +5,7 @@ that a hash of their identifiers selects, so the root receives the same sample t
 The supernodes hold all other devices in contracted form, so that no rare group is overlooked.
 
 Encoding: _HEADER, then SUPERNODE records with the sample first. A long summary is transposed and
-deflated, which pays for the sample on the links near the root.
+deflated, which pays for the sample on the field links near the root.
 """
 
 import hashlib
@@ -28,8 +28,8 @@ from meshfl.clustering.encoding import (
     check_signature,
 )
 
-# Format version, number of sampled signatures, number of supernodes.
-_HEADER = struct.Struct("<BHB")
+# Format version, number of sampled signatures, number of supernodes, whether it is deflated.
+_HEADER = struct.Struct("<BHB?")
 _RECORD_BYTES = SUPERNODE.itemsize
 _SINGLETON_SUFFIX = np.array([(0, 0, 1, 0)], SUPERNODE).tobytes()[SIGNATURE_BYTES - 1 :]
 # A shorter summary takes at most two datagrams, and most relays send one.
@@ -38,6 +38,8 @@ _MIN_DEFLATED_RECORDS = 32
 _MAX_SAMPLE_COUNT = parameters.SAMPLE_SIZE * 3 // 2
 # Contraction is quadratic, so a relay with many children contracts in several steps.
 _MAX_INPUT_SUPERNODES = 3 * parameters.MAX_SUPERNODES
+# On stream links, where bytes are cheap, one contraction serves over 100 devices instead of 22.
+_MAX_STREAM_SUPERNODES = 160
 _MAX_DEVICE_COUNT = 1 << 31
 
 
@@ -52,19 +54,27 @@ def summarize_signature(signature: bytes, device_id: str, fleet_size: int) -> by
     check_signature(signature)
     rank = int.from_bytes(hashlib.blake2s(device_id.encode(), digest_size=4).digest())
     is_sampled = rank * fleet_size < parameters.SAMPLE_SIZE << 32
-    header = _HEADER.pack(SUMMARY_FORMAT_VERSION, is_sampled, not is_sampled)
+    header = _HEADER.pack(SUMMARY_FORMAT_VERSION, is_sampled, not is_sampled, False)
     return header + signature[1:] + _SINGLETON_SUFFIX
 
 
-def merge_summaries(summaries: Sequence[bytes]) -> bytes:
-    """Return one summary of bounded size for disjoint sets of devices."""
+def merge_summaries(summaries: Sequence[bytes], is_compact: bool = True) -> bytes:
+    """Return one summary of bounded size for disjoint sets of devices.
+
+    Without `is_compact`, it is up to 4 times as long, and takes a third of the time.
+    """
+    max_count = parameters.MAX_SUPERNODES if is_compact else _MAX_STREAM_SUPERNODES
+    max_input_count = max(_MAX_INPUT_SUPERNODES - max_count, max_count)
     sample = others = b""
-    for added_sample, added_others in map(_unpack_records, summaries):
-        sample += added_sample
-        others += added_others + sample[_MAX_SAMPLE_COUNT * _RECORD_BYTES :]
-        sample = sample[: _MAX_SAMPLE_COUNT * _RECORD_BYTES]
-        others = _limit_records(others, _MAX_INPUT_SUPERNODES - parameters.MAX_SUPERNODES)
-    return _pack_records(sample, _limit_records(others, parameters.MAX_SUPERNODES))
+    for summary in summaries:
+        added_sample, added_others = _unpack_records(summary)
+        others += added_others
+        if added_sample:
+            sample += added_sample
+            others += sample[_MAX_SAMPLE_COUNT * _RECORD_BYTES :]
+            sample = sample[: _MAX_SAMPLE_COUNT * _RECORD_BYTES]
+        others = _limit_records(others, max_input_count)
+    return _pack_records(sample, _limit_records(others, max_count), may_deflate=is_compact)
 
 
 def decode_summary(summary: bytes) -> Summary:
@@ -84,25 +94,25 @@ def filter_summary(summary: bytes, select: Callable[[Floats], NDArray[np.bool_]]
     )
 
 
-def _pack_records(sample: bytes, others: bytes) -> bytes:
+def _pack_records(sample: bytes, others: bytes, *, may_deflate: bool = True) -> bytes:
     counts = len(sample) // _RECORD_BYTES, len(others) // _RECORD_BYTES
     body = sample + others
-    if sum(counts) >= _MIN_DEFLATED_RECORDS:
+    if is_deflated := may_deflate and sum(counts) >= _MIN_DEFLATED_RECORDS:
         columns = np.frombuffer(body, np.uint8).reshape(-1, _RECORD_BYTES).T.tobytes()
         compressor = zlib.compressobj(strategy=zlib.Z_RLE)
         body = compressor.compress(columns) + compressor.flush()
-    return _HEADER.pack(SUMMARY_FORMAT_VERSION, *counts) + body
+    return _HEADER.pack(SUMMARY_FORMAT_VERSION, *counts, is_deflated) + body
 
 
 def _unpack_records(summary: bytes) -> tuple[bytes, bytes]:
     """Return the records of the sample and of the other supernodes."""
     try:
-        version, sample_count, other_count = _HEADER.unpack_from(summary)
-        is_bounded = sample_count <= _MAX_SAMPLE_COUNT and other_count <= parameters.MAX_SUPERNODES
+        version, sample_count, other_count, is_deflated = _HEADER.unpack_from(summary)
+        is_bounded = sample_count <= _MAX_SAMPLE_COUNT and other_count <= _MAX_STREAM_SUPERNODES
         if version != SUMMARY_FORMAT_VERSION or not is_bounded:
             raise ValueError(f"got format {version} with {sample_count} + {other_count} records")
         body, record_count = summary[_HEADER.size :], sample_count + other_count
-        if record_count >= _MIN_DEFLATED_RECORDS:
+        if is_deflated:
             columns = zlib.decompressobj().decompress(body, record_count * _RECORD_BYTES + 1)
             body = np.frombuffer(columns, np.uint8).reshape(_RECORD_BYTES, -1).T.tobytes()
         if len(body) != record_count * _RECORD_BYTES:

@@ -13,12 +13,12 @@ from meshfl.protocol.round_messages import Collect
 class Surveyor:
     """Builds one device's contribution."""
 
-    __slots__ = ("_device_id", "_edges", "_membership")
+    __slots__ = ("_device_id", "_membership", "edges")
 
     def __init__(self, device_id: str, membership: Membership, edges: SimilarityEdges) -> None:
         self._device_id = device_id
         self._membership = membership
-        self._edges = edges
+        self.edges = edges
 
     def is_ready(self) -> bool:
         return self._membership.is_signature_known
@@ -28,15 +28,17 @@ class Surveyor:
         totals = summary = membership.surveyed_signature = None
         if request.needs_summary and (signature := membership.enter_survey()):
             summary = summarize_signature(signature, self._device_id, len(head.roster))
-        if is_member and (request.needs_edges or summary):
-            cut_weight, volume, _ = self._edges.get_weights(head)
+        if is_member and request.needs_edges and self.edges.is_measuring:
+            cut_weight, volume, _ = self.edges.get_weights(head)
             totals = {membership.cluster_index: (int(summary is not None), cut_weight, volume)}
+        elif is_member and summary:
+            totals = {membership.cluster_index: (1, 0.0, 0.0)}
         if totals or summary or membership.is_outlier or membership.is_refreshed:
             return Survey(int(membership.is_outlier), int(membership.is_refreshed), totals, summary)
         return None
 
 
-def merge_surveys(parts: Sequence[Survey]) -> Survey:
+def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
     if len(parts) == 1:
         return parts[0]
     outlier_count = refreshed_count = 0
@@ -53,5 +55,7 @@ def merge_surveys(parts: Sequence[Survey]) -> Survey:
                 )
         if part.summary:
             summaries.append(part.summary)
-    summary = merge_summaries(summaries) if len(summaries) > 1 else next(iter(summaries), None)
+    summary = summaries[0] if summaries else None
+    if len(summaries) > 1:
+        summary = merge_summaries(summaries, is_compact)
     return Survey(outlier_count, refreshed_count, totals or None, summary)

@@ -1,11 +1,15 @@
 """Vote sets and the quorum rule.
 
 A vote set holds `status * MAX_DEVICE_COUNT + device_index` for each voter. Sets merge by union,
-so retries and parent changes cannot count a device twice. A small set is a serialized roaring
-bitmap. A large one is a zero byte and then, deflated, the lengths of its gaps and of its runs as
-little-endian uint32, transposed so that equal byte positions are adjacent.
+so retries and parent changes cannot count a device twice. The first byte tells the encoding:
+
+- A few votes are big-endian uint32 with the top bit set. Such lists merge by concatenation.
+- A larger set is a serialized roaring bitmap.
+- The largest are a zero byte and then, deflated, the lengths of their gaps and of their runs as
+  little-endian uint32, transposed so that equal byte positions are adjacent.
 """
 
+import struct
 import zlib
 from array import array
 from collections.abc import Sequence
@@ -33,22 +37,28 @@ STATUS_NAMES = tuple(status.name.lower() for status in VoterStatus)
 # Deflating costs about 50 us, and saves too few bytes below this size. See journal/vote-sets.md.
 MAX_ROARING_BYTES = 400
 NO_DEVICES = FrozenBitMap()
+# 16 votes, which covers 5 in 6 subtrees. A bitmap is shorter from 9 votes on, and costs 3 us more.
+MAX_LIST_BYTES = 64
+_LIST_BIT = 1 << 31
+_MIN_LIST = _LIST_BIT.to_bytes(4)
 _VOTE_LIMIT = len(VoterStatus) * MAX_DEVICE_COUNT
 _ALL_INDEXES = BitMap(range(MAX_DEVICE_COUNT))
 
 
 def encode_vote(device_index: int, status: VoterStatus) -> bytes:
     """Return the vote set of one device."""
-    return BitMap((status * MAX_DEVICE_COUNT + device_index,)).serialize()
+    return (_LIST_BIT + status * MAX_DEVICE_COUNT + device_index).to_bytes(4)
 
 
 def merge_vote_sets(vote_sets: Sequence[bytes]) -> bytes:
     """Return the union of one or more vote sets."""
-    if len(vote_sets) == 1:
-        return vote_sets[0]
-    votes = BitMap()
-    for vote_set in vote_sets:
-        votes |= BitMap.deserialize(vote_set) if vote_set[0] else _decode_runs(vote_set)
+    ordered = sorted(vote_sets)
+    joined = b"".join(ordered)
+    if len(ordered) <= 1 or (ordered[0] >= _MIN_LIST and len(joined) <= MAX_LIST_BYTES):
+        return joined
+    votes = decode_vote_set(ordered[0])
+    for vote_set in ordered[1:]:
+        votes |= decode_vote_set(vote_set)
     votes.run_optimize()
     encoded = votes.serialize()
     return encoded if len(encoded) <= MAX_ROARING_BYTES else _encode_runs(votes)
@@ -57,7 +67,15 @@ def merge_vote_sets(vote_sets: Sequence[bytes]) -> bytes:
 def decode_vote_set(vote_set: bytes | None) -> BitMap:
     if not vote_set:
         return BitMap()
-    return BitMap.deserialize(vote_set) if vote_set[0] else _decode_runs(vote_set)
+    if vote_set < _MIN_LIST:
+        return BitMap.deserialize(vote_set) if vote_set[0] else _decode_runs(vote_set)
+    votes = BitMap()
+    try:
+        for (vote,) in struct.iter_unpack(">I", vote_set):
+            votes.add(vote - _LIST_BIT)
+    except (struct.error, OverflowError) as error:
+        raise ValueError(f"malformed vote set: {error}") from error
+    return votes
 
 
 def _encode_runs(votes: BitMap) -> bytes:

@@ -198,8 +198,6 @@ class Device:
     def _handle_collect(self, source: int, request: Collect) -> None:
         if not self.tree.admit_wave(source, request.header):
             return
-        if source != self._edges.informed_parent:
-            self._edges.inform_parent()
         if self._platform.aggregation.has_local_steps:
             self.trainer.stop_waiting()
         substitute = request.substitutes.get(self.membership.cluster_index)

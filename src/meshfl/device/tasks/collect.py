@@ -87,12 +87,16 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             sums[early_count:],
             self._take_votes(self.own_vote),
             self.domains,
-            merge_surveys(self.surveys) if self.surveys else None,
+            self._merge_surveys() if self.surveys else None,
             encode_filter(witness_filter) if witness_filter else None,
             merge_health(self.health_parts) if self.health_parts else None,
         )
         self.own_vote, self.surveys, self.health_parts = None, (), ()
         return *map(CollectAnswer, zip(sums[:early_count])), last
+
+    def _merge_surveys(self) -> Survey:
+        is_compact = self.port.has_field_links or self.waves.parent == NO_DEVICE
+        return merge_surveys(self.surveys, is_compact)
 
     def _is_pipelined(self) -> bool:
         """On stream links, a further message costs more time than it overlaps."""
@@ -102,6 +106,10 @@ class CollectTask(VotingTask[Collect], kw_only=True):
     def _apply_request(self) -> bool:
         request = self.request
         self.replica.prepare(request.header.head_epoch, request.ballot, request.options)
+        needs_all_edges = self.port.has_field_links or self.platform.aggregation.has_local_steps
+        edges = self.surveyor.edges
+        if needs_all_edges or request.needs_edges or edges.is_measuring:
+            edges.exchange_signatures(self.replica.head, needs_all_edges)
         return True
 
     def _advance_work(self) -> bool:
@@ -123,7 +131,7 @@ class CollectTask(VotingTask[Collect], kw_only=True):
 
     def _hand_over_sum(self, cluster_index: int) -> bool:
         """Return whether the device's own term has left ahead of its reply."""
-        if not self.waves.children or self.vote_parts:
+        if self.vote_parts or not (self.waves.children and self.surveyor.edges.is_measuring):
             return False
         return self.trainer.hand_over_sum(self.request, self.replica.head, cluster_index)
 
