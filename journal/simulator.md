@@ -62,7 +62,14 @@ beyond it (measured), and a worker's devices never fit.
 | Nodes of 100 devices instead of 400 | 21% more CPU time | No |
 | Transparent huge pages for the interpreter's heap | A pointer chase gains 35%; the simulation took 48.8 s instead of 44.5 | No |
 
-Garbage collection was suspected, but takes 0.4% of the workers' time, and 2.5% with 33,000 devices each.
+**Wrong guess: that garbage collection was harmless,** at 0.4% of the workers' time with 5,000 devices
+each and 2.5% with 33,000. But each worker paused at another moment, for up to 1.5 s, while all others
+waited. So the pauses add up: about 80 s on 32 workers at 400,000 devices (computed). The workers now
+collect together, for 1% of the wall time.
+
+Twice as many workers as cores would let the kernel balance them, for 11% less time in the windows
+(computed), but would double the controller's pipe traffic. It was not adopted.
+
 Afterwards the profile is flat: link layer and packet exchange 31%, kernels 14%, and no function over 7%.
 
 **The costs were too low on radio.** They came from batches, but a field device computes alone and pays

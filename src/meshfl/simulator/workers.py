@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from multiprocessing.connection import Connection
+from time import monotonic
 from typing import Literal
 
 import numpy as np
@@ -22,9 +23,10 @@ from meshfl.simulator.node import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.shard import Shard
 
-Operation = Literal["run_window", "record_traffic", "finish_run"]
-# Allocations between garbage collections. The default of 700 rescans long-lived devices often.
-COLLECTION_THRESHOLD = 200_000
+Operation = Literal["run_window", "record_traffic", "collect_garbage", "finish_run"]
+# A worker that collects garbage stalls all others, so they collect together. The interval is this
+# multiple of the last collection's duration, so it costs 1% of the time; more retains garbage.
+COLLECTION_INTERVAL_FACTOR = 100
 
 
 class Request(Struct, array_like=True):
@@ -58,6 +60,7 @@ class WorkerPool:
         self._encoded_entries: list[bytes] = []
         self._pipes: list[Connection] = []
         self._processes = []
+        self._collection_wall_time = -math.inf
         # Forked workers share the plan's arrays with the controller.
         context = multiprocessing.get_context("fork")
         for worker in range(worker_count):
@@ -74,6 +77,10 @@ class WorkerPool:
 
     def run_window(self, end_time: float, concurrent_task: Callable[[], None] | None) -> None:
         self._call_workers("run_window", end_time, concurrent_task)
+        if (start_time := monotonic()) >= self._collection_wall_time:
+            self._call_workers("collect_garbage", end_time)
+            seconds = monotonic() - start_time
+            self._collection_wall_time = start_time + COLLECTION_INTERVAL_FACTOR * seconds
 
     def take_entries(self) -> list[Entry]:
         batches, self._encoded_entries = self._encoded_entries, []
@@ -158,7 +165,7 @@ def _run_worker(
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
-    gc.set_threshold(COLLECTION_THRESHOLD)
+    gc.disable()
     # Without these inherited copies, `pipe` reports the end of file when the controller dies.
     for controller_pipe in controller_pipes:
         controller_pipe.close()
@@ -184,6 +191,8 @@ def _serve_request(shard: Shard, request: Request, node_workers: list[int]) -> R
             shard.add_event(envelope)
     if request.operation == "run_window":
         shard.run_window(request.time, None)
+    elif request.operation == "collect_garbage":
+        gc.collect()
     else:
         shard.record_traffic(request.time)
     outgoing: dict[int, list[Envelope]] = defaultdict(list)
