@@ -111,7 +111,7 @@ def compute_expected_window(history, loads_by_timestamp):
         sums[int(timestamp // 900)] += load
         counts[int(timestamp // 900)] += 1
     totals = StepTotals(*(np.array(list(c)) for c in (sums, sums.values(), counts.values())), 0)
-    return build_window(history, totals, 900, ZoneInfo(ZONE)).get_series()
+    return build_window(history, totals, 900, ZoneInfo(ZONE)).unpack_series()
 
 
 def check_window(node, device, loads_by_timestamp):

@@ -3,7 +3,7 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 import pytest
-from numpy.testing import assert_array_equal
+from numpy.testing import assert_allclose, assert_array_equal
 
 from meshfl.errors import InputError
 from meshfl.readings.buffer import MAX_WINDOW_STEPS
@@ -97,7 +97,7 @@ def test_fine_readings_are_averaged(fleet_path, call_count):
     seconds = np.arange(900 * 222)
     for part in [*np.array_split(seconds, call_count), seconds[:5]]:
         buffer.add_readings(0, START + part, part)
-    assert_array_equal(get_window(buffer)[1], seconds.reshape(-1, 900).mean(axis=1))
+    assert_allclose(get_window(buffer)[1], seconds.reshape(-1, 900).mean(axis=1), rtol=2**-15)
 
 
 def test_held_out_steps_are_revealed_incrementally(fleet_path):

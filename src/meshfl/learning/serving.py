@@ -145,16 +145,17 @@ class ForecastService:
 
     def get_sensor_status(self, device: int) -> SensorStatus | None:
         """Return None if the device has no readings."""
+        step_seconds = self._settings.step_seconds
+        recent = self._buffer.get_window(device, _MIN_STUCK_READINGS)
+        # Most sensors differ from their reading of 2 hours ago by more than rounding hides.
+        newest, older = recent.values.item(-1), recent.values.item(0)
+        if abs(newest) <= MAX_PLAUSIBLE_LOAD_KW and abs(newest - older) > 0.01 * abs(newest):
+            return SensorStatus((recent.end_step - 1) * step_seconds, False)
         if (history := self._read_history(device)) is None:
             return None
-        values, step_seconds = history.values, self._settings.step_seconds
-        is_stuck = False
-        # Most sensors differ from their reading of 2 hours ago by more than rounding hides.
-        newest, older = values.item(-1), values.item(max(len(values) - _MIN_STUCK_READINGS, 0))
-        if not abs(newest - older) > 0.01 * abs(newest):
-            count = max(DAY_SECONDS // step_seconds, _MIN_STUCK_READINGS)
-            readings = round_readings(values[find_readings(values)][-count:])
-            is_stuck = np.count_nonzero(readings == readings[-1]) == count
+        count = max(DAY_SECONDS // step_seconds, _MIN_STUCK_READINGS)
+        readings = round_readings(history.values[find_readings(history.values)][-count:])
+        is_stuck = np.count_nonzero(readings == readings[-1]) == count
         return SensorStatus((history.end_step - 1) * step_seconds, bool(is_stuck))
 
     def _read_history(self, device: int) -> Series | None:

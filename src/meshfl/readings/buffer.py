@@ -104,11 +104,11 @@ class ReadingBuffer:
                 SeriesBatch(np.array(rows), first_step, self.step_seconds, self.time_zone),
             )
 
-    def get_window(self, device: int) -> Series:
-        """Return a view that is valid until the next reading. The caller must not write to it."""
+    def get_window(self, device: int, step_count: int = MAX_WINDOW_STEPS) -> Series:
+        """Return the window's newest `step_count` steps. The caller must not write to them."""
         if window := self._windows.get(device):
-            return window.get_series()
-        history = self._get_visible_history(device)
+            return window.unpack_series(step_count)
+        history = self._get_visible_history(device, step_count)
         return history if len(history.values) else _EMPTY_WINDOW
 
     def get_revision(self, device: int) -> int:
@@ -306,10 +306,10 @@ class ReadingBuffer:
             self.load_histories([device])
         return self._histories[device]
 
-    def _get_visible_history(self, device: int) -> Series:
+    def _get_visible_history(self, device: int, step_count: int = MAX_WINDOW_STEPS) -> Series:
         history = self._get_history(device)
         end_step = min(history.end_step, self._visible_end)
-        return history.clip_range(end_step - MAX_WINDOW_STEPS, end_step)
+        return history.clip_range(end_step - step_count, end_step)
 
     def _trim_history(self, history: Series) -> Series:
         """Drop what precedes the window."""

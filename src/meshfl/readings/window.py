@@ -10,12 +10,13 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.readings.packed_loads import PackedLoads
 from meshfl.readings.posted import MICROSECONDS_PER_SECOND, StepTotals
 from meshfl.readings.series import DAY_SECONDS, Series
 from meshfl.readings.time_zones import get_offset_seconds
 
 # The longest range that a forecast reads: the 2,688 steps of a fit, which ends up to 192 steps
-# before the newest. That is 30 days of 15-minute steps, or 11.5 kB per device.
+# before the newest. That is 30 days of 15-minute steps, or 8.6 kB per device.
 MAX_WINDOW_STEPS = 2880
 # A window is copied once in this many appended steps.
 _SPARE_STEPS = 32
@@ -45,11 +46,8 @@ class Window:
         # The newest posted timestamp, and the sum and count of the loads posted in its step.
         self.newest_us, self._load_sum, self._load_count = -1, 0.0, 0
 
-    def get_series(self) -> Series:
-        first_step, values = self._storage
-        stop = self.end_step - first_step
-        start = max(stop - MAX_WINDOW_STEPS, 0)
-        return Series(first_step + start, values[start:stop])
+    def unpack_series(self, step_count: int = MAX_WINDOW_STEPS) -> Series:
+        return self._storage.unpack_range(self.end_step - step_count, self.end_step)
 
     def needs_history(self) -> bool:
         return self.end_step - MAX_RELEVANT_STEPS <= self.history_end_step
@@ -71,7 +69,7 @@ class Window:
         self.newest_us = timestamp_us
         self._load_sum += load_kw
         self._load_count += 1
-        self._storage.values[step - self._storage.first_step] = self._load_sum / self._load_count
+        self._storage.set_load(step, self._load_sum / self._load_count)
         return True
 
     def find_affected_steps(self, steps: range) -> range | None:
@@ -87,10 +85,12 @@ class Window:
         if gaps.max() > _count_max_gap_steps(self._step_seconds):
             return False
         self._extend_range(int(totals.steps[-1]) + 1)
-        start = totals.steps.searchsorted(self._storage.first_step)
-        indexes = totals.steps[start:] - self._storage.first_step
-        self.reading_count += int(np.isnan(self._storage.values[indexes]).sum())
-        self._storage.values[indexes] = totals.compute_means()[start:]
+        first_step, values = series = self.unpack_series()
+        start = totals.steps.searchsorted(first_step)
+        indexes = totals.steps[start:] - first_step
+        self.reading_count += int(np.isnan(values[indexes]).sum())
+        values[indexes] = totals.compute_means()[start:]
+        self._copy_storage(series)
         self.track_newest_step(totals)
         return True
 
@@ -101,12 +101,12 @@ class Window:
 
     def _extend_range(self, end_step: int) -> None:
         self.end_step = max(self.end_step, end_step)
-        if end_step > self._storage.end_step:
-            self._copy_storage(self._storage)
+        if end_step > (storage := self._storage).end_step:
+            self._copy_storage(storage.unpack_range(storage.first_step, storage.end_step))
 
     def _copy_storage(self, series: Series) -> None:
         first_step = max(series.first_step, self.end_step - MAX_WINDOW_STEPS)
-        self._storage = series.copy_range(first_step, self.end_step + _SPARE_STEPS)
+        self._storage = PackedLoads(series.copy_range(first_step, self.end_step + _SPARE_STEPS))
 
 
 def build_window(history: Series, totals: StepTotals, step_seconds: int, zone: ZoneInfo) -> Window:
