@@ -59,6 +59,7 @@ beyond it (measured), and a worker's devices never fit.
 | Workers up to 4 windows apart, instead of in lockstep | At most 2% to 9% more speedup (computed by merging windows). A node stays busy for many windows | Not built |
 | Rebuilding the heap of link deadlines instead of popping obsolete entries | 2% less CPU time | No: too little |
 | Slices of 1 or 4 ms instead of 20 µs, so that events share them | 1% or 5% less CPU time, and another history | No: it distorts the figures |
+| A short path for slices that concern only the link layer | 2% less CPU time, where a profile promised 9% | No |
 | Nodes of 100 devices instead of 400 | 21% more CPU time | No |
 | Transparent huge pages for the interpreter's heap | A pointer chase gains 35%; the simulation took 48.8 s instead of 44.5 | No |
 
