@@ -10,7 +10,7 @@ import math
 import sys
 import tempfile
 import time
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from pathlib import Path
 from random import Random
 
@@ -23,13 +23,12 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.radio_faults import FAULTS, INTERVAL_SECONDS, LINK_FAULTS
+from benchmarks.radio_traffic import TrafficCounter
 from meshfl.admin.settings import build_settings, convert_values, parse_assignments
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.schedule import FaultSchedule, LossyLinks
-from meshfl.host.port import DevicePort
 from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
 from meshfl.protocol import history
-from meshfl.protocol.frames import encode_message
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.topology import write_topology
 from meshfl.report.summary import build_summary
@@ -124,25 +123,6 @@ def compute_floor(plan):
     return height, height * (TRAVERSAL_COUNT * profile.hop_seconds + airtime_seconds)
 
 
-def count_messages():
-    """Return a dictionary that accumulates each device's payload bytes by message type."""
-    payload_bytes, multicast = defaultdict(Counter), DevicePort.multicast
-
-    def count_multicast(port, targets, message):
-        targets = [target for target in targets if target >= 0]
-        byte_count = len(targets) * len(encode_message(message))
-        payload_bytes[port.index][type(message).__name__] += byte_count
-        multicast(port, targets, message)
-
-    DevicePort.multicast = count_multicast
-    DevicePort.send = lambda port, target, message: count_multicast(port, (target,), message)
-    return payload_bytes
-
-
-def format_counter(counter, divisor=1):
-    return ", ".join(f"{name} {size / divisor:,.0f}" for name, size in counter.most_common(10))
-
-
 class RadioRun:
     def __init__(self, arguments, simulation):
         self.first_model_bytes = None
@@ -152,7 +132,8 @@ class RadioRun:
         self._actions = deque()
         self._connected_counts = {}
         simulation.entry_listeners.append(self._count_connected_devices)
-        self._payload_bytes = count_messages() if arguments.list_messages else None
+        header_bytes = simulation.plan.options.profile.radio.header_bytes
+        self._traffic = TrafficCounter(header_bytes) if arguments.list_messages else None
 
     def run(self):
         arguments = self._arguments
@@ -244,8 +225,8 @@ class RadioRun:
         """Run one interval, and return the durations of the rounds that it completed."""
         simulation, observer = self._simulation, self._observer
         start_time, entry_count = simulation.time, len(simulation.entries)
-        if self._payload_bytes is not None:
-            self._payload_bytes.clear()
+        if self._traffic is not None:
+            self._traffic.clear_counts()
         self._run_until(start_time + INTERVAL_SECONDS)
         byte_counts = self._take_byte_counts()
         rounds = self._describe_rounds(start_time, simulation.entries[entry_count:])
@@ -257,10 +238,10 @@ class RadioRun:
             f"({busiest / mean:.1f} times)",
             flush=True,
         )
-        if self._payload_bytes is not None:
-            total = sum(self._payload_bytes.values(), Counter())
-            print("  mean payload:", format_counter(total, observer.device_count))
-            print("  busiest payload:", format_counter(self._payload_bytes[byte_counts.argmax()]))
+        if self._traffic is not None:
+            print("  mean:", self._traffic.format_causes(np.flatnonzero(byte_counts), byte_counts))
+            for index in byte_counts.argsort()[:-4:-1]:
+                print(f"  device {index}:", self._traffic.format_causes([index], byte_counts))
         return [seconds for seconds, _ in rounds]
 
 
