@@ -5,9 +5,10 @@ from random import Random
 
 import pytest
 
-from meshfl.mesh.link import LinkOptions
+from meshfl.mesh.link import Link, LinkOptions
 from meshfl.mesh.links import LinkEvent, Links
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, encode_message
+from meshfl.protocol.packets import Packet
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 
 UP, DOWN = LinkEvent.UP, LinkEvent.DOWN
@@ -130,8 +131,34 @@ def test_an_idle_link_is_silent_and_a_reply_carries_the_acknowledgment():
     assert pair.packet_count == 3
 
 
-def test_a_dead_neighbor_goes_down_after_six_attempts_and_is_probed_rarely():
+def create_lossless_pair():
+    """Return a pair that has sent enough packets without a loss to make no early retries."""
     pair = create_used_pair()
+    for _ in range(20):
+        pair.send_message(0, b"")
+        pair.run_for(1)
+    return pair
+
+
+def test_a_lossy_link_retries_after_its_least_round_trip_although_the_mean_is_long():
+    link = Link(LinkOptions(), incarnation=1, now=0.0)
+    for now, round_trip_seconds in [(0, 0.2), (10, 3), (20, 3), (30, 3)]:
+        link.queue_message(b"message")
+        [packet] = link.take_packets(now, budget_bytes=1000)
+        ack = Packet(2, 1, packet.sequence + 1, echo_timestamp=packet.timestamp)
+        link.receive_ack(ack, now + round_trip_seconds)
+    link.queue_message(b"lost")
+    link.take_packets(40, budget_bytes=1000)
+    retry_times = [40]
+    while not link.timeout_count:
+        link.start_retry_timer(retry_times[-1], link.in_flight_bytes)
+        retry_times.append(link.retry_time)
+        link.handle_timeout()
+    assert retry_times == pytest.approx([40, 40.42, 40.84, 43.3], abs=0.05)
+
+
+def test_a_dead_neighbor_goes_down_after_six_attempts_and_is_probed_rarely():
+    pair = create_lossless_pair()
     pair.blocked_senders, pair.packet_count = {0, 1}, 0
     pair.send_message(0, b"lost")
     pair.run_for(20)

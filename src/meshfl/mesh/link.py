@@ -3,7 +3,8 @@
 Each direction numbers its packets. Acknowledgments are cumulative and selective, and travel with
 data where possible. A packet is sent again when a later one is acknowledged. A timeout sends only a
 short packet to provoke that (as in RFC 8985), so it can be tight: the mean round trip, plus one
-mean deviation, plus a little for the bytes queued ahead.
+mean deviation, plus a little for the bytes queued ahead. The mean includes the queues of earlier
+transfers, so a lossy link also retries after the least round trip that it has measured.
 """
 
 import math
@@ -25,6 +26,13 @@ _RECEIVE_WINDOW_PACKET_COUNT = WINDOW_PACKET_COUNT + 2
 _SHORT_PACKET_BYTES = 300
 # A longer sample comes from a pause or a clock jump rather than from a queue.
 _MAX_ROUND_TRIP_SECONDS = 8.0
+# A link counts as lossy for this many transmissions after its start and after each loss: most of
+# the time at 10% loss, and a fifth of it at 1%, where early retries gain nothing.
+_LOSSY_TRANSMISSION_COUNT = 16
+# An early retry waits this multiple of the least possible round trip. At 1.1, it gains no time.
+_EARLY_RETRY_MARGIN = 1.3
+# The airtime of a byte until it has been measured: that of the slowest supported radio.
+_INITIAL_BYTE_SECONDS = 8 / 50_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,6 +57,9 @@ class LinkOptions:
     # Added to a timeout for each unacknowledged byte of the device, since they share one radio.
     # It is less than their airtime, because the measured round trip already includes some queueing.
     seconds_per_byte: float = 8 / 400_000
+    # Retries of a lossy link before its first timeout. They assume empty queues, so they can be
+    # spurious and count as no attempts. At 10% loss, 2 save 16% of the time for 7% more bytes.
+    early_retry_count: int = 2
 
 
 @dataclass(slots=True)
@@ -63,14 +74,19 @@ class _Segment:
 
 class Link:
     __slots__ = (
+        "_byte_seconds",
+        "_early_retry_count",
         "_echo_offset",
+        "_lossy_until_transmission",
         "_lost",
+        "_min_round_trip_seconds",
         "_next_sequence",
         "_options",
         "_partial",
         "_received",
         "_received_mask",
         "_round_trip_seconds",
+        "_timeout_time",
         "_transmission_count",
         "_variation_seconds",
         "ack_time",
@@ -103,6 +119,9 @@ class Link:
         self.probe_interval_seconds = self.ack_time = math.inf
         self._round_trip_seconds: float | None = None
         self._variation_seconds = 0.0
+        # The least round trip, and the least time that a byte has added to it.
+        self._min_round_trip_seconds, self._byte_seconds = math.inf, _INITIAL_BYTE_SECONDS
+        self._lossy_until_transmission = _LOSSY_TRANSMISSION_COUNT
         self._next_sequence = self._transmission_count = self._echo_offset = 0
         self.clear_sender()
         self.clear_receiver()
@@ -113,8 +132,8 @@ class Link:
         self.queue: deque[bytes | memoryview] | None = None
         self.in_flight: dict[int, _Segment] = {}
         self._lost: tuple[int, ...] = ()
-        self.queued_bytes = self.in_flight_bytes = self.timeout_count = 0
-        self.retry_time = math.inf
+        self.queued_bytes = self.in_flight_bytes = self.timeout_count = self._early_retry_count = 0
+        self.retry_time = self._timeout_time = math.inf
         self.is_stalled = False
         self._next_sequence += 1
 
@@ -137,16 +156,17 @@ class Link:
         expected, in_flight = packet.expected_sequence, self.in_flight
         if expected > self._next_sequence:
             return
-        newest_transmission = 0
+        newest_transmission = size_bytes = 0
         for sequence in tuple(in_flight):
             if sequence < expected or packet.received_mask >> (sequence - expected) & 1:
                 segment = in_flight.pop(sequence)
                 self.in_flight_bytes -= segment.size_bytes
                 if segment.transmission > newest_transmission:
-                    newest_transmission = segment.transmission
+                    newest_transmission, size_bytes = segment.transmission, segment.size_bytes
         if not newest_transmission:
             return
-        self.timeout_count, self.retry_time = 0, math.inf
+        self.timeout_count = self._early_retry_count = 0
+        self.retry_time = self._timeout_time = math.inf
         if in_flight:
             self._lost = tuple(
                 key for key, other in in_flight.items() if other.transmission < newest_transmission
@@ -155,13 +175,15 @@ class Link:
             self._lost = ()
             # This frees the hash table, which `pop` keeps.
             in_flight.clear()
-        attempt_count = self._options.attempt_count
-        if self._lost and in_flight[self._lost[0]].attempt_count >= 2 * attempt_count:
-            # The link passes short packets only, so its acknowledgments would never let it fail.
-            self.timeout_count = attempt_count
+        if self._lost:
+            self._record_loss()
+            attempt_count = self._options.attempt_count
+            if in_flight[self._lost[0]].attempt_count >= 2 * attempt_count:
+                # The link passes short packets only, whose acknowledgments would keep it up.
+                self.timeout_count = attempt_count
         # The offset of 2 ms keeps a rounding error from wrapping around.
         elapsed_ticks = (int(now * 1000) + 2 - packet.echo_timestamp) % TIMESTAMP_MODULUS
-        self._add_round_trip(min(elapsed_ticks / 1000, _MAX_ROUND_TRIP_SECONDS))
+        self._add_round_trip(min(elapsed_ticks / 1000, _MAX_ROUND_TRIP_SECONDS), size_bytes)
 
     def receive_data(self, packet: Packet, now: float) -> list[bytes]:
         """Return the messages that `packet` completes, and schedule the acknowledgment."""
@@ -182,11 +204,16 @@ class Link:
         elif 0 < distance < _RECEIVE_WINDOW_PACKET_COUNT:
             self._received[packet.sequence] = packet
             self._received_mask |= 1 << distance
+            self._record_loss()
         return messages
 
     def handle_timeout(self) -> None:
         """Send one short packet, whose acknowledgment tells which of the others were lost."""
-        self.timeout_count += 1
+        if self.retry_time < self._timeout_time:
+            self._early_retry_count += 1
+        else:
+            self.timeout_count, self._timeout_time = self.timeout_count + 1, math.inf
+            self._record_loss()
         self.retry_time = math.inf
         sequence = next(reversed(self.in_flight))
         has_room = self._next_sequence - next(iter(self.in_flight)) < _RECEIVE_WINDOW_PACKET_COUNT
@@ -225,7 +252,16 @@ class Link:
             seconds += self._round_trip_seconds + self._variation_seconds
             seconds += 1.5 * options.ack_delay_seconds
         ceiling_seconds = max(options.backoff_ceiling_seconds, seconds)
-        self.retry_time = now + min(seconds * 1.5**self.timeout_count, ceiling_seconds)
+        if self._timeout_time == math.inf:
+            self._timeout_time = now + min(seconds * 1.5**self.timeout_count, ceiling_seconds)
+        self.retry_time = self._timeout_time
+        is_lossy = self._transmission_count < self._lossy_until_transmission
+        if is_lossy and self._early_retry_count < options.early_retry_count:
+            seconds = self._min_round_trip_seconds + device_in_flight_bytes * self._byte_seconds
+            seconds = _EARLY_RETRY_MARGIN * seconds + options.ack_delay_seconds
+            # Just before the timeout, a retry would only duplicate that one's packet.
+            if now + 1.5 * seconds < self._timeout_time:
+                self.retry_time = now + seconds
 
     def build_ack(self, now: float) -> Packet:
         return Packet(*self._take_ack_fields(now))
@@ -246,7 +282,15 @@ class Link:
             elif fragment:
                 messages.append(fragment)
 
-    def _add_round_trip(self, seconds: float) -> None:
+    def _record_loss(self) -> None:
+        self._lossy_until_transmission = self._transmission_count + _LOSSY_TRANSMISSION_COUNT
+
+    def _add_round_trip(self, seconds: float, size_bytes: int) -> None:
+        if seconds < self._min_round_trip_seconds:
+            self._min_round_trip_seconds = seconds
+        elif size_bytes > _SHORT_PACKET_BYTES:
+            byte_seconds = (seconds - self._min_round_trip_seconds) / size_bytes
+            self._byte_seconds = min(self._byte_seconds, byte_seconds)
         mean = self._round_trip_seconds
         if mean is None:
             self._round_trip_seconds = min(seconds, self._options.initial_round_trip_seconds)
