@@ -39,6 +39,10 @@ EARLY_ROUND_DUTY_CYCLE = 0.04
 # Leaves then probe their parents this many times in a round, at 0.3 kB each.
 UNSTABLE_SHARE = 0.04
 UNSTABLE_POLL_COUNT = 4
+# If that share is also this many devices, they return over a long time, as after a storm. No round
+# then starts early for this many intervals, since each would confirm only a few of them.
+MIN_STORM_DEVICE_COUNT = 50
+STORM_INTERVAL_COUNT = 3
 # Stands in for the duration of a round until one has been measured.
 MIN_FIRST_POLL_SECONDS = 30
 # The first delay before a retry on stream links; it then doubles. A census is cheap there.
@@ -105,6 +109,7 @@ class Pacer:
         self._retry_seconds = self._min_delay_seconds
         self._round_start = 0.0
         self._due_time = self._early_round_time = self._loss_time = -math.inf
+        self._storm_end_time = -math.inf
         self._versionless_epoch_count = 0
         self._first_height: int | None = None
         # The voters when their number last grew notably, and that time.
@@ -151,6 +156,9 @@ class Pacer:
     def start_next_wave(self) -> None:
         now, self._pause_start = self._port.get_time(), None
         expects_quorum = self._expects_quorum or self._remaining_wake_count <= 0
+        if self._waves.sequence == 2:
+            # The first collect wave may have ended before the handshakes near the root did.
+            expects_quorum |= self._waves.measure_subtree()[0] > 2 * self._present_count
         may_collect, self._expects_quorum = expects_quorum and self._is_first_root(), False
         if self._waves.sequence == 0 or (self._is_blocked and not may_collect):
             self._take_census(self._retry_seconds)
@@ -178,6 +186,9 @@ class Pacer:
             self._due_time = -math.inf if is_stalled else self._due_time
         if -growth >= UNSTABLE_SHARE * tally.roster_size:
             self._loss_time = self._port.get_time()
+            if -growth >= MIN_STORM_DEVICE_COUNT and self._waves.has_field_links:
+                storm_seconds = STORM_INTERVAL_COUNT * self._round_interval_seconds
+                self._early_round_time = self._storm_end_time = self._loss_time + storm_seconds
         self._absent_bounds = ()
         if self._may_proceed(tally):
             self._is_blocked = False
@@ -243,7 +254,9 @@ class Pacer:
 
     def _plan_field_round(self) -> None:
         round_seconds = self._port.get_time() - self._round_start
-        self._early_round_time = self._round_start + round_seconds / EARLY_ROUND_DUTY_CYCLE
+        self._early_round_time = max(
+            self._storm_end_time, self._round_start + round_seconds / EARLY_ROUND_DUTY_CYCLE
+        )
         # A leaf whose parent has died misses at most one round.
         poll_seconds = max(round_seconds, self._due_time - self._round_start)
         if self._loss_time >= self._round_start - self._round_interval_seconds:
