@@ -6,6 +6,7 @@ python benchmarks/radio.py --devices 2000 --line-reach 1 --churn 0
 """
 
 import argparse
+import gc
 import math
 import sys
 import tempfile
@@ -223,7 +224,7 @@ class RadioRun:
 
     def _report_interval(self, interval):
         """Run one interval, and return the durations of the rounds that it completed."""
-        simulation, observer = self._simulation, self._observer
+        simulation = self._simulation
         start_time, entry_count = simulation.time, len(simulation.entries)
         if self._traffic is not None:
             self._traffic.clear_counts()
@@ -282,6 +283,8 @@ def run_benchmark(arguments, fleet):
 def main():
     arguments = parse_arguments()
     threadpool_limits(1)
+    # The history holds millions of entries, which full collections would traverse.
+    gc.set_threshold(200_000)
     with tempfile.TemporaryDirectory() as directory:
         sys.exit(0 if run_benchmark(arguments, create_fleet(arguments, Path(directory))) else 1)
 

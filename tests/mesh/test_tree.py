@@ -149,3 +149,18 @@ def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
     choices = [choose_absent_ranges(present, sequence) for sequence in range(100)]
     assert all(199 in bounds[::2] and len(bounds) <= 2 * MAX_ABSENT_RANGES for bounds in choices)
     assert {start for bounds in choices for start in bounds[::2]} == {*range(1, 200, 2), 1001}
+
+
+def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each():
+    with Simulation(plan_fleet(900)) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        [root] = list_roots(simulation)
+        parents = simulation.plan.placement.uplinks[:, 0]
+        leaves = sorted(set(range(900)) - set(parents))
+        sent_bytes = list_sent_bytes(simulation)[root]
+        for index in leaves[:: len(leaves) // 20]:
+            set_running(simulation, index, False)
+            set_running(simulation, index, True)
+            simulation.run_for(15)
+        assert list_sent_bytes(simulation)[root] - sent_bytes < 20 * 150

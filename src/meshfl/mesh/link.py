@@ -256,7 +256,8 @@ class Link:
             self._timeout_time = now + min(seconds * 1.5**self.timeout_count, ceiling_seconds)
         self.retry_time = self._timeout_time
         is_lossy = self._transmission_count < self._lossy_until_transmission
-        if is_lossy and self._early_retry_count < options.early_retry_count:
+        may_retry = self._early_retry_count < options.early_retry_count and not self.timeout_count
+        if is_lossy and may_retry:
             seconds = self._min_round_trip_seconds + device_in_flight_bytes * self._byte_seconds
             seconds = _EARLY_RETRY_MARGIN * seconds + options.ack_delay_seconds
             # Just before the timeout, a retry would only duplicate that one's packet.

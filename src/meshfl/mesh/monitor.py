@@ -47,11 +47,17 @@ MIN_OVERDUE_SECONDS = 60.0
 CHECK_IN_LEAD_SECONDS = 22.0
 # A parent leaves its children this long to check in before it probes them.
 CHECK_IN_GRACE_SECONDS = 6.0
-# A subtree of this many devices replies only to a parent heard within FRESH_SECONDS. At 5% churn an
-# hour, each second loses 0.15% of the updates on a path of 110 relays; each probe costs 0.3 kB.
+# A subtree of this many devices replies only to a parent heard within FRESH_SECONDS, plus
+# FRESH_SECONDS_PER_HOP for each hop of its height. A probe gains about that much per hop on the
+# sums behind it; with less, every few hops start another probe, and all of them reach the root.
 MIN_PROBING_DEVICE_COUNT = 12
 FRESH_SECONDS = 0.3
-# The same for its later replies in a wave, which follow each other at about this interval.
+FRESH_SECONDS_PER_HOP = 0.2
+# A subtree with MIN_PROBING_DEVICE_COUNT devices has about this height, so probes start here.
+PROBING_HEIGHT = 5
+# At 5% churn an hour, each second loses 0.15% of the updates on a path of 110 relays.
+MAX_FRESH_SECONDS = 6.0
+# Replaces FRESH_SECONDS for later replies in a wave, which follow at about this interval.
 STREAMING_FRESH_SECONDS = 1.5
 
 
@@ -117,7 +123,7 @@ class LinkMonitor:
 
     def send_reply(self, reply: Reply) -> None:
         is_valuable = reply.answer is not None and reply.device_count >= MIN_PROBING_DEVICE_COUNT
-        if self._outbox or (is_valuable and self._probe_parent(self._fresh_seconds)):
+        if self._outbox or (is_valuable and self._probe_parent(reply.height)):
             self._outbox += (reply,)
         else:
             self._port.send(self._waves.parent, reply)
@@ -128,7 +134,7 @@ class LinkMonitor:
         if probe.is_request:
             self._port.send(source, Probe(is_request=False))
             if self._waves.pending == {source}:
-                self._probe_parent(self._fresh_seconds / 2)
+                self._probe_parent(self._waves.measure_subtree()[1], silence_share=0.5)
         elif source == self._waves.parent:
             self.confirm_parent()
 
@@ -187,8 +193,10 @@ class LinkMonitor:
             return min_seconds
         return max(min_seconds, self.poll_seconds / math.sqrt(device_count or 1))
 
-    def _probe_parent(self, max_silence_seconds: float) -> bool:
-        """Probe the parent unless it was heard within `max_silence_seconds`; return whether so."""
+    def _probe_parent(self, height: int, silence_share: float = 1.0) -> bool:
+        """Probe the parent after `silence_share` of the allowed silence; return whether so."""
+        seconds = self._fresh_seconds + FRESH_SECONDS_PER_HOP * max(0, height - PROBING_HEIGHT)
+        max_silence_seconds = silence_share * min(seconds, MAX_FRESH_SECONDS)
         if self._port.get_silence_seconds(self._waves.parent) <= max_silence_seconds:
             return False
         if not self._is_probing:

@@ -24,6 +24,9 @@ ORPHANED = -2
 # A relay that has replied reopens for a subtree with at least 1 / LATE_RATIO of its devices. A
 # higher ratio includes more updates, and makes more relays send their sums twice.
 LATE_RATIO = 16
+# On field links, its ancestors follow up to this ratio. Without a limit, each device that returns
+# costs two replies on every link to the root.
+FORWARDED_LATE_RATIO = 256
 # A local repair takes about this many hop times: a few requests with their replies, and a join.
 REPAIR_HOP_COUNT = 12
 # Covers the scheduling delays of a busy host, where a hop takes microseconds.
@@ -80,6 +83,7 @@ class Waves:
         "_hold_deadline",
         "_invited",
         "_is_flushed",
+        "_late_count",
         "_min_awaited_count",
         "_moving_children",
         "_port",
@@ -130,7 +134,7 @@ class Waves:
         self.pending: set[int] = set()
         # The parent, or at the root the proposer, expects a final reply.
         self.is_open = self._is_flushed = False
-        self.wave_id = self._report_count = self._wake_count = 0
+        self.wave_id = self._report_count = self._wake_count = self._late_count = 0
         self._hold_deadline = 0.0
         self._reported: Subtree = (1, 0, 0, ())
         self._request: Request | None = None
@@ -151,7 +155,7 @@ class Waves:
         self._min_awaited_count = header.min_awaited_count
         self.is_open = True
         self._is_flushed = False
-        self._report_count = self._wake_count = 0
+        self._report_count = self._wake_count = self._late_count = 0
         if routes is None:
             self._request = request
             self.pending = {_OWN_ANSWER, *self.children}
@@ -201,7 +205,7 @@ class Waves:
             del children[source]
             children[source] = reply
             if source not in pending and (answer is not None or not reply.is_final):
-                self.wait_for(source)
+                self.wait_for(source, reply.late_count)
         if reply.is_final:
             pending.discard(source)
         if not self.is_open:
@@ -316,21 +320,28 @@ class Waves:
     def get_repair_seconds(self) -> float:
         return max(MIN_REPAIR_SECONDS, REPAIR_HOP_COUNT * self.hop_seconds)
 
-    def wait_for(self, child: int) -> None:
-        if not self.is_open:
-            min_count = self.measure_subtree()[0] / LATE_RATIO
+    def wait_for(self, child: int, late_count: int = 0) -> None:
+        """If `late_count` is not 0, only that many devices of the child's subtree are late."""
+        if not self.is_open or self._late_count:
+            ratio = FORWARDED_LATE_RATIO if late_count else LATE_RATIO
+            min_count = self.measure_subtree()[0] / ratio
+            late_count = late_count or self.children[child].device_count
             if self.has_field_links:
                 min_count = min(min_count, self._min_awaited_count)
-            is_minor = self.children[child].device_count < min_count
-            if is_minor or not self._reopen_wave():
+            if self.is_open:
+                if late_count > 2 * self._late_count:
+                    # An ancestor may have ignored the smaller subtree.
+                    self._reopen_wave(late_count)
+            elif late_count < min_count or not self._reopen_wave(late_count):
                 return
         self.pending.add(child)
         if self.monitor is not None:
             self.monitor.update_watches()
 
-    def _reopen_wave(self) -> bool:
+    def _reopen_wave(self, late_count: int = 0) -> bool:
         if self.wave_id and self.parent != NO_DEVICE:
             self.is_open = True
+            self._late_count = late_count if self.has_field_links else 0
             self._send_replies((None,), is_final=False)
         return self.is_open
 
@@ -340,7 +351,8 @@ class Waves:
         remaining_count = len(answers)
         for answer in answers:
             remaining_count -= 1
-            reply = Reply(self.wave_id, is_final and not remaining_count, *subtree, answer)
+            is_last = is_final and not remaining_count
+            reply = Reply(self.wave_id, is_last, *subtree, answer, self._late_count)
             if self.monitor is None:
                 self._port.send(self.parent, reply)
             else:
@@ -361,7 +373,9 @@ class Waves:
             self._reported = subtree
             self._report_count += 1
             wave_id = self.wave_id if self.is_open else 0
-            self._port.send(self.parent, Reply(wave_id, not wave_id, *subtree))
+            self._port.send(
+                self.parent, Reply(wave_id, not wave_id, *subtree, None, self._late_count)
+            )
 
     def _start_hold(self, hold_seconds: float) -> None:
         self.pending.add(_REPAIR_HOLD)

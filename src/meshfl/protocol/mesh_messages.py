@@ -117,6 +117,8 @@ class Reply(WireStruct, frozen=True, tag=9):
     # The nearest few failure domains.
     subtree_domains: tuple[int, ...]
     answer: Answer | None = None
+    # If not 0, the sender had replied finally before a subtree of this many devices joined it.
+    late_count: Count = 0
 
 
 class Wake(WireStruct, frozen=True, tag=19):
