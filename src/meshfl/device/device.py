@@ -56,6 +56,7 @@ class Device:
         "_device_id",
         "_edges",
         "_holder_children",
+        "_is_commit_pending",
         "_member_counts",
         "_platform",
         "_restorer",
@@ -104,6 +105,8 @@ class Device:
         # Where the newest collect wave found members, and the validations since then holders.
         self._member_counts: dict[tuple[int, int], int] = {}
         self._holder_children: dict[str, int] = {}
+        # The children have a proposal, and no later message has named its outcome.
+        self._is_commit_pending = False
         # From the newest propose wave.
         self.stall_reasons: dict[int, str] = {}
 
@@ -280,14 +283,30 @@ class Device:
             device_id=self._device_id,
             failure_domain=self._platform.failure_domain,
         )
-        routes = route_certification(request, self.waves.children, self._holder_children)
-        self._start_task(source, task, routes)
+        children, header = self.waves.children, request.header
+        routes = dict(route_certification(request, children, self._holder_children))
+        self._start_task(source, task, routes.items())
+        if self.port.has_field_links:
+            notice = round_messages.CommitNotice(header.head_epoch, header.head_hash)
+            self._forward_commit(notice, [child for child in children if child not in routes])
+
+    def _handle_commit_notice(self, source: int, notice: round_messages.CommitNotice) -> None:
+        if source == self.waves.parent:
+            self._forward_commit(notice, list(self.waves.children))
+            self.replica.commit_accepted(notice.number, notice.epoch_hash)
+
+    def _forward_commit(self, notice: round_messages.CommitNotice, children: list[int]) -> None:
+        if self._is_commit_pending:
+            self._is_commit_pending = False
+            self.port.multicast(reversed(children), notice)
 
     def _start_task(
         self, source: int, task: WaveTask[Any], routes: Iterable[tuple[int, Request]] | None = None
     ) -> None:
         self._task, request, models = task, task.request, self.models
         models.pushed_mask = 0
+        if type(request) is not Certification:
+            self._is_commit_pending = type(request) is Propose
         if models.requests:
             models.repeat_requests()
         self.waves.open_wave(request, task, routes)
@@ -423,6 +442,7 @@ _HANDLERS: dict[type, Callable[[Device, int, Any], None]] = {
     Propose: Device._handle_propose,
     Certification: Device._handle_certification,
     mesh_messages.Flush: lambda device, source, flush: device.tree.handle_flush(source, flush),
+    round_messages.CommitNotice: Device._handle_commit_notice,
     round_messages.Receipt: Device._handle_receipt,
     round_messages.HeadRequest: lambda device, source, request: device.replica.handle_head_request(
         source, request

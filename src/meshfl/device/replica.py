@@ -114,7 +114,7 @@ class Replica:
         if header.saved is not None:
             self._saved, self._saved_epoch_hash = header.saved, epoch_hash
         if epoch_hash != self.head.hash:
-            self._apply_ready(self._acceptor.step(LearnHash(number, epoch_hash)))
+            self.commit_accepted(number, epoch_hash)
             if self.head.number < number:
                 self.request_head(source)
             return
@@ -122,6 +122,10 @@ class Replica:
             self.persist_state()
         if self.serving is None or self.serving.version != number:
             self.request_head_model()
+
+    def commit_accepted(self, number: int, epoch_hash: bytes) -> None:
+        """Commit the accepted record if it is the decided one, which has `epoch_hash`."""
+        self._apply_ready(self._acceptor.step(LearnHash(number, epoch_hash)))
 
     def poll(self, head_number: int) -> None:
         self._vote_event = None

@@ -100,6 +100,13 @@ class Certification(WireStruct, frozen=True, tag=41):
     witnesses: tuple[tuple[ClusterIndex, str], ...]
 
 
+class CommitNotice(WireStruct, frozen=True, tag=25):
+    """On field links, spreads a commit to the subtrees that its certification does not visit."""
+
+    number: int
+    epoch_hash: bytes
+
+
 class Receipt(WireStruct, frozen=True, tag=10):
     """The answers with these nonces preceded the creation of the record `epoch_hash`."""
 
@@ -167,6 +174,7 @@ Request = Census | Collect | Validation | Propose | Certification
 RoundMessage = (
     Request
     | Signature
+    | CommitNotice
     | Receipt
     | HeadRequest
     | HeadTransfer

@@ -23,6 +23,12 @@ from meshfl.rounds.restoration import ArchiveSearch
 from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.trainer import Trainer
 
+# On field links, a survey leaves in batches of 1 / SURVEY_BATCH_COUNT of the roster. The last
+# reply, which each hop stores before it forwards it, then has about 4 kB instead of up to 15 kB.
+SURVEY_BATCH_COUNT = 12
+# The summary of fewer devices fits into three packets.
+MIN_SURVEY_BATCH = 100
+
 
 class CollectTask(VotingTask[Collect], kw_only=True):
     answer_type = CollectAnswer
@@ -70,7 +76,9 @@ class CollectTask(VotingTask[Collect], kw_only=True):
         answers: list[Answer] = []
         if is_only_pending_child and last.sums and self._is_pipelined():
             answers += map(CollectAnswer, zip(self._take_sums(last.sums[-1].cluster_index)))
-        if self.vote_count >= MIN_VOTE_BATCH and not self.request.needs_summary:
+        if self.request.needs_summary:
+            answers += self._take_survey_batch()
+        elif self.vote_count >= MIN_VOTE_BATCH:
             answers += super().take_partial_answers(last, is_only_pending_child, subtree_size)
         return answers
 
@@ -93,6 +101,19 @@ class CollectTask(VotingTask[Collect], kw_only=True):
         )
         self.own_vote, self.surveys, self.health_parts = None, (), ()
         return *map(CollectAnswer, zip(sums[:early_count])), last
+
+    def _take_survey_batch(self) -> Sequence[Answer]:
+        """A batch has the votes of its devices, whose receipts promise that they are counted."""
+        if self.vote_count < MIN_SURVEY_BATCH or not (self.surveys and self._is_pipelined()):
+            return ()
+        if (
+            self.state is ANSWERED
+            or self.vote_count < len(self.replica.head.roster) // SURVEY_BATCH_COUNT
+        ):
+            return ()
+        answer = CollectAnswer(votes=self._take_votes(), survey=self._merge_surveys())
+        self.surveys = ()
+        return (answer,)
 
     def _merge_surveys(self) -> Survey:
         is_compact = self.port.has_field_links or self.waves.parent == NO_DEVICE
