@@ -107,9 +107,12 @@ class PeerWorkload:
         return ()
 
     def _iterate_minibatches(self, devices, minibatch_indexes):
-        positions = np.array([self._positions[device] for device in devices])
+        rows = MINIBATCH_COUNT * np.array([self._positions[device] for device in devices])
+        minibatches = self._samples.reshape(-1, *self._samples.shape[2:])
+        samples = None
         for index in minibatch_indexes:
-            samples = self._samples[positions, index]
+            # In its default mode, `take` would copy through a temporary array.
+            samples = minibatches.take(rows + index, axis=0, out=samples, mode="clip")
             yield samples[:, :-OUTPUT_COUNT], samples[:, -OUTPUT_COUNT:]
 
 

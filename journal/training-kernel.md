@@ -120,3 +120,18 @@ transcendental passes (6 µs) and two 12 by 12 inverses: about 20 µs if fused, 
 and 12 of hashing and sorting for an update. Both run at about 4 times that. In the update's profile,
 matrix products now take 25%, hashing 7%, and no other line over 3%. Only a fused, compiled kernel removes
 the rest, and Numba's 147 MB and 56 s of compilation exceed a sensor's memory and the whole time to model.
+
+## The perceptron of the peer workload
+
+A device's 16 steps are 5.1 MFLOP and read 150 kB of samples: 40 µs at 128 GFLOP/s (computed). With
+AVX-512 kernels, its 80 small products take 67 µs of about 150. On 4 nodes of a busy machine, a
+device-round took 150 µs in the kernel, 135 in the protocol and 65 idle, and pfl took 574. So even a kernel
+of products alone would not reach 2.5 times pfl there.
+
+| Change | Time by itself | Kept |
+|---|---|---|
+| 64 devices a call instead of 32 | 0.95; 16 give 1.16 | Yes |
+| One buffer for the units and their gradient | 0.96 to 0.99 | Yes |
+| That, and one buffer for the samples | 0.92 | Yes |
+| The ReLU mask as floats, bytes or integers | 0.96 to 1.01 | No |
+| Samples as rows instead of columns | The products: 0.90, which is 4% of the kernel | No: the other passes become strided |
