@@ -18,6 +18,7 @@ from meshfl.learning.arrays import (
     build_record,
     compute_moving_mean,
     stack_lags,
+    stack_shifts,
 )
 from meshfl.learning.features import group_blocks, select_leads
 from meshfl.learning.segment import select_tail
@@ -55,8 +56,10 @@ class CorrectionInputs:
         self._terms = terms = baseline.compute_baseline_terms(segment)
         loads, slot_count = segment.series.loads, window.calendar.slot_count
         self._origins = origins = slice(loads.shape[1] - origin_count, loads.shape[1])
-        # [device, mean or deviation of similar days, lead from 0, origin]
-        self._seasonal = terms.stack_leads(partial(_select_seasonal_terms, origins.start), window)
+        # Views [device, mean or deviation of similar days, lead from 0, origin].
+        stack_terms = partial(_stack_seasonal_terms, origins.start, window.horizon)
+        self._seasonal = stack_terms(terms)
+        self._distant_seasonal = stack_terms(terms.distant) if terms.distant else None
         all_lags = stack_lags(loads, 9)
         lags = all_lags[:, :, origins]
         self._loads = lags[:, :1]
@@ -95,7 +98,7 @@ class CorrectionInputs:
         )
 
     def build_features(self, forecasts: Floats, blocks: list[slice]) -> Floats:
-        seasonal = select_leads(self._seasonal[:, :, 1:], blocks) - self._seasonal[:, :, :1]
+        seasonal = self._select_seasonal(blocks) - self._seasonal[:, :, :1]
         seasonal = seasonal.reshape(len(seasonal), -1, seasonal.shape[-1])
         return np.concatenate(
             [select_leads(forecasts, blocks) - self._loads, seasonal, self._state], axis=1
@@ -103,7 +106,16 @@ class CorrectionInputs:
 
     def get_mean_days(self, blocks: list[slice]) -> Floats:
         """Return the mean of other days at the targets, as [device, lead, origin]."""
-        return select_leads(self._seasonal[:, 0, 1:], blocks)
+        return self._select_seasonal(blocks, 0)
+
+    def _select_seasonal(self, blocks: list[slice], terms: int | slice = np.s_[:]) -> Floats:
+        near = select_leads(self._seasonal[:, terms, 1:], blocks)
+        if self._distant_seasonal is None:
+            return near
+        is_distant = np.arange(self.window.horizon)[:, None] >= self.window.calendar.slot_count
+        is_distant = np.broadcast_to(is_distant, (len(is_distant), near.shape[-1]))
+        distant = select_leads(self._distant_seasonal[:, terms, 1:], blocks)
+        return np.where(select_leads(is_distant, blocks), distant, near)
 
     def repeat_last_day(self) -> Floats:
         """Forecast that the last day's anomalies recur, each averaged over four hours."""
@@ -112,7 +124,8 @@ class CorrectionInputs:
         anomalies = compute_moving_mean(loads - self._terms.mean[:, : loads.shape[1]], width)
         lags = slot_count - 1 - np.arange(self.window.horizon) % slot_count - width // 2
         steps = np.arange(self._origins.start, self._origins.stop) - np.maximum(lags, 0)[:, None]
-        return np.asarray(self._seasonal[:, 0, 1:] + anomalies.take(steps, axis=1, mode="clip"))
+        mean_days = self.get_mean_days([slice(None)])
+        return np.asarray(mean_days + anomalies.take(steps, axis=1, mode="clip"))
 
     def fit_autoregression(self) -> tuple[Floats, Floats]:
         """Return each device's own blend and filters: stages 2 and 3 of the linear model."""
@@ -131,12 +144,15 @@ class CorrectionInputs:
         expected_loads = self._terms.stack_blend(blend, self.window)
         anomalies = baseline.compute_anomalies(self._series, expected_loads[:, 0])
         lags = stack_lags(anomalies, autoregression.ORDER)[:, :, self._origins].copy()
-        return expected_loads[:, 1:, self._origins] + filters.astype(np.float32) @ lags
+        forecasts: Floats = filters.astype(np.float32) @ lags
+        forecasts += expected_loads[:, 1:, self._origins]
+        return forecasts
 
 
-def _select_seasonal_terms(first_step: int, terms: baseline.BaselineTerms) -> Floats:
+def _stack_seasonal_terms(first_step: int, horizon: int, terms: baseline.BaselineTerms) -> Floats:
     deviations = terms.deviations[:, baseline.SIMILAR_DAY_TERMS, first_step:]
-    return np.concatenate([terms.mean[:, None, first_step:], deviations], axis=1)
+    series = np.concatenate([terms.mean[:, None, first_step:], deviations], axis=1)
+    return stack_shifts(series, horizon + 1)
 
 
 def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:

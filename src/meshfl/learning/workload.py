@@ -94,8 +94,9 @@ class ForecastWorkload:
         def score_window(members: list[int], window: LoadWindow) -> Iterator[tuple[float, ...]]:
             losses = np.empty((len(members), len(models)))
             for column, parameters in enumerate(decoded_models):
-                forecasts = self._model.predict_loads(parameters, window)
-                losses[:, column] = measure_losses(forecasts, window)
+                losses[:, column] = measure_losses(
+                    self._model.predict_loads(parameters, window), window
+                )
             return map(tuple, losses.tolist())
 
         return self._map_windows(devices, score_window)
