@@ -11,7 +11,13 @@ from msgspec import msgpack
 
 from meshfl.admin.authority import decode_authority, encode_private_key
 from meshfl.admin.registry import NodeRecord, OperatorState, write_node_directory
-from meshfl.node.config import CHANGES_FILE, DATA_DIRECTORY, Provisioning, build_first_roster
+from meshfl.node.config import (
+    CHANGES_FILE,
+    DATA_DIRECTORY,
+    EncodedProvisioning,
+    ProvisioningHeader,
+    build_first_roster,
+)
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
 from meshfl.node.storage.data_directory import STATE_FILE, Identity, encode_first_state
 from meshfl.protocol.records import build_epoch
@@ -19,12 +25,12 @@ from meshfl.protocol.records import build_epoch
 # A task takes about a second, which is also the time to start a worker process.
 NODES_PER_TASK = 500
 
-Task = list[tuple[NodeRecord, Provisioning]]
+Task = list[tuple[NodeRecord, EncodedProvisioning]]
 
 
 def write_node_directories(
     state: OperatorState,
-    nodes: Iterable[tuple[NodeRecord, Provisioning]],
+    nodes: Iterable[tuple[NodeRecord, ProvisioningHeader]],
     node_count: int,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
 ) -> None:
@@ -72,7 +78,7 @@ def _write_changes(records: list[NodeRecord], content: bytes) -> None:
 
 
 def _encode_tasks(
-    nodes: Iterator[tuple[NodeRecord, Provisioning]], records: list[NodeRecord]
+    nodes: Iterator[tuple[NodeRecord, ProvisioningHeader]], records: list[NodeRecord]
 ) -> Iterator[bytes]:
     while task := list(islice(nodes, NODES_PER_TASK)):
         records.extend(record for record, _ in task)

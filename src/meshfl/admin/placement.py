@@ -63,12 +63,13 @@ class Placement:
         ranks, rows = self.election_ranks[indexes].tolist(), self.uplinks[indexes]
         counts = (rows != NO_UPLINK).sum(axis=1).tolist()
         hints = map(np.ndarray.tobytes, self.cluster_uplinks[indexes].astype("<i4"))
-        return [
-            DeviceSpec(i, self.device_ids[i], self.get_neighbors(i), rank, tuple(row[:count]), hint)
-            for i, rank, row, count, hint in zip(
-                indexes, ranks, rows.tolist(), counts, hints, strict=True
-            )
-        ]
+        targets = tuple(self._get_link_targets(indexes).tolist())
+        offsets = self.neighbor_offsets[indexes.start : indexes.stop + 1]
+        bounds = pairwise((offsets - offsets[0]).tolist())
+        neighbors = [targets[start:stop] for start, stop in bounds]
+        uplinks = [tuple(row[:count]) for row, count in zip(rows.tolist(), counts, strict=True)]
+        device_ids = self.device_ids[indexes.start : indexes.stop]
+        return list(map(DeviceSpec, indexes, device_ids, neighbors, ranks, uplinks, hints))
 
     def get_nodes(self, indexes: Integers | Sequence[int]) -> Integers:
         """Return the node that hosts each of `indexes`."""

@@ -18,7 +18,7 @@ from meshfl.admin.sites import Site, plan_sites
 from meshfl.admin.tokens import ensure_token
 from meshfl.errors import InputError
 from meshfl.node import config as files
-from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, TransportName
+from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, TransportName
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, sync_trees, write_file
 from meshfl.node.storage.data_directory import Identity, format_directory
 from meshfl.protocol.records import build_epoch
@@ -128,7 +128,7 @@ def _register_nodes(
     placement: Placement,
     sites: list[Site],
     transport: TransportName,
-) -> Iterator[tuple[NodeRecord, Provisioning]]:
+) -> Iterator[tuple[NodeRecord, EncodedProvisioning]]:
     """Add each node to the registry, and yield the content of its directory."""
     create_config = partial(
         NodeConfig,
@@ -160,9 +160,9 @@ def _register_nodes(
         state.registry.nodes.append(record)
         yield (
             record,
-            Provisioning(
+            EncodedProvisioning(
                 initial_device_count=len(placement.device_ids),
-                specs=specs,
+                specs=record.initial_specs,
                 first_roster=state.registry.first_roster,
                 peer_devices={peers[peer][0]: ranges[peer] for peer in peer_nodes},
             ),

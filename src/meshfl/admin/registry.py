@@ -22,7 +22,7 @@ from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_fixed_settings
 from meshfl.node.change_log import ChangeLog
-from meshfl.node.config import NodeConfig, NodeEntry, Provisioning, decode_file
+from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
 from meshfl.node.files import (
     PRIVATE_FILE_MODE,
     create_file,
@@ -55,7 +55,7 @@ class Registry(Struct, kw_only=True):
     # Signed changes, by sequence number.
     changes: list[bytes] = []
     last_serial: int = 0
-    # As in Provisioning.
+    # As in EncodedProvisioning.
     first_roster: bytes | None = None
 
     def count_initial_devices(self) -> int:
@@ -99,7 +99,7 @@ class OperatorState:
 
 
 def write_node_directory(
-    authority: Authority, directory: Path, record: NodeRecord, provisioning: Provisioning
+    authority: Authority, directory: Path, record: NodeRecord, provisioning: EncodedProvisioning
 ) -> None:
     """Write a node's configuration and a new, certified key. The caller syncs them."""
     fixed_settings = select_fixed_settings(record.config.settings)

@@ -5,6 +5,7 @@ ID, and passes them in the environment.
 """
 
 import gc
+import importlib
 import json
 import logging
 import os
@@ -33,6 +34,15 @@ def run_node_if_restarted() -> None:
             sys.exit(_run_node(**json.loads(encoded_arguments)))
 
 
+def _import_http_server() -> None:
+    """Import aiohttp without the 90 ms in which its unused client loads the system's CAs."""
+    is_configured = "SSL_CERT_FILE" in os.environ
+    os.environ.setdefault("SSL_CERT_FILE", os.devnull)
+    importlib.import_module("aiohttp")
+    if not is_configured:
+        del os.environ["SSL_CERT_FILE"]
+
+
 def _run_node(
     paths: dict[str, str | None], settings: dict[str, Any], faults: dict[str, Any]
 ) -> int:
@@ -41,6 +51,7 @@ def _run_node(
         signal.signal(signal_number, lambda *_: sys.exit(0))
     gc.disable()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    _import_http_server()
     from meshfl.admin.settings import convert_values
     from meshfl.node import process
 

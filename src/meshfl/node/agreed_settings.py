@@ -14,7 +14,7 @@ from meshfl.errors import InputError
 from meshfl.host.archive import read_model, read_newest_epoch
 from meshfl.learning.codec import decode_model
 from meshfl.learning.registry import load_model
-from meshfl.node.config import read_provisioning
+from meshfl.node.config import read_provisioning_header
 from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.settings import FleetSettings
 
@@ -49,7 +49,7 @@ def check_fixed_settings(config_path: Path, settings: FleetSettings, store: Sqli
     """Raise InputError if a fixed setting differs from the value that the fleet started with."""
     actual = select_fixed_settings(settings)
     stored = json.decode(store.read_value(FIXED_SETTINGS_KEY) or b"{}")
-    expected = read_provisioning(config_path).fixed_settings or stored
+    expected = read_provisioning_header(config_path).fixed_settings or stored
     if differences := describe_differences(actual, expected):
         raise _build_edit_error(config_path, differences)
     if not expected and _check_stored_model(config_path, settings, store):

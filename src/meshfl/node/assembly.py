@@ -22,7 +22,7 @@ from meshfl.node.changes import (
     SingleChange,
     split_change,
 )
-from meshfl.node.config import NodeConfig, read_provisioning
+from meshfl.node.config import NodeConfig, read_provisioning, read_provisioning_header
 from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
@@ -67,7 +67,11 @@ class Node:
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
         self.transport = create_transport(
-            config, read_provisioning(options.config_path), self.credentials, self.changes, self
+            config,
+            read_provisioning_header(options.config_path),
+            self.credentials,
+            self.changes,
+            self,
         )
         self.forecasting: Forecasting | None = None
         if workload_factory:

@@ -71,13 +71,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     peers: dict[str, str] = {}
 
 
-class Provisioning(Struct, frozen=True, kw_only=True):
-    """Content of devices.msgpack: the part of a node's configuration that nobody edits."""
+class ProvisioningHeader(Struct, frozen=True, kw_only=True):
+    """Provisioning without its specs, which take 5 us each to decode."""
 
     format_version: Literal[1] = 1
     # The devices of `init`; None for a node that was provisioned after the first start.
     initial_device_count: int | None
-    specs: list[DeviceSpec]
     # In release 0.1, the content of CHANGES_FILE.
     changes: list[bytes] = []
     # The values of agreed_settings.FIXED_SETTINGS; empty in a directory of release 0.1.
@@ -86,6 +85,16 @@ class Provisioning(Struct, frozen=True, kw_only=True):
     peer_devices: dict[str, tuple[int, int]] | None = None
     # The serialized roster of epoch 0, unless it holds all initial devices.
     first_roster: bytes | None = None
+
+
+class Provisioning(ProvisioningHeader, frozen=True, kw_only=True):
+    """Content of devices.msgpack: the part of a node's configuration that nobody edits."""
+
+    specs: list[DeviceSpec]
+
+
+class EncodedProvisioning(ProvisioningHeader, frozen=True, kw_only=True):
+    specs: msgspec.Raw
 
 
 def build_first_roster(initial_device_count: int, first_roster: bytes | None) -> BitMap:
@@ -153,6 +162,11 @@ def write_config(path: Path | str, config: NodeConfig) -> None:
 def read_provisioning(config_path: Path | str) -> Provisioning:
     path = Path(config_path).with_name(PROVISIONING_FILE)
     return decode_file(path, msgspec.msgpack.Decoder(Provisioning).decode)
+
+
+def read_provisioning_header(config_path: Path) -> ProvisioningHeader:
+    path = config_path.with_name(PROVISIONING_FILE)
+    return decode_file(path, msgspec.msgpack.Decoder(ProvisioningHeader).decode)
 
 
 def is_provisioned(state_directory: Path) -> bool:

@@ -145,7 +145,7 @@ class ReadingBuffer:
 
     def restore_windows(self, devices: Iterable[int]) -> None:
         """Build the windows of those of `devices` that have logged readings."""
-        devices = list(filter(self._log.has_readings, devices))
+        devices = self._log.select_logged_devices(list(devices))
         self.load_histories(devices)
         for device in devices:
             self._rebuild_window(device)

@@ -16,7 +16,7 @@ import struct
 import sys
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Protocol
 
 import numpy as np
@@ -76,10 +76,19 @@ class ReadingLog:
         self.pending_count += len(entries)
 
     def has_readings(self, device: int) -> bool:
-        if device in self._pending or self._store is None:
-            return device in self._pending
-        start_key, stop_key = (_CHUNK_KEY.pack(b"c", index, 0) for index in (device, device + 1))
-        return bool(self._store.scan_backward(start_key, stop_key, 1))
+        return device in self._pending or self._has_chunks(device, device)
+
+    def select_logged_devices(self, devices: Collection[int]) -> list[int]:
+        """Return those that have readings. A new node needs one query for all of them."""
+        has_chunks = devices and self._has_chunks(min(devices), max(devices))
+        return list(
+            filter(self.has_readings if has_chunks else self._pending.__contains__, devices)
+        )
+
+    def _has_chunks(self, first_device: int, last_device: int) -> bool:
+        keys = (_CHUNK_KEY.pack(b"c", index, 0) for index in (first_device, last_device + 1))
+        start_key, stop_key = keys
+        return self._store is not None and bool(self._store.scan_backward(start_key, stop_key, 1))
 
     def count_pending_devices(self) -> int:
         return len(self._pending)

@@ -3,6 +3,8 @@
 import re
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -58,8 +60,11 @@ def read_devices(path: Path) -> tuple[list[str], NDArray[np.float64] | None]:
 def read_links(path: Path, device_ids: Sequence[str]) -> NDArray[np.int64]:
     """Return each undirected link once, as a pair of ascending rows. Self-links are dropped."""
     table, columns = open_named_columns(path, "source", "target")
-    endpoints = pa.concat_arrays([parse_text(column) for column in table.read_columns(columns)])
-    rows = compute.index_in(endpoints, pa.array(device_ids, pa.string())).fill_null(-1).to_numpy()
+    find_rows = partial(compute.index_in, value_set=pa.array(device_ids, pa.string()))
+    with ThreadPoolExecutor(len(columns)) as executor:
+        texts = list(executor.map(parse_text, table.read_columns(columns)))
+        rows = pa.concat_arrays(list(executor.map(find_rows, texts))).fill_null(-1).to_numpy()
+    endpoints = pa.chunked_array(texts)
     is_blank = np.asarray(compute.equal(endpoints, "")).reshape(2, -1).all(axis=0)
     unknown = np.flatnonzero((rows < 0) & ~np.tile(is_blank, 2))
     if len(unknown):

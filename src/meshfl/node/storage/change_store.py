@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import CorruptStoreError, InputError
-from meshfl.node.config import CHANGES_FILE, read_provisioning
+from meshfl.node.config import CHANGES_FILE, read_provisioning_header
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
 from meshfl.node.storage.store_writer import StoreWriter
 
@@ -95,7 +95,7 @@ class ChangeStore:
 def read_provisioned_changes(config_path: Path) -> Sequence[bytes | memoryview]:
     """Return the changes that were issued before the node was provisioned, without loading them."""
     if not (path := config_path.with_name(CHANGES_FILE)).exists():
-        return read_provisioning(config_path).changes
+        return read_provisioning_header(config_path).changes
     try:
         with path.open("rb") as file:
             content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)

@@ -5,7 +5,7 @@ import socket
 from meshfl.errors import InputError
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.change_log import ChangeLog
-from meshfl.node.config import NodeConfig, Provisioning, TransportName
+from meshfl.node.config import NodeConfig, ProvisioningHeader, TransportName
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport.base import LinkListener, Transport
 from meshfl.node.transport.stream import StreamTransport
@@ -18,7 +18,7 @@ def open_mesh_listener(config: NodeConfig) -> socket.socket:
 
 def create_transport(
     config: NodeConfig,
-    provisioning: Provisioning,
+    provisioning: ProvisioningHeader,
     credentials: Credentials,
     changes: ChangeLog,
     listener: LinkListener,
