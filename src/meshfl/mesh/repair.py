@@ -49,13 +49,16 @@ class _Search:
 
 
 class Repair:
-    """Exists from a device's first repair in a tree until it leaves that tree."""
-
     __slots__ = ("_deferred", "_on_finished", "_port", "_search", "_tree_id", "_waves")
 
     def __init__(
-        self, port: Port, waves: Waves, tree_id: int, on_finished: Callable[[int | None], None]
+        self,
+        port: Port,
+        waves: Waves,
+        tree_id: int,
+        on_finished: Callable[[int | None, bool], None],
     ) -> None:
+        """`on_finished` receives the parent, if any, and whether its path is broken too."""
         self._port = port
         self._waves = waves
         self._tree_id = tree_id
@@ -151,14 +154,17 @@ class Repair:
         if search is not self._search or step != search.step:
             return
         if search.candidates:
-            self._ask_next_candidate(search)
+            # Silent candidates suggest a cut, so an orphan doubles their number.
+            count = 1 if search.request.load else max(1, len(search.awaited))
+            for _ in range(count):
+                self._ask_next_candidate(search)
         else:
             level, fallback = search.fallback
-            self._finish_search(fallback if level < self._waves.level else None)
+            self._finish_search(fallback if level < self._waves.level else None, is_fallback=True)
 
-    def _finish_search(self, parent: int | None) -> None:
+    def _finish_search(self, parent: int | None, *, is_fallback: bool = False) -> None:
         self._search, former_parent = None, self._waves.parent
-        self._on_finished(parent)
+        self._on_finished(parent, is_fallback)
         if self._waves.parent != former_parent:
             for limit in self._deferred:
                 self._port.send(self._waves.parent, PathRequest(self._tree_id, limit))

@@ -52,6 +52,9 @@ BACKOFF_FACTOR = 1.5
 MAX_BACKOFF = 4
 # Field links add the time to find a dead relay and to repair around it.
 FIELD_REPAIR_SECONDS = 30.0
+# After its first rise, their estimate of a hop's latency grows by at most this factor per census.
+# All repair times follow it, and a storm's censuses would otherwise multiply them.
+FIELD_HOP_GROWTH = 1.15
 # There, waiting for a lost subtree delays a wave by about 10 s, and a large fleet loses small ones
 # in every wave. So a wave waits only for this share of the updates, or of the votes.
 AWAITED_UPDATE_SHARE = 0.01
@@ -183,5 +186,7 @@ class WaveRunner:
     def _add_census_time(self, duration_seconds: float, height: int) -> None:
         self.census_seconds = duration_seconds
         # A wave that waited for a dead link says little about the latency of a hop.
-        hop_seconds = min(duration_seconds / (2 * height), 2 * self._hop_seconds)
+        is_settled = self._waves.has_field_links and self._hop_seconds > self._min_hop_seconds
+        max_seconds = (FIELD_HOP_GROWTH if is_settled else 2) * self._hop_seconds
+        hop_seconds = min(duration_seconds / (2 * height), max_seconds)
         self._hop_seconds = max(hop_seconds, self._min_hop_seconds)

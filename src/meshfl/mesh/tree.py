@@ -1,9 +1,8 @@
 """A self-repairing spanning tree that uses few links besides its own.
 
 A starting device joins its first uplink, without waiting for it to have a tree. A device that has
-no uplink becomes a root. One that loses its parent and finds no other (see `repair`) joins its
-largest child, which searches in turn. After a few such reversals, the last device becomes the root
-of a new tree and keeps its subtree. Three rules then leave one tree in each part of the mesh:
+no uplink becomes a root. So does one that loses its parent and finds no other (see `reparenting`).
+Three rules then leave one tree in each part of the mesh:
 
 1. A device follows its parent into any tree.
 2. A device that hears of a better tree joins the sender and tells its former parent, which does
@@ -19,10 +18,9 @@ from collections.abc import Collection, Iterable
 from functools import partial
 from typing import Protocol
 
-from meshfl.mesh.load import compute_load
 from meshfl.mesh.monitor import LinkMonitor
 from meshfl.mesh.neighbors import Neighbors, is_absent
-from meshfl.mesh.repair import Repair
+from meshfl.mesh.reparenting import LEVEL_STEP_PER_INDEX, ROOT_LEVEL, Reparenting
 from meshfl.mesh.waves import ORPHANED, Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import (
@@ -49,23 +47,10 @@ UPLINK_TIMEOUT_SECONDS = 5.0
 UPLINK_REPAIR_COUNT = 5
 # Only uplinks that form a cycle leave a device with a parent and no tree for this long.
 TREE_TIMEOUT_SECONDS = 900.0
-# Each candidate for a parent can cost a handshake on field links. With fewer, more orphans take the
-# slower way through a tree of their own, and more relays stay overloaded.
-MAX_FIELD_REPAIR_CANDIDATES = 8
-MAX_FIELD_MOVE_CANDIDATES = 3
-# A relay for much of the fleet, most of whose neighbors are descendants, asks this many at a time.
-MAJOR_PARALLEL_COUNT = 3
-# Unlike a new tree, a reversal keeps the subtree in the current wave. Each delays the election in a
-# subtree that is really cut off by a few seconds, and costs its candidates' sessions.
-MAX_REVERSAL_COUNT = 3
-MIN_REVERSING_DEVICE_COUNT = 8
 MAX_FORMER_TREES = 16
 # A tree of this size returns to a former tree only after a request has reached that one's root. A
 # needless merge costs each device about 1 kB; the request costs 0.6 kB per hop.
 MIN_VERIFYING_DEVICE_COUNT = 30
-ROOT_LEVEL = 0.0
-# Makes the levels of equally deep devices differ.
-_LEVEL_STEP_PER_INDEX = 1 / (128 * MAX_DEVICE_COUNT)
 
 
 class TreeListener(Protocol):
@@ -82,18 +67,14 @@ class Tree:
     __slots__ = (
         "_former_trees",
         "_has_flooded",
-        "_has_searched",
         "_highest_term",
         "_is_new",
         "_listener",
         "_monitor",
         "_neighbors",
         "_nonce",
-        "_overloaded_parents",
         "_port",
-        "_repair",
-        "_reversal_count",
-        "_reversed_child",
+        "_reparenting",
         "_verified_neighbor",
         "_waves",
         "links",
@@ -125,13 +106,9 @@ class Tree:
         self.shortfall: tuple[int, int] | None = None
         # The term and the last wave of each, so that no wave is answered twice.
         self._former_trees: dict[int, tuple[int, int]] = {}
-        self._overloaded_parents: tuple[int, ...] = ()
         self._has_flooded = self._is_new = False
-        # The parent's link has stalled, and the search for another has begun.
-        self._has_searched = False
         self._verified_neighbor = NO_DEVICE
-        self._reversal_count, self._reversed_child = 0, NO_DEVICE
-        self._repair: Repair | None = None
+        self._reparenting: Reparenting | None = None
         self._monitor = waves.monitor = (
             LinkMonitor(port, waves, self._return_to_uplink) if waves.has_field_links else None
         )
@@ -151,6 +128,9 @@ class Tree:
     def is_wave_overdue(self) -> bool:
         return self._monitor is not None and self._port.get_time() > self._monitor.overdue_time
 
+    def get_roster_size(self) -> int:
+        return len(self._listener.get_head().roster)
+
     def draw_nonce(self) -> int:
         self._nonce += 1
         return self._nonce
@@ -162,6 +142,24 @@ class Tree:
             self.term = 0
         elif not self.term:
             self.term = self._highest_term = self._highest_term + 1
+
+    def set_parent(self, parent: int, reversal_count: int = 0) -> None:
+        """Move within the tree, with the subtree and its part in the current wave."""
+        waves = self._waves
+        former_parent, waves.parent = waves.parent, parent
+        waves.children.pop(parent, None)
+        waves.pending.discard(parent)
+        self._port.multicast((parent, former_parent), self._build_beacon(reversal_count))
+        if self._monitor is not None:
+            self._monitor.confirm_parent()
+        if self.tree_id != NO_TREE:
+            self._listener.handle_parent_change()
+            waves.reply_if_complete()
+
+    def become_root(self, term: int) -> None:
+        rank = self._neighbors.spec.election_rank
+        self._enter_tree(self.draw_nonce(), term, rank, NO_DEVICE, ROOT_LEVEL, is_flood=False)
+        self._listener.start_proposing()
 
     def rebuild_tree(self) -> None:
         """Stay the root, of a new tree that floods every link."""
@@ -186,7 +184,7 @@ class Tree:
             return
         if set(self._waves.own_domains) - {transfer.failure_domain}:
             # The former root may have begun a term that no header has announced.
-            self._become_root(self._highest_term + 2)
+            self.become_root(self._highest_term + 2)
         else:
             self.transfer_root(transfer.failure_domain)
 
@@ -194,10 +192,10 @@ class Tree:
         self.links[neighbor] = None
         if self.tree_id != NO_TREE:
             self._send_beacon(neighbor)
-            if self._repair is not None:
-                self._repair.add_candidate(neighbor)
+            if self._reparenting is not None:
+                self._reparenting.repair.add_candidate(neighbor)
         elif self._waves.parent == ORPHANED and neighbor in self._neighbors.list_uplinks():
-            self._set_parent(neighbor)
+            self.set_parent(neighbor)
 
     def handle_link_down(self, neighbor: int) -> None:
         del self.links[neighbor]
@@ -205,8 +203,8 @@ class Tree:
             self._monitor.remove_link(neighbor)
         if neighbor == self._waves.parent:
             self._drop_parent()
-        elif self._repair is not None:
-            self._repair.remove_candidate(neighbor)
+        elif self._reparenting is not None:
+            self._reparenting.repair.remove_candidate(neighbor)
         self._waves.remove_child(neighbor, is_lost=True)
 
     def handle_link_stall(self, neighbor: int, stall: LinkStall) -> None:
@@ -215,15 +213,10 @@ class Tree:
         self._monitor.set_stalled(neighbor, stall.is_stalled)
         if neighbor != self._waves.parent:
             return
-        if self.tree_id == NO_TREE:
-            if stall.is_stalled:
-                self._join_next_uplink(neighbor)
-        elif not stall.is_stalled:
-            self._has_searched = False
-            self._get_repair().end_search()
-        elif self._waves.children:
-            self._replace_parent(neighbor)
-            self._has_searched = True
+        if self.tree_id != NO_TREE:
+            self._get_reparenting().handle_parent_stall(stall.is_stalled)
+        elif stall.is_stalled:
+            self._join_next_uplink(neighbor)
 
     def handle_probe(self, source: int, probe: Probe) -> None:
         if self._monitor is not None:
@@ -234,7 +227,7 @@ class Tree:
         is_same_tree = beacon.tree_id == self.tree_id
         if source == waves.parent:
             if beacon.reversal_count and is_same_tree:
-                self._accept_reversal(source, beacon)
+                self._get_reparenting().accept_reversal(source, beacon)
             elif self._is_loop(beacon):
                 self._drop_parent()
                 if beacon.parent == self._port.index:
@@ -267,26 +260,23 @@ class Tree:
 
     def handle_path_request(self, source: int, request: PathRequest) -> None:
         if request.tree_id == self.tree_id:
-            self._get_repair().handle_request(source, request)
+            self._get_reparenting().repair.handle_request(source, request)
         else:
             limit = request.level_limit
             self._send_beacon(source)
             self._port.send(source, PathReply(request.tree_id, limit, limit))
 
     def handle_path_reply(self, source: int, reply: PathReply) -> None:
-        if reply.tree_id == self.tree_id and self._repair is not None:
-            self._repair.handle_reply(source, reply)
+        if reply.tree_id == self.tree_id and self._reparenting is not None:
+            self._reparenting.repair.handle_reply(source, reply)
         elif reply.level_limit == ROOT_LEVEL:
             # The answer to this beacon names another tree if that one has dissolved meanwhile.
             self._verified_neighbor = source
             self._send_beacon(source)
 
     def handle_reparent_request(self, source: int) -> None:
-        if source == self._waves.parent and source not in self._overloaded_parents:
-            self._overloaded_parents += (source,)
-            self._search_better_parent(
-                self._neighbors.list_candidates(self._overloaded_parents, MAX_FIELD_MOVE_CANDIDATES)
-            )
+        if source == self._waves.parent:
+            self._get_reparenting().leave_overloaded_parent()
 
     def handle_flush(self, source: int, flush: Flush) -> None:
         if source == self._waves.parent:
@@ -313,7 +303,7 @@ class Tree:
         self._is_new = False
         if self._monitor is not None:
             self._monitor.poll_seconds = header.poll_seconds
-            self._monitor.roster_size = len(self._listener.get_head().roster)
+            self._monitor.roster_size = self.get_roster_size()
             self._monitor.start_wave(0 if plan is None else plan.pause_seconds)
         return True
 
@@ -372,7 +362,7 @@ class Tree:
         """Return whether there is one."""
         uplink = self._neighbors.find_next_uplink(previous)
         if uplink is not None:
-            self._set_parent(uplink)
+            self.set_parent(uplink)
         return uplink is not None
 
     def _join_uplink(self, previous: int = NO_DEVICE) -> None:
@@ -389,97 +379,30 @@ class Tree:
 
     def _end_start(self, is_final: bool) -> None:
         if self.tree_id == NO_TREE and (is_final or self._waves.parent == ORPHANED):
-            self._become_root(0)
+            self.become_root(0)
 
     def _drop_parent(self) -> None:
         former_parent = self._waves.parent
-        self._waves.parent, self._reversal_count = ORPHANED, 0
+        self._waves.parent = ORPHANED
         self._send_beacon(former_parent)
         if self.tree_id == NO_TREE:
             self._join_uplink(former_parent)
         else:
-            self._replace_parent(former_parent)
-
-    def _replace_parent(self, parent: int) -> None:
-        repair, monitor = self._get_repair(), self._monitor
-        if repair.is_replacing_parent():
-            return
-        is_major = monitor is not None and monitor.is_major(self._waves.measure_subtree()[0])
-        parallel_count = MAJOR_PARALLEL_COUNT if is_major else 1
-        candidates = self._neighbors.list_candidates(
-            (parent,), parallel_count * MAX_FIELD_REPAIR_CANDIDATES
-        )
-        repair.search_parent(
-            [] if self._has_searched else candidates, parallel_count=parallel_count
-        )
+            self._get_reparenting().handle_parent_loss(former_parent)
 
     def _return_to_uplink(self) -> None:
-        """Undo earlier repairs, so that the tree does not deepen over time."""
-        if (uplink := self._neighbors.find_better_uplink(self._overloaded_parents)) is not None:
-            self._search_better_parent([uplink])
+        if self._neighbors.find_better_uplink(()) is not None:
+            self._get_reparenting().return_to_uplink()
 
-    def _search_better_parent(self, candidates: list[int]) -> None:
-        load = compute_load(self._waves.measure_subtree()[2])
-        if not self._get_repair().is_replacing_parent():
-            self._get_repair().search_parent(candidates, load)
-
-    def _get_repair(self) -> Repair:
-        if self._repair is None:
-            self._repair = Repair(self._port, self._waves, self.tree_id, self._finish_search)
-        return self._repair
-
-    def _finish_search(self, parent: int | None) -> None:
-        if parent is not None:
-            self._set_parent(parent)
-        elif self._waves.parent == ORPHANED and not self._reverse_link():
-            self._become_root(0)
-
-    def _reverse_link(self) -> bool:
-        """Hand the search for a parent to the largest child; return whether that is worthwhile."""
-        waves = self._waves
-        subtrees = [
-            (subtree.device_count, child)
-            for child, subtree in waves.children.items()
-            if child != self._reversed_child or not self._reversal_count
-        ]
-        device_count, child = max(subtrees, default=(0, NO_DEVICE))
-        has_lost_root = waves.level < ROOT_LEVEL + 1.1
-        is_exhausted = self._reversal_count >= MAX_REVERSAL_COUNT
-        if has_lost_root or is_exhausted or device_count < MIN_REVERSING_DEVICE_COUNT:
-            return False
-        self._set_parent(child, self._reversal_count + 1)
-        return True
-
-    def _accept_reversal(self, former_parent: int, beacon: Beacon) -> None:
-        waves = self._waves
-        waves.parent = ORPHANED
-        waves.level = min(waves.level, beacon.level * (1 - _LEVEL_STEP_PER_INDEX))
-        self._reversal_count, self._reversed_child = beacon.reversal_count, former_parent
-        waves.add_child(former_parent, beacon, beacon.sequence)
-        self._replace_parent(former_parent)
-
-    def _set_parent(self, parent: int, reversal_count: int = 0) -> None:
-        """Move within the tree, with the subtree and its part in the current wave."""
-        waves = self._waves
-        former_parent, waves.parent, self._has_searched = waves.parent, parent, False
-        waves.children.pop(parent, None)
-        waves.pending.discard(parent)
-        self._port.multicast((parent, former_parent), self._build_beacon(reversal_count))
-        if self._monitor is not None:
-            self._monitor.confirm_parent()
-        if self.tree_id != NO_TREE:
-            self._listener.handle_parent_change()
-            waves.reply_if_complete()
-
-    def _become_root(self, term: int) -> None:
-        rank = self._neighbors.spec.election_rank
-        self._enter_tree(self.draw_nonce(), term, rank, NO_DEVICE, ROOT_LEVEL, is_flood=False)
-        self._listener.start_proposing()
+    def _get_reparenting(self) -> Reparenting:
+        if self._reparenting is None:
+            self._reparenting = Reparenting(self._port, self._waves, self._neighbors, self)
+        return self._reparenting
 
     def _join_tree(self, parent: int, beacon: Beacon) -> None:
         if self._waves.parent == NO_DEVICE:
             self._listener.stop_proposing()
-        level = beacon.level + 1 + self._port.index * _LEVEL_STEP_PER_INDEX
+        level = beacon.level + 1 + self._port.index * LEVEL_STEP_PER_INDEX
         self._enter_tree(
             beacon.tree_id, beacon.term, beacon.root_rank, parent, level, is_flood=beacon.is_flood
         )
@@ -488,9 +411,9 @@ class Tree:
         self, tree_id: int, term: int, root_rank: int, parent: int, level: float, *, is_flood: bool
     ) -> None:
         waves, former_trees = self._waves, self._former_trees
-        if self._repair is not None:
-            self._repair.leave_tree()
-            self._repair = None
+        if self._reparenting is not None:
+            self._reparenting.repair.leave_tree()
+            self._reparenting = None
         sequence = former_trees.pop(tree_id, (0, 0))[1]
         if self.tree_id != NO_TREE:
             if len(former_trees) == MAX_FORMER_TREES:
@@ -499,8 +422,7 @@ class Tree:
         self.tree_id, self.term, self.root_rank = tree_id, term, root_rank
         if term:
             self._highest_term, self.shortfall = max(self._highest_term, term), None
-        self._is_new, self._has_flooded, self._overloaded_parents = True, is_flood, ()
-        self._has_searched = False
+        self._is_new, self._has_flooded = True, is_flood
         self._verified_neighbor, former_parent = NO_DEVICE, waves.parent
         if is_flood:
             waves.children.clear()

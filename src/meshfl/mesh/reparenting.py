@@ -1,0 +1,153 @@
+"""Decides when a device changes its parent inside a tree, whom it asks, and when it gives up.
+
+An orphan that finds no parent (see `repair`) joins its largest child, which searches in turn. After
+a few such reversals, the last device becomes the root of a new tree and keeps its subtree. A device
+also moves away from an overloaded parent, and back to its provisioned uplink.
+"""
+
+from typing import Protocol
+
+from meshfl.mesh.load import compute_load
+from meshfl.mesh.monitor import MAJOR_SHARE
+from meshfl.mesh.neighbors import Neighbors
+from meshfl.mesh.repair import Repair
+from meshfl.mesh.waves import ORPHANED, Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.mesh_messages import Beacon
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
+from meshfl.protocol.wire import NO_DEVICE
+
+ROOT_LEVEL = 0.0
+# Makes the levels of equally deep devices differ.
+LEVEL_STEP_PER_INDEX = 1 / (128 * MAX_DEVICE_COUNT)
+# Each candidate for a parent can cost a handshake on field links. With fewer, more orphans take the
+# slower way through a tree of their own, and more relays stay overloaded.
+MAX_FIELD_REPAIR_CANDIDATES = 8
+MAX_FIELD_MOVE_CANDIDATES = 3
+# A relay for much of the fleet, most of whose neighbors are descendants, asks this many at a time.
+MAJOR_PARALLEL_COUNT = 3
+# Unlike a new tree, a reversal keeps the subtree in the current wave. Each delays the election in a
+# subtree that is really cut off by a few seconds, and costs its candidates' sessions.
+MAX_REVERSAL_COUNT = 3
+MIN_REVERSING_DEVICE_COUNT = 8
+
+
+class TreePosition(Protocol):
+    tree_id: int
+
+    def get_roster_size(self) -> int: ...
+
+    def set_parent(self, parent: int, reversal_count: int = 0) -> None: ...
+
+    def become_root(self, term: int) -> None: ...
+
+
+class Reparenting:
+    """Exists from a device's first repair in a tree until it leaves that tree."""
+
+    __slots__ = (
+        "_has_searched",
+        "_neighbors",
+        "_overloaded_parents",
+        "_reversal_count",
+        "_reversed_child",
+        "_tree",
+        "_waves",
+        "repair",
+    )
+
+    def __init__(self, port: Port, waves: Waves, neighbors: Neighbors, tree: TreePosition) -> None:
+        self._waves = waves
+        self._neighbors = neighbors
+        self._tree = tree
+        self.repair = Repair(port, waves, tree.tree_id, self._finish_search)
+        self._overloaded_parents: tuple[int, ...] = ()
+        # The parent's link has stalled, and the search for another has begun.
+        self._has_searched = False
+        self._reversal_count, self._reversed_child = 0, NO_DEVICE
+
+    def handle_parent_stall(self, is_stalled: bool) -> None:
+        if not is_stalled:
+            self._has_searched = False
+            self.repair.end_search()
+        elif self._waves.children:
+            self._replace_parent(self._waves.parent)
+            self._has_searched = True
+
+    def handle_parent_loss(self, former_parent: int) -> None:
+        self._reversal_count = 0
+        self._replace_parent(former_parent)
+
+    def leave_overloaded_parent(self) -> None:
+        if (parent := self._waves.parent) not in self._overloaded_parents:
+            self._overloaded_parents += (parent,)
+            self._search_better_parent(
+                self._neighbors.list_candidates(self._overloaded_parents, MAX_FIELD_MOVE_CANDIDATES)
+            )
+
+    def return_to_uplink(self) -> None:
+        """Undo earlier repairs, so that the tree does not deepen over time."""
+        if (uplink := self._neighbors.find_better_uplink(self._overloaded_parents)) is not None:
+            self._search_better_parent([uplink])
+
+    def accept_reversal(self, former_parent: int, beacon: Beacon) -> None:
+        waves = self._waves
+        waves.parent = ORPHANED
+        waves.level = min(waves.level, beacon.level * (1 - LEVEL_STEP_PER_INDEX))
+        self._reversal_count, self._reversed_child = beacon.reversal_count, former_parent
+        waves.add_child(former_parent, beacon, beacon.sequence)
+        self._replace_parent(former_parent)
+
+    def _has_share(self, share: float) -> bool:
+        """Return whether the subtree exceeds `share` of the roster."""
+        return self._waves.measure_subtree()[0] > share * self._tree.get_roster_size() > 0
+
+    def _is_below_root(self) -> bool:
+        return self._waves.level < ROOT_LEVEL + 1.1
+
+    def _replace_parent(self, parent: int) -> None:
+        if self.repair.is_replacing_parent():
+            return
+        is_major = self._waves.has_field_links and self._has_share(MAJOR_SHARE)
+        parallel_count = MAJOR_PARALLEL_COUNT if is_major else 1
+        max_count = parallel_count * MAX_FIELD_REPAIR_CANDIDATES
+        if self._is_below_root():
+            # The root has probably died, and the election waits for the end of this search.
+            parallel_count *= 2
+        candidates = self._neighbors.list_candidates((parent,), max_count)
+        self.repair.search_parent(
+            [] if self._has_searched else candidates, parallel_count=parallel_count
+        )
+
+    def _search_better_parent(self, candidates: list[int]) -> None:
+        if not self.repair.is_replacing_parent():
+            self.repair.search_parent(candidates, compute_load(self._waves.measure_subtree()[2]))
+
+    def _finish_search(self, parent: int | None, is_fallback: bool) -> None:
+        waves = self._waves
+        is_unattached = waves.parent == ORPHANED and (parent is None or is_fallback)
+        if is_unattached and not waves.has_field_links and self._has_share(0.5):
+            # A new tree is cheap there, and this one has a quorum at once.
+            self._tree.become_root(0)
+        elif parent is not None:
+            self._join_parent(parent)
+        elif is_unattached and not self._reverse_link():
+            self._tree.become_root(0)
+
+    def _reverse_link(self) -> bool:
+        """Hand the search for a parent to the largest child; return whether that is worthwhile."""
+        subtrees = [
+            (subtree.device_count, child)
+            for child, subtree in self._waves.children.items()
+            if child != self._reversed_child or not self._reversal_count
+        ]
+        device_count, child = max(subtrees, default=(0, NO_DEVICE))
+        is_exhausted = self._reversal_count >= MAX_REVERSAL_COUNT
+        if self._is_below_root() or is_exhausted or device_count < MIN_REVERSING_DEVICE_COUNT:
+            return False
+        self._join_parent(child, self._reversal_count + 1)
+        return True
+
+    def _join_parent(self, parent: int, reversal_count: int = 0) -> None:
+        self._has_searched = False
+        self._tree.set_parent(parent, reversal_count)
