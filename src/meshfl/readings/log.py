@@ -76,19 +76,21 @@ class ReadingLog:
         self.pending_count += len(entries)
 
     def has_readings(self, device: int) -> bool:
-        return device in self._pending or self._has_chunks(device, device)
+        return device in self._pending or self._find_last_device(device, device + 1) is not None
 
     def select_logged_devices(self, devices: Collection[int]) -> list[int]:
-        """Return those that have readings. A new node needs one query for all of them."""
-        has_chunks = devices and self._has_chunks(min(devices), max(devices))
-        return list(
-            filter(self.has_readings if has_chunks else self._pending.__contains__, devices)
-        )
+        """Return those that have readings. The others take one query together."""
+        start, stop = min(devices, default=0), max(devices, default=0) + 1
+        stored = set()
+        while (device := self._find_last_device(start, stop)) is not None:
+            stored.add(stop := device)
+        return [device for device in devices if device in stored or device in self._pending]
 
-    def _has_chunks(self, first_device: int, last_device: int) -> bool:
-        keys = (_CHUNK_KEY.pack(b"c", index, 0) for index in (first_device, last_device + 1))
-        start_key, stop_key = keys
-        return self._store is not None and bool(self._store.scan_backward(start_key, stop_key, 1))
+    def _find_last_device(self, start: int, stop: int) -> int | None:
+        """Return the highest index in range(start, stop) that has a chunk."""
+        start_key, stop_key = (_CHUNK_KEY.pack(b"c", index, 0) for index in (start, stop))
+        rows = [] if self._store is None else self._store.scan_backward(start_key, stop_key, 1)
+        return _CHUNK_KEY.unpack(rows[0][0])[1] if rows else None
 
     def count_pending_devices(self) -> int:
         return len(self._pending)
