@@ -27,7 +27,7 @@ def generate_long_fleet(*arguments, **options):
 
 @patch.object(process_fleet, "generate_fleet", generate_long_fleet)
 def measure_resident_bytes(directory: Path, options: list[str]) -> int:
-    with closing(process_fleet.ProcessFleet(directory, 3, 3, init_options=options)) as fleet:
+    with closing(process_fleet.ProcessFleet(directory, 3, 3, "uniform", "dtls", options)) as fleet:
         fleet.start_all()
         client = fleet.get_client(0)
         wait_until(lambda: client.list_devices()[0].serving.round >= ROUND_COUNT)
