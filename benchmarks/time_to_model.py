@@ -21,6 +21,7 @@ from benchmarks.node_probes import ForecastProbe, ResourceSampler, draw_uniform_
 from meshfl.admin.settings import get_run_defaults, parse_assignments
 from meshfl.checker.verify import verify_histories
 from meshfl.errors import MeshflError
+from meshfl.faults.schedule import Crash, FaultSchedule, Pause
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.launcher.state import count_available_cores, plan_state
 from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
@@ -29,6 +30,10 @@ from meshfl.report.observer import RunObserver
 from meshfl.report.summary import build_summary, format_summary, write_json_report
 from meshfl.report.time_to_model import DEFAULT_SAMPLE_SIZE, measure_time_to_model
 from meshfl.synthetic.generator import generate_fleet
+
+FAULT_TYPES = {"kill": Crash, "freeze": Pause}
+# From the previous round's decision to the fault: about a third of a round, while devices train.
+FAULT_DELAY_SECONDS_PER_HOSTED_DEVICE = 0.00012
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,11 +47,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--churn", type=float, default=0.05, help="fraction per hour")
     parser.add_argument("--rounds", type=int, default=6, help="rounds to run and to time")
     parser.add_argument("--set", action="append", metavar="NAME=VALUE", help="a fleet setting")
+    parser.add_argument("--fault", choices=FAULT_TYPES, help="ends one node in the last round")
+    parser.add_argument("--fault-target", choices=("random", "proposer"), default="random")
     parser.add_argument("--sample", type=int, default=DEFAULT_SAMPLE_SIZE, help="evaluated devices")
     parser.add_argument("--output", type=Path, help="new directory that keeps the run's files")
     arguments = parser.parse_args()
     if min(arguments.devices, arguments.nodes, arguments.rounds, arguments.sample) < 1:
         parser.error("--devices, --nodes, --rounds and --sample must be at least 1")
+    if arguments.fault and arguments.rounds < 2:
+        parser.error("--fault needs --rounds of at least 2")
     if arguments.output is not None and (arguments.output / "state").exists():
         parser.error(f"{arguments.output} holds an earlier run; choose another --output")
     return arguments
@@ -54,6 +63,17 @@ def parse_arguments() -> argparse.Namespace:
 
 def log_step(text: str) -> None:
     print(text, file=sys.stderr, flush=True)
+
+
+def plan_fault(arguments: argparse.Namespace) -> FaultSchedule | None:
+    if arguments.fault is None:
+        return None
+    fault = FAULT_TYPES[arguments.fault](
+        targets=(arguments.fault_target,),
+        at_round=arguments.rounds - 1,
+        delay_seconds=FAULT_DELAY_SECONDS_PER_HOSTED_DEVICE * arguments.devices / arguments.nodes,
+    )
+    return FaultSchedule((fault,))
 
 
 def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFleet, dict[str, Any]]:
@@ -81,7 +101,9 @@ def run_nodes(arguments: argparse.Namespace, directory: Path) -> tuple[LocalFlee
         if local_fleet.observer.has_finished_round(arguments.rounds):
             probe.stop_requests()
 
-    options = RunOptions(arguments.rounds, arguments.churn)
+    options = RunOptions(
+        arguments.rounds, arguments.churn, faults=plan_fault(arguments), seed=arguments.seed
+    )
     local_fleet = run_fleet(fleet, state_directory, options, measure_nodes)
     latencies = probe.collect_latencies()
     percentiles = np.percentile(latencies or [math.nan], [50, 99, 100], method="higher")
@@ -116,13 +138,14 @@ def format_measurements(summary: dict[str, Any]) -> str:
 
 
 def format_timeline(observer: RunObserver) -> str:
-    """Return the start and the end of each wave up to round 1."""
-    end_seconds = observer.rounds[0].elapsed_seconds if observer.rounds else math.inf
-    return "Timeline (s): " + ", ".join(
+    """Return the start and the end of each wave of a majority, and the duration of each round."""
+    waves = ", ".join(
         f"{wave.kind} {seconds - wave.duration_seconds:.2f}-{seconds:.2f}"
         for seconds, wave in observer.waves
-        if seconds <= end_seconds and 2 * wave.reply_count > observer.device_count
+        if 2 * wave.reply_count > observer.device_count
     )
+    rounds = ", ".join(f"{r.elapsed_seconds - r.start_seconds:.2f}" for r in observer.rounds)
+    return f"Timeline (s): {waves}\nRounds (s): {rounds}"
 
 
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
