@@ -136,6 +136,7 @@ class CycleDriver:
         listing, responses = self._send_requests("GET", "/v1/forecasts", [None] * len(bodies))
         cpu_seconds = self._read_cpu_seconds() - start_cpu_seconds
         samples += self._load.collect_samples()
+        self.sampler.sample_nodes(self._fleet)
         forecasts = check_forecasts(bodies, responses, completed.round)
         indexes = self._random.integers(len(forecasts), size=RECOMPUTED_FORECASTS_PER_CYCLE)
         self.sampled_forecasts += [forecasts[index] for index in indexes]
