@@ -165,6 +165,8 @@ class Link:
                     newest_transmission, size_bytes = segment.transmission, segment.size_bytes
         if not newest_transmission:
             return
+        if self.timeout_count:
+            self._record_loss()
         self.timeout_count = self._early_retry_count = 0
         self.retry_time = self._timeout_time = math.inf
         if in_flight:
@@ -213,7 +215,6 @@ class Link:
             self._early_retry_count += 1
         else:
             self.timeout_count, self._timeout_time = self.timeout_count + 1, math.inf
-            self._record_loss()
         self.retry_time = math.inf
         sequence = next(reversed(self.in_flight))
         has_room = self._next_sequence - next(iter(self.in_flight)) < _RECEIVE_WINDOW_PACKET_COUNT
@@ -255,14 +256,18 @@ class Link:
         if self._timeout_time == math.inf:
             self._timeout_time = now + min(seconds * 1.5**self.timeout_count, ceiling_seconds)
         self.retry_time = self._timeout_time
-        is_lossy = self._transmission_count < self._lossy_until_transmission
         may_retry = self._early_retry_count < options.early_retry_count and not self.timeout_count
-        if is_lossy and may_retry:
+        if may_retry and self._is_lossy():
             seconds = self._min_round_trip_seconds + device_in_flight_bytes * self._byte_seconds
             seconds = _EARLY_RETRY_MARGIN * seconds + options.ack_delay_seconds
             # Just before the timeout, a retry would only duplicate that one's packet.
             if now + 1.5 * seconds < self._timeout_time:
                 self.retry_time = now + seconds
+
+    def has_stalled(self) -> bool:
+        """A lossy link gets one more retry, which may be an early one."""
+        extra_count = self._is_lossy() and not self._early_retry_count
+        return self.timeout_count >= self._options.stall_attempt_count + extra_count
 
     def build_ack(self, now: float) -> Packet:
         return Packet(*self._take_ack_fields(now))
@@ -282,6 +287,9 @@ class Link:
                 self._partial = None
             elif fragment:
                 messages.append(fragment)
+
+    def _is_lossy(self) -> bool:
+        return self._transmission_count < self._lossy_until_transmission
 
     def _record_loss(self) -> None:
         self._lossy_until_transmission = self._transmission_count + _LOSSY_TRANSMISSION_COUNT

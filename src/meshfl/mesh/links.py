@@ -212,8 +212,7 @@ class Links:
 
     def _handle_timeout(self, neighbor: int, link: Link) -> None:
         link.handle_timeout()
-        is_stalled = link.timeout_count >= self._options.stall_attempt_count
-        if is_stalled and not link.is_stalled and link.probe_interval_seconds < math.inf:
+        if link.has_stalled() and not link.is_stalled and link.probe_interval_seconds < math.inf:
             link.is_stalled = True
             self._deliver(neighbor, LinkEvent.STALLED)
 

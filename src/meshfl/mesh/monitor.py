@@ -144,7 +144,7 @@ class LinkMonitor:
             self._stalled[neighbor] = 0
             self.update_watches()
         elif self._stalled.pop(neighbor, None) == waves.wave_id and neighbor in waves.children:
-            waves.wait_for(neighbor)
+            waves.resume_child(neighbor)
 
     def is_major(self, device_count: int) -> bool:
         return device_count >= MAJOR_SHARE * self.roster_size

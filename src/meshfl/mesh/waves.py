@@ -15,7 +15,7 @@ from meshfl.mesh.load import MIN_CHILD_COUNT, list_excess_children
 from meshfl.protocol.answers import Answer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import Beacon, Flush, ReparentRequest, Reply, Wake
-from meshfl.protocol.round_messages import Request
+from meshfl.protocol.round_messages import Census, Request
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.wire import MAX_DOMAIN_COUNT, NO_DEVICE
 
@@ -80,6 +80,7 @@ class Monitor(Protocol):
 
 class Waves:
     __slots__ = (
+        "_held_children",
         "_hold_deadline",
         "_invited",
         "_is_flushed",
@@ -136,6 +137,8 @@ class Waves:
         self.is_open = self._is_flushed = False
         self.wave_id = self._report_count = self._wake_count = self._late_count = 0
         self._hold_deadline = 0.0
+        # The children for whose orphans the newest repair hold waits.
+        self._held_children: tuple[int, ...] = ()
         self._reported: Subtree = (1, 0, 0, ())
         self._request: Request | None = None
         # The wave after which each child was asked to move.
@@ -279,9 +282,9 @@ class Waves:
         self.pending.remove(child)
         is_awaited = subtree is not None and subtree.device_count >= self._min_awaited_count
         if subtree and is_awaited and is_lost and self.monitor is not None:
-            self._start_hold(self.monitor.get_hold_seconds(subtree))
+            self._start_hold(self.monitor.get_hold_seconds(subtree), child)
         elif is_awaited and child not in self._moving_children:
-            self._start_hold(self.get_repair_seconds())
+            self._start_hold(self.get_repair_seconds(), child)
         elif not self.pending:
             self.reply_if_complete()
 
@@ -338,6 +341,14 @@ class Waves:
         if self.monitor is not None:
             self.monitor.update_watches()
 
+    def resume_child(self, child: int) -> None:
+        """Wait again for `child`, whose link had stalled, and no longer for its orphans."""
+        self.wait_for(child)
+        self._held_children = tuple(other for other in self._held_children if other != child)
+        if not self._held_children:
+            self.pending.discard(_REPAIR_HOLD)
+            self._hold_deadline = 0.0
+
     def _reopen_wave(self, late_count: int = 0) -> bool:
         if self.wave_id and self.parent != NO_DEVICE:
             self.is_open = True
@@ -377,7 +388,9 @@ class Waves:
                 self.parent, Reply(wave_id, not wave_id, *subtree, None, self._late_count)
             )
 
-    def _start_hold(self, hold_seconds: float) -> None:
+    def _start_hold(self, hold_seconds: float, child: int = NO_DEVICE) -> None:
+        is_held = _REPAIR_HOLD in self.pending
+        self._held_children = (*self._held_children, child) if is_held else (child,)
         self.pending.add(_REPAIR_HOLD)
         now = self._port.get_time()
         self._hold_deadline = deadline = max(self._hold_deadline, now + hold_seconds)
@@ -390,6 +403,9 @@ class Waves:
 
     def _request_reparenting(self) -> bool:
         """Ask the children that overload this device to move, each once. Return whether any."""
+        if self.has_field_links and type(self._request) is not Census:
+            # A move during a round would misroute its validation and its certification.
+            return False
         moving = self._moving_children
         immovable = [child for child in moving if moving[child] < self.sequence] if moving else ()
         excess = list_excess_children(self.children, immovable)
