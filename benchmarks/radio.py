@@ -7,7 +7,6 @@ python benchmarks/radio.py --devices 2000 --line-reach 1 --churn 0
 
 import argparse
 import gc
-import math
 import sys
 import tempfile
 import time
@@ -30,6 +29,7 @@ from meshfl.checker.verify import verify_entries
 from meshfl.faults.schedule import FaultSchedule, LossyLinks
 from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
 from meshfl.protocol import history
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.topology import write_topology
 from meshfl.report.summary import build_summary
@@ -43,10 +43,19 @@ MAX_GENERATED_DEGREE = 100
 WARM_UP_TIMEOUT_SECONDS = 20_000
 # A measured interval begins this long before its round, so that it includes the check-in.
 INTERVAL_LEAD_SECONDS = 60
-# A first model needs two epochs of two waves each, and then the commit: 9 traversals of the mesh.
-# Four of them carry a full packet: signatures, the partition, sums and models.
-TRAVERSAL_COUNT = 9
-LOADED_TRAVERSAL_COUNT = 4
+# A first model needs two epochs of two waves each, and then the commit. For each traversal: the
+# share of the devices that it must span, and the payload of its first packet in bytes.
+TRAVERSALS = {
+    "survey request": (0.99, 0),
+    "signatures": (0.99, MAX_DATAGRAM_BYTES),
+    "partition": (0.99, MAX_DATAGRAM_BYTES),
+    "votes on the partition": (0.99, 0),
+    "collect request": (0.99, 0),
+    "sums": (0.99, MAX_DATAGRAM_BYTES),
+    "proposal": (0.5, 600),
+    "votes on the models": (0.5, 0),
+    "commit": (0.99, 0),
+}
 
 
 def parse_arguments():
@@ -110,18 +119,23 @@ def create_simulation(arguments, fleet):
 
 
 def compute_floor(plan):
-    """Return the least height of a tree, and the time to a first model on it without any queue.
+    """Return the radius of the mesh in hops, and a lower bound on the time to a first model.
 
-    The limit on the busiest device allows a relay only two large children.
+    The bound holds for any protocol that makes these traversals and forwards whole packets. It
+    omits handshakes, queues, loss, disks, computation and validation.
     """
     placement, profile = plan.placement, plan.options.profile
     targets, radio = placement.neighbor_indexes, profile.radio
     graph = csr_array((np.ones(len(targets)), targets, placement.neighbor_offsets))
     hops = shortest_path(graph, unweighted=True, indices=placement.election_ranks.argmin())
-    height = max(int(hops[np.isfinite(hops)].max()), int(math.log2(len(hops))))
-    byte_count = TRAVERSAL_COUNT * radio.header_bytes + LOADED_TRAVERSAL_COUNT * radio.payload_bytes
-    airtime_seconds = 8 * byte_count / radio.bits_per_second / radio.unicast_share
-    return height, height * (TRAVERSAL_COUNT * profile.hop_seconds + airtime_seconds)
+    hops = hops[np.isfinite(hops)]
+    byte_seconds = 8 / radio.bits_per_second / radio.unicast_share
+    seconds = sum(
+        np.quantile(hops, share)
+        * (profile.hop_seconds + (radio.header_bytes + payload_bytes) * byte_seconds)
+        for share, payload_bytes in TRAVERSALS.values()
+    )
+    return int(hops.max()), seconds
 
 
 class RadioRun:

@@ -6,7 +6,7 @@ about `round_seconds`.
 
 from itertools import product
 
-from meshfl.faults.actions import SetCuts, SetDeviceRunning
+from meshfl.faults.actions import ReplaceDevice, SetCuts, SetDeviceRunning
 from meshfl.protocol.history import Decide
 
 INTERVAL_SECONDS = 900
@@ -15,6 +15,7 @@ FAULTY_LINK_SHARE = 0.1
 OUTAGE_SECONDS = 60
 STORM_SHARE = 0.3
 STORM_RETURN_SECONDS = 1800
+REPLACED_SHARE = 0.5
 
 
 def set_running(simulation, index, is_running):
@@ -79,12 +80,22 @@ def stop_majority(simulation, random, round_seconds, duration_seconds):
     return [(0, set_running(simulation, index, False)) for index in indexes]
 
 
+def replace_devices(simulation, random, round_seconds, duration_seconds):
+    """Half of the devices get successors under new identifiers, before the last 3 intervals."""
+    device_count = len(simulation.plan.placement.device_ids)
+    return [
+        (random.uniform(0, duration_seconds - 4 * INTERVAL_SECONDS), ReplaceDevice(site))
+        for site in random.sample(range(device_count), round(REPLACED_SHARE * device_count))
+    ]
+
+
 FAULTS = {
     "proposer": kill_proposer,
     "cut": cut_mesh,
     "flapping": flap_links,
     "one-way": make_links_one_way,
     "storm": stop_devices,
+    "replacement": replace_devices,
     "no-quorum": stop_majority,
 }
 # These start with the fleet. They act on pairs of nodes, so every device is a node.

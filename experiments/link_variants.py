@@ -24,6 +24,7 @@ VARIANTS = {
     "default": (LinkOptions(), WINDOW_PACKET_COUNT),
     "immediate acknowledgments": (LinkOptions(ack_delay_seconds=0.0), WINDOW_PACKET_COUNT),
     "acknowledgments after 0.5 s": (LinkOptions(ack_delay_seconds=0.5), WINDOW_PACKET_COUNT),
+    "no early retries": (LinkOptions(early_retry_count=0), WINDOW_PACKET_COUNT),
     "3 attempts": (LinkOptions(attempt_count=3), WINDOW_PACKET_COUNT),
     "timeouts ignore queued bytes": (LinkOptions(seconds_per_byte=0.0), WINDOW_PACKET_COUNT),
     "stop and wait": (LinkOptions(), 1),
