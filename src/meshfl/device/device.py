@@ -43,6 +43,7 @@ from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.witness_filter import compute_first_recent_version, may_contain
 from meshfl.protocol.workload import JobError, Platform
+from meshfl.rounds.member_distances import Distances
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.restoration import ArchiveSearch, Restorer
 from meshfl.rounds.trainer import Trainer
@@ -58,6 +59,7 @@ class Device:
         "_holder_children",
         "_is_commit_pending",
         "_member_counts",
+        "_member_distances",
         "_platform",
         "_restorer",
         "_search",
@@ -104,6 +106,7 @@ class Device:
         self._task: WaveTask[Any] | None = None
         # Where the newest collect wave found members, and the validations since then holders.
         self._member_counts: dict[tuple[int, int], int] = {}
+        self._member_distances: dict[int, Distances] = {}
         self._holder_children: dict[str, int] = {}
         # The children have a proposal, and no later message has named its outcome.
         self._is_commit_pending = False
@@ -219,6 +222,7 @@ class Device:
             platform=self._platform,
         )
         self._member_counts, self._holder_children = task.member_counts, {}
+        self._member_distances = task.distances
         self._start_task(source, task)
 
     def _handle_validation(self, source: int, request: Validation) -> None:
@@ -255,7 +259,12 @@ class Device:
         own_index = self.membership.cluster_index if is_member else None
         return list(
             route_validation(
-                request, waves.children, self._member_counts, own_index, waves.own_domains
+                request,
+                waves.children,
+                self._member_counts,
+                own_index,
+                waves.own_domains,
+                self._member_distances,
             )
         )
 

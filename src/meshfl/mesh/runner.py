@@ -154,8 +154,12 @@ class WaveRunner:
     def _compute_min_awaited_count(self) -> int:
         if not self._waves.has_field_links:
             return 2
+        head, device_count = self.get_head(), self._waves.measure_subtree()[0]
+        if not head.partition and 2 * device_count < len(head.roster):
+            # Until its first reply, a child with any subtree counts as one device.
+            return 1
         share = AWAITED_UPDATE_SHARE if self._kind is WaveKind.COLLECT else AWAITED_VOTE_SHARE
-        return max(2, int(share * self._waves.measure_subtree()[0]))
+        return max(2, int(share * device_count))
 
     def _get_timeout(self) -> float:
         return self._timeouts.get(self._kind) or self._compute_initial_timeout()

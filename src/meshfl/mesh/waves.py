@@ -205,6 +205,9 @@ class Waves:
         if answer is not None:
             self.content.add_answer(source, answer)
         if source in children:
+            if self._late_count:
+                # A subtree that has just formed learns its size only from its first wave.
+                self._late_count += max(0, reply.device_count - children[source].device_count)
             del children[source]
             children[source] = reply
             if source not in pending and (answer is not None or not reply.is_final):

@@ -100,6 +100,8 @@ class CollectAnswer(WireStruct, frozen=True, tag=2):
     health: Health | None = None
     # By cluster index, further members that answered, whose updates are on another path.
     diverted_counts: dict[ClusterIndex, Count] | None = None
+    # See meshfl.rounds.member_distances.
+    distances: dict[ClusterIndex, bytes] | None = None
 
 
 class ValidationAnswer(WireStruct, frozen=True, tag=3):

@@ -1,7 +1,7 @@
 """Routing and merging of the validation wave, which stores and validates candidates.
 
 A sampling validation visits only as much of the tree as it needs: it hands each cluster's quota to
-the smallest subtrees first, whose members are the nearest.
+the subtrees with the nearest members or, without their distances, to the smallest ones first.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
@@ -13,6 +13,7 @@ from meshfl.protocol.mesh_messages import Beacon, Reply
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.tree_view import Children
+from meshfl.rounds.member_distances import Distances, divide_quotas
 from meshfl.rounds.witnesses import select_witnesses
 
 
@@ -22,22 +23,30 @@ def route_validation(
     member_counts: Mapping[tuple[int, int], int],
     own_cluster_index: int | None,
     own_domains: tuple[int, ...],
+    distances: Mapping[int, Distances],
 ) -> Iterator[tuple[int, Validation]]:
     """Yield the part of `validation` for each child.
 
-    `member_counts` is by child and cluster index, as of the last collect wave. Repairs may have
-    outdated it, so the largest subtree with members gets all of the quota that is left.
+    `member_counts` is by child and cluster index and `distances` by child, as of the last collect
+    wave. Repairs may have outdated them, so the largest subtree with members gets any quota left.
     """
     order = sorted(children, key=lambda child: children[child].device_count)
     quotas: dict[tuple[int, int], int] = {}
+    totals = {
+        group.cluster_index: max(0, group.quota - (group.cluster_index == own_cluster_index))
+        for group in validation.groups
+    }
+    shares = divide_quotas(totals, children, member_counts, distances) if distances else {}
     for group in validation.groups:
-        remaining_quota = max(0, group.quota - (group.cluster_index == own_cluster_index))
+        remaining_quota = totals[group.cluster_index]
         holders = [
             child for child in order if children[child].cluster_mask >> group.cluster_index & 1
         ]
         for child in holders:
             key = child, group.cluster_index
             limit = remaining_quota if child == holders[-1] else member_counts.get(key, 1)
+            if group.cluster_index in shares:
+                limit = shares[group.cluster_index][child]
             quotas[key] = min(remaining_quota, limit)
             remaining_quota -= quotas[key]
     remaining_domains = [domain for domain in validation.domains if domain not in own_domains]

@@ -19,6 +19,7 @@ from meshfl.protocol.votes import Votes
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, MAX_DOMAIN_COUNT, NO_DEVICE
 from meshfl.protocol.witness_filter import FILTER_BYTES, encode_filter
 from meshfl.protocol.workload import Platform
+from meshfl.rounds.member_distances import Distances, merge_distances
 from meshfl.rounds.restoration import ArchiveSearch
 from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.trainer import Trainer
@@ -40,6 +41,7 @@ class CollectTask(VotingTask[Collect], kw_only=True):
     sums: dict[int, list[ClusterSum]] = field(default_factory=dict)
     # By child and cluster index. They route the validations that follow.
     member_counts: dict[tuple[int, int], int] = field(default_factory=dict)
+    distances: dict[int, Distances] = field(default_factory=dict)
     own_vote: Votes | None = None
     domains: tuple[int, ...] = ()
     surveys: tuple[Survey, ...] = ()
@@ -62,6 +64,8 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             self.domains = tuple(dict.fromkeys(self.domains + answer.domains))[:MAX_DOMAIN_COUNT]
         if answer.survey is not None:
             self.surveys += (answer.survey,)
+        if answer.distances is not None:
+            self.distances[child] = answer.distances
         if answer.health is not None:
             self.health_parts += (answer.health,)
         if answer.witness_filter is not None:
@@ -91,6 +95,9 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             witness_filter |= archive.build_witness_filter(
                 device_id, self.request.header.head_epoch
             )
+        distances = None
+        if self.port.has_field_links:
+            distances = merge_distances(self.waves.children, self.member_counts, self.distances)
         last = CollectAnswer(
             sums[early_count:],
             self._take_votes(self.own_vote),
@@ -98,6 +105,7 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             self._merge_surveys() if self.surveys else None,
             encode_filter(witness_filter) if witness_filter else None,
             merge_health(self.health_parts) if self.health_parts else None,
+            distances=distances,
         )
         self.own_vote, self.surveys, self.health_parts = None, (), ()
         return *map(CollectAnswer, zip(sums[:early_count])), last
