@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from meshfl.clustering import parameters
-from meshfl.clustering.encoding import RESOLUTION, decode_signatures
+from meshfl.clustering.encoding import DIMENSION, RESOLUTION, check_signature, decode_signatures
 from meshfl.clustering.partition import decode_partition
 
 
@@ -20,16 +20,20 @@ def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> t
     Pass None under a new partition, whose member counts assume the nearest landmark.
     """
     rule = decode_partition(partition)
-    point = decode_signatures([signature])[0]
-    distances = rule.score_landmarks(point) + point.dot(point)
-    nearest = distances.argmin()
-    cluster_id = rule.cluster_ids[rule.labels[nearest]]
+    check_signature(signature)
+    point = np.frombuffer(signature, np.int8, DIMENSION, 1).astype(np.float32)
+    scores, squared_norm = rule.score_landmarks(point), float(point.dot(point))
+    nearest = int(scores.argmin())
+    distance = scores.item(nearest) + squared_norm
+    cluster_id = rule.cluster_ids[rule.labels.item(nearest)]
     if current != cluster_id and current in rule.cluster_ids:
-        current_distance = distances[rule.labels == rule.cluster_ids.index(current)].min()
+        current_distance = (
+            scores[rule.labels == rule.cluster_ids.index(current)].min() + squared_norm
+        )
         ratio = parameters.CONTINUUM_MOVE_RATIO if rule.is_continuum else parameters.MOVE_RATIO
-        if current_distance <= ratio * distances[nearest] + parameters.MOVE_MARGIN * RESOLUTION**2:
+        if current_distance <= ratio * distance + parameters.MOVE_MARGIN * RESOLUTION**2:
             cluster_id = current
-    return cluster_id, bool(distances[nearest] > rule.squared_radii[nearest])
+    return cluster_id, distance > rule.squared_radii.item(nearest)
 
 
 def measure_edges(

@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.consensus.events import (
+    Abandoned,
     Accept,
     AcceptorEvent,
     AcceptorState,
@@ -78,19 +79,19 @@ class Acceptor:
 
     def step(self, event: AcceptorEvent) -> Ready:
         """Apply `event`. Raise ConflictError if it contradicts the head."""
-        if isinstance(event, Request):
-            return self._answer_request(event)
-        if isinstance(event, Persisted):
+        if type(event) is Persisted:
             if event.state != self.state:
                 return _NOTHING
             vote, self._held_vote, self._is_durable = self._held_vote, None, True
-            return Ready(vote=vote)
-        if isinstance(event, LearnHash):
+            return Ready(None, vote)
+        if type(event) is LearnHash:
             accepted = self.state.accepted
             if accepted is not None and accepted.hash == event.epoch_hash:
                 return self._advance_head(accepted)
             self._check_commit(event.number, event.epoch_hash)
             return _NOTHING
+        if isinstance(event, Request):
+            return self._answer_request(event)
         if isinstance(event, Learn):
             return self._learn_epoch(event.epoch)
         if isinstance(event, ReceiptVerified):
@@ -100,7 +101,7 @@ class Acceptor:
             if self.status is VoterStatus.UNCONFIRMED:
                 self._sealed_hashes = event.epoch_hashes
                 self._apply_seal()
-        elif event.head_number == self.state.head.number:
+        elif isinstance(event, Abandoned) and event.head_number == self.state.head.number:
             self._abandoned = event.ballot
         return _NOTHING
 
@@ -118,7 +119,7 @@ class Acceptor:
                 epoch = open_bundle(request.bundle, head)
                 if epoch is None or epoch.record.parent_hash != head.hash:
                     return Ready(vote=Votes())
-                state = replace(state, promised=ballot, accepted_ballot=ballot, accepted=epoch)
+                state = AcceptorState(head, state.is_empty, ballot, ballot, epoch)
             else:
                 state = replace(state, promised=ballot)
                 if state.accepted is not None:

@@ -10,6 +10,7 @@ from collections.abc import Collection, Container, Sequence
 from msgspec import Struct
 
 from meshfl.protocol.round_messages import Receipt
+from meshfl.protocol.wire import NO_DEVICE
 
 # Bounds the nonces that await a receipt. A relay issues about one per batch of votes, and at most
 # 7 batches per wave, so this covers two competing waves.
@@ -53,14 +54,15 @@ class ReceiptRouter:
     ) -> Ready:
         """Pass `receipt` on. `links` are up, and a bypass uses only `flood_links` among them."""
         messages: list[tuple[Collection[int], Receipt]] = []
-        if receipt.bypassed in self._neighbors and receipt not in self._flooded:
+        is_bypass = receipt.bypassed != NO_DEVICE and receipt.bypassed in self._neighbors
+        if is_bypass and receipt not in self._flooded:
             self._flooded = (receipt, *self._flooded)[:MAX_ENTRY_COUNT]
             messages.append((flood_links, receipt))
-        own_nonces = self._sources.keys() & receipt.nonces
-        for nonce in sorted(own_nonces):
-            for child, nonces in self._sources.pop(nonce):
+        entry_count = len(self._sources)
+        for nonce in receipt.nonces:
+            for child, nonces in self._sources.pop(nonce, ()):
                 if child in links:
                     messages.append(((child,), Receipt(receipt.epoch_hash, nonces[:1])))
                 elif len(nonces) > 1:
                     messages.append((flood_links, Receipt(receipt.epoch_hash, nonces[1:], child)))
-        return Ready(bool(own_nonces), messages)
+        return Ready(len(self._sources) < entry_count, messages)

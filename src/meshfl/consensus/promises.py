@@ -16,13 +16,13 @@ def merge_votes(parts: Iterable[Votes], nonces: tuple[int, ...] = ()) -> Votes:
         if part.voters:
             vote_sets.append(part.voters)
             count += part.count
-        if part.refused > refused:
+        if part.refused is not refused and part.refused > refused:
             refused = part.refused
         if part.accepted and (accepted is None or part.accepted[0] > accepted[0]):
             accepted = part.accepted
         if part.newer and (newer is None or part.newer[0] > newer[0]):
             newer = part.newer
-        if part.abandoned > abandoned:
+        if part.abandoned is not abandoned and part.abandoned > abandoned:
             abandoned = part.abandoned
         if part.members:
             members = _merge_by_cluster(members or {}, part.members)

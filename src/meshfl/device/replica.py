@@ -5,6 +5,7 @@ serving and the reported cluster follow `durable`.
 """
 
 from collections.abc import Collection, Container, Sequence
+from functools import lru_cache
 
 from msgspec.structs import astuple, replace
 
@@ -29,14 +30,25 @@ from meshfl.protocol import history
 from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.effects import DurableState, Port
 from meshfl.protocol.mesh_messages import WaveHeader
-from meshfl.protocol.records import Ballot, Bundle, Epoch, Version, open_bundle
+from meshfl.protocol.records import Ballot, Bundle, Epoch, Model, Version, open_bundle
 from meshfl.protocol.round_messages import HeadRequest, HeadTransfer, ModelRequest, Receipt
 from meshfl.protocol.votes import EpochOptions, Votes
-from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 from meshfl.rounds.models import ModelCache
 
 _INITIAL_OPTIONS = EpochOptions()
 _CONFIRMED = VoterStatus.CONFIRMED
+
+
+@lru_cache(maxsize=4 * MAX_CLUSTER_COUNT)
+def _add_models(stored: frozenset[Model], *added: Model | None) -> frozenset[Model]:
+    """The cache makes the devices of a process share one set, and its hash."""
+    return stored.union(filter(None, added))
+
+
+@lru_cache(maxsize=MAX_CLUSTER_COUNT)
+def _describe_serving(head: Version) -> history.Serve:
+    return history.Serve(head.cluster_id, head.version, head.round, head.model_hash.hex())
 
 
 class Replica:
@@ -227,8 +239,10 @@ class Replica:
         stored = models.pinned
         if membership.cluster_mask:
             entry = self.head.record.clusters[membership.cluster_index]
-            own_models = map(models.models.get, (entry.head.model_hash, entry.best_hash))
-            stored = stored.union(filter(None, own_models))
+            cached = models.models
+            stored = _add_models(
+                stored, cached.get(entry.head.model_hash), cached.get(entry.best_hash)
+            )
         self._submitted = DurableState(
             state.head,
             state.is_empty,
@@ -269,9 +283,7 @@ class Replica:
         if model is None:
             return False
         self.serving, self.served_model = head, model.data
-        self._port.record(
-            history.Serve(head.cluster_id, head.version, head.round, head.model_hash.hex())
-        )
+        self._port.record(_describe_serving(head))
         return True
 
     def request_head_model(self, neighbor: int | None = None) -> None:

@@ -40,9 +40,9 @@ from meshfl.protocol.workload import Platform, Workload
 
 # Events per call of advance. Fewer pass a wave to other nodes sooner, at more system calls.
 SLICE_EVENT_COUNT = 1000
-# A computation waits for at most this many slices of events, so that constant traffic, such as
+# A computation waits for at most this many events, so that constant traffic, such as
 # restoration after a blackout, cannot starve it. Fewer delay waves, and make batches smaller.
-MAX_DEFERRED_SLICE_COUNT = 16
+MAX_DEFERRED_EVENT_COUNT = 16 * SLICE_EVENT_COUNT
 _BOOT_NONCE_BITS = 62
 _DEVICE_ERRORS = (ConflictError, ValueError, msgspec.DecodeError)
 
@@ -132,7 +132,7 @@ class Host:
         self._reported_bytes: dict[int, int] = {}
         self._is_shutting_down = False
         self._commit_count = self._failure_count = self._invalid_count = 0
-        self._deferred_slice_count = 0
+        self._deferred_count = 0
 
     @property
     def settings(self) -> FleetSettings:
@@ -361,9 +361,9 @@ class Host:
         budget = self._deliver_messages(event_count)
         budget = self._fire_timers(budget, now)
         is_idle = budget == event_count and not self._completions
-        self._deferred_slice_count = self._deferred_slice_count + 1 if self._jobs.batches else 0
-        if self._deferred_slice_count > (0 if is_idle else MAX_DEFERRED_SLICE_COUNT):
-            self._deferred_slice_count = 0
+        self._deferred_count = self._deferred_count + event_count if self._jobs.batches else 0
+        if self._deferred_count > (0 if is_idle else MAX_DEFERRED_EVENT_COUNT):
+            self._deferred_count = 0
             for index, callback, result in self._jobs.run_batch():
                 self._completions.append((self._devices[index], callback, result))
         self._deliver_messages(self._deliver_completions(budget))
@@ -450,9 +450,14 @@ class Host:
     def _announce_write(self, write: Write) -> None:
         for state, indexes in write.groups.items():
             self._record_durable(state, indexes)
-        for index, state in write.states.items():
-            if (device := self._devices.get(index)) is not None:
-                self._completions.append((device, device.handle_durable, state))
+        devices = self._devices
+        self._completions += [
+            (device, device.handle_durable, state)
+            for device, state in zip(
+                map(devices.get, write.states), write.states.values(), strict=True
+            )
+            if device is not None
+        ]
 
     def _record_provision(self, specs: Iterable[DeviceSpec]) -> None:
         device_ids = {spec.index: spec.device_id for spec in specs}

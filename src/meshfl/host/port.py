@@ -38,6 +38,8 @@ class HostQueues:
     # A heap by due time, then by order of creation.
     timers: list[tuple[float, int, "DevicePort", Callable[[], None]]] = field(default_factory=list)
     revoked_devices: BitMap = field(default_factory=BitMap)
+    # With its encoding. All devices forward the same request.
+    last_multicast: tuple[Message | None, bytes] = None, b""
     timer_count: int = 0
     message_count: int = 0
     byte_count: int = 0
@@ -48,6 +50,7 @@ class DevicePort:
 
     __slots__ = (
         "_is_indirect",
+        "_packets",
         "_queues",
         "_routes",
         "compute",
@@ -66,6 +69,7 @@ class DevicePort:
         self._is_indirect = queues.has_field_links or queues.capture is not None
         self._routes = routes
         self._queues = queues
+        self._packets = queues.router.packets
         # Each of these runs several times per epoch. A method would add a Python call.
         # MethodType binds one argument in a third of the memory of functools.partial.
         self.persist = MethodType(queues.storage.queue_state, index)
@@ -77,7 +81,7 @@ class DevicePort:
         return self._queues.now
 
     def send(self, target: int, message: Message) -> None:
-        queues, packets = self._queues, self._queues.router.packets
+        queues, packets = self._queues, self._packets
         if self._is_indirect or packets.link_model or self.index in packets.links:
             self.multicast((target,), message)
         elif target in self._routes:
@@ -89,8 +93,9 @@ class DevicePort:
 
     def multicast(self, targets: Iterable[int], message: Message) -> None:
         queues, routes, source = self._queues, self._routes, self.index
-        encoded = encode_message(message)
-        packets = queues.router.packets
+        if message is not queues.last_multicast[0]:
+            queues.last_multicast = message, encode_message(message)
+        encoded, packets = queues.last_multicast[1], self._packets
         if self._is_indirect or packets.link_model or source in packets.links:
             targets = self._send_indirectly(targets, encoded)
         count = 0

@@ -66,8 +66,9 @@ class ModelCache:
 
     def retain_heads(self, epoch: Epoch) -> None:
         """Keep only the models of the heads and of the best earlier versions."""
-        for model_hash in self.models.keys() - epoch.model_hashes:
-            del self.models[model_hash]
+        if not epoch.model_hashes.issuperset(self.models):
+            for model_hash in self.models.keys() - epoch.model_hashes:
+                del self.models[model_hash]
         if self.pinned:
             self.pinned = self.pinned.intersection(self.models.values())
             self.witnessed_hashes = self.witnessed_hashes.intersection(epoch.model_masks)
@@ -99,7 +100,7 @@ class ModelCache:
         A delta whose base is missing is only forwarded. A member then requests the whole model.
         """
         children = self._list_routes()
-        batches: dict[int, _Batch] = dict.fromkeys(reversed([*children]), ())
+        batches: dict[int, _Batch] = dict.fromkeys(reversed([*children]), ()) if children else {}
         for cluster_mask, transfer in models:
             recipients: Container[int] = ()
             base = self.models.get(transfer.base_hash)

@@ -52,8 +52,7 @@ class CollectTask(VotingTask[Collect], kw_only=True):
     def add_answer(self, child: int, answer: Answer) -> None:
         if type(answer) is not CollectAnswer:
             raise self._build_type_error(answer)
-        if answer.votes is not None:
-            super().add_answer(child, answer)
+        VotingTask.add_answer(self, child, answer)
         for cluster_sum in answer.sums:
             self.sums.setdefault(cluster_sum.cluster_index, []).append(cluster_sum)
             key = child, cluster_sum.cluster_index
@@ -108,7 +107,7 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             distances=distances,
         )
         self.own_vote, self.surveys, self.health_parts = None, (), ()
-        return *map(CollectAnswer, zip(sums[:early_count])), last
+        return (*map(CollectAnswer, zip(sums[:early_count])), last) if early_count else (last,)
 
     def _take_survey_batch(self) -> Sequence[Answer]:
         """A batch has the votes of its devices, whose receipts promise that they are counted."""
