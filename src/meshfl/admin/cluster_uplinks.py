@@ -20,13 +20,13 @@ LINK_LOAD = 0.7
 SHARED_CHILD_LOAD = 2.0
 # A relay with this load costs as much as a further hop. Less gives longer paths with fewer
 # crossings.
-HOP_LOAD = 10.0
+HOP_LOAD = 16.0
 # In hops. A link that another tree uses needs no handshake, and its messages share packets.
 NEW_LINK_PENALTY = 0.3
 # Hubs lie up to this many hops down their branches, which spreads their children.
 HUB_DISTANCE = 6
 # Relays above this quantile of the load give up one child in each pass.
-BUSY_QUANTILE = 0.97
+BUSY_QUANTILE = 0.99
 SWAP_PASS_COUNT = 6
 
 

@@ -53,8 +53,7 @@ class ClusterTrees:
         self._waves = waves
         self._links = links
         self._relays: dict[int, ClusterRelay] = {}
-        self.models = ClusterModelCache(port, waves, state.models, state.witnessed_hashes)
-        self.models.routes = self
+        self.models = ClusterModelCache(port, waves, state, self)
         # The device's part in the newest collect wave.
         self.collect: ClusterCollectTask | None = None
 
@@ -118,6 +117,10 @@ class ClusterTrees:
         """No hint names a device without hints, so its shared parent closes no cycle."""
         uplinks = self._spec.list_cluster_uplinks(cluster_index) or (self._waves.parent,)
         return [uplink for uplink in uplinks if uplink in self._links]
+
+    def is_relay(self, cluster_index: int) -> bool:
+        """Return whether the newest collect wave used this device in the cluster's tree."""
+        return cluster_index in self._relays and self._relays[cluster_index].wave_id != 0
 
     def get_tick_seconds(self) -> float:
         return max(MIN_TICK_SECONDS, TICK_REPAIR_COUNT * self._waves.get_repair_seconds())

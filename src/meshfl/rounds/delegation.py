@@ -12,6 +12,7 @@ result a version.
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
+from random import Random
 
 from msgspec.structs import replace
 
@@ -27,6 +28,8 @@ from meshfl.rounds.witnesses import has_enough_witnesses
 # A small cluster is validated by at least this share of its members. With more, no subtree would
 # qualify, and the proposer would aggregate it.
 MIN_SAMPLE_SHARE = 1 / 3
+# Each donor costs the aggregator's ancestors a whole model. All 23 others cost them 20 kB.
+MAX_DONOR_COUNT = 7
 
 # By child and cluster index.
 Counts = Mapping[tuple[int, int], int]
@@ -93,6 +96,13 @@ class DelegatedSet(CandidateSet):
     def add_result(self, result: ValidationResult, domain_count: int) -> None:
         if has_enough_witnesses(result.witnesses, domain_count):
             self.holders, self.is_open = result.witnesses, False
+
+
+def choose_donors(entries: Sequence[ClusterEntry], cluster_index: int) -> list[ClusterEntry]:
+    """Return the clusters whose heads to fetch for blends. Each exchange draws them anew."""
+    others = [entry for index, entry in enumerate(entries) if index != cluster_index]
+    random = Random(entries[cluster_index].head.model_hash)
+    return random.sample(others, min(len(others), MAX_DONOR_COUNT))
 
 
 def build_outcome(candidate_set: CandidateSet, aggregator: int) -> Outcome:

@@ -1,7 +1,7 @@
 """The task of a validation wave that delegates clusters: pass each on, or be its aggregator.
 
 An aggregator solves its cluster's sum and adds the candidates to the wave, which validates them in
-its subtree. To build blends, it fetches the newest models of the other aggregators. Its reply names
+its subtree. To build blends, it fetches the newest models of other aggregators. Its reply names
 the model that it has chosen.
 """
 
@@ -17,7 +17,7 @@ from meshfl.protocol.records import ClusterEntry
 from meshfl.protocol.round_messages import Delegation, ModelTransfer, Validation
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.rounds.candidates import RoundInputs, build_candidate_sets, is_exchange_due
-from meshfl.rounds.delegation import Election, build_outcome
+from meshfl.rounds.delegation import Election, build_outcome, choose_donors
 from meshfl.rounds.selection import CandidateSet
 from meshfl.rounds.sums import compact_sum, merge_sums
 from meshfl.rounds.validation import choose_domains
@@ -102,8 +102,9 @@ class DelegationTask(ValidationTask, kw_only=True):
         interval_rounds = self.collect.platform.settings.exchange_interval_rounds
         required: list[ClusterEntry] = []
         for index in (delegation.total.cluster_index for delegation in own_delegations):
-            is_due = is_exchange_due(entries[index], index, interval_rounds)
-            required += entries if is_due else [entries[index]]
+            required.append(entries[index])
+            if is_exchange_due(entries[index], index, interval_rounds):
+                required += choose_donors(entries, index)
         self.required_hashes = {entry.head.model_hash for entry in required}
         relayed = (entries[other.total.cluster_index] for other in self.request.delegations)
         for entry in (*required, *relayed):
