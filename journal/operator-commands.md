@@ -18,6 +18,11 @@ certificates and 5% TOML.
 The rest is flat: certificates 30%, files 20%, TOML 13%. The output is 18 GB in 3.6 million inodes.
 Hard links for `ca.crt` would save a ninth, but editing one node's copy would then change all.
 
+On 32 workers and ext4, 75,000 nodes took 25 s and 164 s of CPU at a load of 14, which extrapolates to
+about 130 s for 400,000. Without its workers, the parent needs 33 s for 400,000, of which 15 s overlap
+with them. The final `sync` took 7 of the 25 s, so a thread called `sync` continuously meanwhile. That
+run took 44 s at a load of 27 to 38, a comparison timed out, and the change was withdrawn as unproven.
+
 ## Changes
 
 Each command reads and rewrites a registry of 630 MB. Enrolling 4,000 devices took 46 s, adding a
@@ -26,9 +31,18 @@ of a link's addition took 19 s, of which 5 s built Path objects; both costs were
 
 One change per device repeats 21 addresses and index ranges, about 1.2 kB. A batch names each address
 once and each link once, about 140 bytes per device (both computed). Every new node directory carries
-all changes, which is quadratic for a batch, so they share one immutable file by hard links. Each node
-still holds every change in memory: growing from one district to 400,000 devices would need more than
-a sensor's 100 MB, and is not solved.
+all changes, which is quadratic for a batch, so they share one immutable file by hard links.
+
+Resident memory of a one-device node, 87 MB at first, after 400,000 enrollments in batches of 40,000
+(`benchmarks/change_memory.py`):
+
+| Version | After receiving them | After a restart |
+|---|---|---|
+| Every change, and a list per enrolled node, in memory | 314 MB | 284 MB; start in 5.5 s |
+| Changes read from the store; owners in two arrays; specs decoded one at a time | 159 MB | 117 MB; 2.1 s |
+| The same, and `malloc_trim` after large changes | 121 MB | 94 MB |
+
+Batches of 4,000 gave 101 and 93 MB without the last step.
 
 ## Restarts
 
@@ -42,5 +56,8 @@ scenario took 34 batches. Now only nodes that connect two components are dropped
 | Run | Result |
 |---|---|
 | Plan for 404,000 one-device nodes | 11 batches in 23 s; 2 devices have no second route |
-| `benchmarks/batched_restart.py --devices 1000` (simulated, `wisun-150`) | 10 batches in 1.0 h; at most 1,005 s between a cluster's rounds |
-| 400,000 devices at two round intervals per batch (computed) | 5.5 h |
+| `benchmarks/batched_restart.py --devices 1000 --sealed` (simulated, `wisun-150`) | 10 batches in 1.0 h; at most 1,005 s between a cluster's rounds |
+| `--devices 3125 --concurrency 2`, the ratio of 400,000 to 256; 7 clusters; no seals | 11 batches in 7.0 h; at most 914 s |
+| 400,000 devices: 26 minutes of restarts and up to 18 of waiting per batch (computed) | 7 to 8.5 h |
+
+The simulation costs 0.1 s of CPU per device, so 400,000 would take 11 core-hours. It was not run.

@@ -71,3 +71,11 @@ For the counts (on paper, except the last):
 The check has no allowance any more, and fails at exactly half too. It excludes only revoked devices,
 by index, and devices last heard in a survey, whose new cluster it cannot know. One campaign seed in 7
 enrolls up to half the fleet again at each cut, unless its schedule also loses disks or devices.
+
+With enrollments allowed in every seed, seeds 200 to 1499 passed. Over 48 hours of permanent churn
+with cuts (500 devices, seeds 0 to 2), the roster never exceeded 500, and 1 of 533 rounds with a
+majority saved nothing, as before. But every cluster saved in only 92 to 97% of them; seed 2 fell from
+98.3% to 91.7%. In a repeat of that seed, each miss was one cluster during a cut, with 48 to 55% of its
+members present and a count up to 12% too high. Subtracting revoked devices that the previous roll
+call had heard would mend the benchmark, where a device is revoked as it dies. It was not built: in
+the field a revocation comes days later.

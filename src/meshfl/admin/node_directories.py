@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
@@ -42,14 +41,9 @@ def write_node_directories(
         delayed(_run_task)(authority_pems, task) for task in _encode_tasks(iter(nodes), records)
     )
     public_keys: list[bytes] = []
-    with ThreadPoolExecutor(1) as executor:
-        flush: Future[None] | None = None
-        for keys in results:
-            public_keys += keys
-            report_progress(len(public_keys), node_count)
-            # Otherwise the disk would idle until the end, and then take half as long again.
-            if len(public_keys) < node_count and (flush is None or flush.done()):
-                flush = executor.submit(os.sync)
+    for keys in results:
+        public_keys += keys
+        report_progress(len(public_keys), node_count)
     for record, public_key in zip(records, public_keys, strict=True):
         record.public_key = public_key
     if state.registry.changes:
