@@ -91,6 +91,10 @@ class ForecastHandlers:
         self, batch: _Devices, model: bytes | None
     ) -> tuple[list[schema.Forecast], float]:
         async with self._batch_lock:
+            serving, policy = batch[0][1].serving, self._node.host.newest_epoch.record.policy
+            if serving and serving.version < policy.min_version:
+                # The fleet's horizon or model has changed since the listing began.
+                model = None
             stages = get_forecasting(self._node).workload.stage_forecasts(
                 [spec.index for spec, _ in batch], model
             )
