@@ -153,6 +153,13 @@ def test_members_with_different_bases_agree_on_a_substitute_for_a_lost_head(monk
             lost_models.add(cache.models.pop(head.model_hash))
             cache.pinned -= lost_models
 
+    def drop_late_copies(cache, models, push_models=ModelCache.push_models):
+        # A copy that is in flight during the commit would otherwise survive.
+        push_models(cache, models)
+        for model in lost_models:
+            cache.models.pop(model.hash, None)
+
+    monkeypatch.setattr(ModelCache, "push_models", drop_late_copies)
     monkeypatch.setattr(LightAggregation, "build_candidate", record_parent)
     monkeypatch.setattr(ModelCache, "retain_heads", lose_round_5)
     with create_simulation(LightFleet(50, 5, 1, round_interval_seconds=60)) as simulation:
