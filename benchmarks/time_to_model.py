@@ -33,7 +33,9 @@ from meshfl.synthetic.generator import generate_fleet
 
 FAULT_TYPES = {"kill": Crash, "freeze": Pause}
 # From the previous round's decision to the fault: about a third of a round, while devices train.
-FAULT_DELAY_SECONDS_PER_HOSTED_DEVICE = 0.00012
+FAULT_DELAY_SECONDS_PER_HOSTED_DEVICE = 0.00016
+# The node then returns, or a cluster with most of its members there would never finish the round.
+FAULT_DURATION_SECONDS = 30.0
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -72,6 +74,7 @@ def plan_fault(arguments: argparse.Namespace) -> FaultSchedule | None:
         targets=(arguments.fault_target,),
         at_round=arguments.rounds - 1,
         delay_seconds=FAULT_DELAY_SECONDS_PER_HOSTED_DEVICE * arguments.devices / arguments.nodes,
+        duration_seconds=FAULT_DURATION_SECONDS,
     )
     return FaultSchedule((fault,))
 

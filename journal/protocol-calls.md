@@ -28,3 +28,37 @@ averages 15 messages.
 
 **Left.** Separate layers cost 15 calls in the tree, 15 in the host, and 24 in the acceptor and its
 replica. Smaller fleets need more per device, since validation is a fixed cost per cluster.
+
+## CPU time instead of calls
+
+Calls turned out to be a poor measure: 277 of them took over 500 µs. The figures below are the CPU time per
+device up to round 1 of one host with 12,500 devices, which replays real signatures and updates. The variants
+of a row shared one core at the same time, so they met the same contention. Between rows, the level varies by 30%.
+
+| Change | Before | After |
+|---|---|---|
+| Freeze the heap after each slice, instead of a young collection | 573 | 521 |
+| Only 256 members of a cluster exchange signatures and weigh their edges | 481 | 453 |
+| Vote sets of up to 16 votes are lists, merged by concatenation (one vote: 4 bytes instead of 18) | 453 | 446 |
+| On stream links, summaries are contracted from 160 supernodes instead of 71, and not deflated | 446 | 420 |
+| Shared model sets, serve events and request encodings; fewer NumPy calls in the assignment | 465 | 439 |
+
+The second row gains more in a large fleet, since a fifth of these 12,500 devices are still in the sample.
+On real nodes, `--churn` also listed all devices for each departure, which cost 10 µs.
+
+**Wrong guess: cache misses.** A census costs 1,900 bytecode instructions per device, and 14 to 16 ns per
+instruction for 20, 100, 600 and 12,500 devices alike. Nothing that addresses memory or the interpreter helped:
+
+| Design | Plain | With it |
+|---|---|---|
+| `malloc` on transparent huge pages | 555 | 532 (concurrent, on another core); on real nodes, 2 s more system time |
+| Batches of 256 devices instead of 40 | 555 | 518 (likewise); a forecast would wait six times as long |
+| Debian's Python 3.11, built with profile-guided optimization | 555 | 497 (likewise) |
+| 16 modules of the tree, waves, replica, rounds and host, compiled by mypyc in 93 s | 588 | 612 |
+
+The mypyc build leaves out the tasks and the acceptor, which define msgspec structs. Compiled code reads the
+fields of messages through the generic attribute lookup, which probably cancels its gain.
+
+**Left.** No function has over 6% of the time. The reduced model's 25 µs per epoch has no repair, receipts,
+history or byte counts; the product's epoch takes 150 to 170 µs. Starting with a collect wave instead of a
+census would save 30 µs (computed), and cost 90 µs whenever a node starts late.
