@@ -23,10 +23,10 @@ from meshfl.protocol.wire import NO_DEVICE
 
 # A candidate that is silent for this many repair times is overtaken by the next one. Less opens
 # more sessions; more lets a dead candidate delay the repair.
-STAGGER_REPAIR_COUNT = 3
-# A search ends this many repair times after its last request (8 s on radio), since a candidate can
-# die silently before it replies. Giving up early costs only time: the orphan becomes a root.
-REPLY_REPAIR_COUNT = 11
+STAGGER_REPAIR_COUNT = 2
+# After that, a search waits this many more (7 s or more on radio) if a candidate has acknowledged,
+# since it can die before it replies. Giving up early costs only time: the orphan becomes a root.
+REPLY_REPAIR_COUNT = 9
 # On stream links, an orphan asks this many further candidates after each refusal. One at a time, an
 # orphan whose 20 neighbors are all descendants needs 20 long round trips to learn that.
 STREAM_FAN_OUT = 4
@@ -40,6 +40,9 @@ class _Search:
     # The next candidate comes last.
     candidates: list[int]
     request: PathRequest
+    start_time: float
+    # It has begun to wait for REPLY_REPAIR_COUNT.
+    is_extended: bool = False
     # Increases whenever the search's timer becomes obsolete.
     step: int = 0
     # The level and index of a candidate whose path is broken. It is the last resort, or orphans
@@ -70,7 +73,7 @@ class Repair:
     def search_parent(self, candidates: list[int], load: int = 0, parallel_count: int = 1) -> None:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.level, load)
-        self._search = _Search(candidates[::-1], request)
+        self._search = _Search(candidates[::-1], request, self._port.get_time())
         # A reversal lowers the level, perhaps below limits for which other orphans are waiting.
         for limit in [limit for limit in self._deferred if limit >= request.level_limit]:
             self._answer_deferred(limit, is_broken=not load)
@@ -143,10 +146,19 @@ class Repair:
         if search.candidates:
             search.awaited.add(candidate := search.candidates.pop())
             self._port.send(candidate, search.request)
-        if search.candidates:
+        if search.awaited:
             delay_seconds *= STAGGER_REPAIR_COUNT
-        elif search.awaited:
-            delay_seconds *= REPLY_REPAIR_COUNT
+        self._start_timer(search, delay_seconds)
+
+    def _has_live_candidate(self, search: _Search) -> bool:
+        port = self._port
+        elapsed_seconds = port.get_time() - search.start_time
+        return any(
+            not port.has_field_links or port.get_silence_seconds(candidate) < elapsed_seconds
+            for candidate in search.awaited
+        )
+
+    def _start_timer(self, search: _Search, delay_seconds: float) -> None:
         search.step += 1
         self._port.call_later(delay_seconds, partial(self._handle_timeout, search, search.step))
 
@@ -158,6 +170,9 @@ class Repair:
             count = 1 if search.request.load else max(1, len(search.awaited))
             for _ in range(count):
                 self._ask_next_candidate(search)
+        elif not search.is_extended and self._has_live_candidate(search):
+            search.is_extended = True
+            self._start_timer(search, REPLY_REPAIR_COUNT * self._waves.get_repair_seconds())
         else:
             level, fallback = search.fallback
             self._finish_search(fallback if level < self._waves.level else None, is_fallback=True)
