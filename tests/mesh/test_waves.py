@@ -41,7 +41,9 @@ def test_losing_the_busiest_relay_during_a_wave_does_not_cost_its_subtree_the_ro
         (proposer,) = [i for host in simulation.get_hosts().values() for i in host.get_proposers()]
         neighbors = simulation.plan.placement.get_neighbors(proposer)
         relay = max(neighbors, key=list_sent_bytes(simulation).get)
-        simulation.run_until(lambda: simulation.entries[-1].event == Train(4, "c1"), 100)
+        events = []
+        simulation.entry_listeners.append(lambda entry: events.append(entry.event))
+        assert simulation.run_until(lambda: Train(4, "c1") in events, 100)
         simulation.run_for(0.5)
         node = int(simulation.plan.placement.get_nodes([relay])[0])
         simulation.apply_action(SetDeviceRunning(node, relay, False))
