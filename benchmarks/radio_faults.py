@@ -81,10 +81,10 @@ def stop_majority(simulation, random, round_seconds, duration_seconds):
 
 
 def replace_devices(simulation, random, round_seconds, duration_seconds):
-    """Half of the devices get successors under new identifiers, before the last 3 intervals."""
+    """Half of the devices get successors under new identifiers, in the first half of the run."""
     device_count = len(simulation.plan.placement.device_ids)
     return [
-        (random.uniform(0, duration_seconds - 4 * INTERVAL_SECONDS), ReplaceDevice(site))
+        (random.uniform(0, duration_seconds / 2), ReplaceDevice(site))
         for site in random.sample(range(device_count), round(REPLACED_SHARE * device_count))
     ]
 

@@ -1,0 +1,48 @@
+"""Run benchmarks/radio.py with one mechanism of the tree changed. See journal/radio-rounds.md.
+
+python experiments/radio_variants.py flat-tree --devices 2000 --degree 200 --intervals 0
+"""
+
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from unittest.mock import patch
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks import radio
+
+# The values of constants under meshfl.
+VARIANTS = {
+    "flat-tree": {
+        "admin.uplinks.MAX_LOAD": 50,
+        "admin.uplinks.MAX_LEVEL_GROWTH": 5,
+        "mesh.load.MAX_LOAD": 53,
+    },
+    "narrow-tree": {"admin.uplinks.MAX_LOAD": 16, "mesh.load.MAX_LOAD": 20},
+    "unlimited-late-replies": {"mesh.waves.FORWARDED_LATE_RATIO": 1 << 30},
+    "constant-freshness": {"mesh.monitor.FRESH_SECONDS_PER_HOP": 0},
+    "whole-surveys": {"device.tasks.collect.SURVEY_BATCH_COUNT": 1},
+    "no-distances": {"rounds.member_distances.MIN_REPORTING_HEIGHT": 1 << 30},
+    "early-storm-rounds": {"mesh.pacing.MIN_STORM_DEVICE_COUNT": 1 << 30},
+    "few-candidates": {
+        "mesh.reparenting.MAX_FIELD_REPAIR_CANDIDATES": 4,
+        "mesh.reparenting.MAX_FIELD_MOVE_CANDIDATES": 1,
+        "mesh.pacing.UNSTABLE_POLL_COUNT": 1,
+    },
+}
+
+
+def main():
+    if len(sys.argv) < 2 or sys.argv[1] not in VARIANTS:
+        sys.exit(f"the first argument must be one of {', '.join(VARIANTS)}")
+    with ExitStack() as stack:
+        for name, value in VARIANTS[sys.argv.pop(1)].items():
+            stack.enter_context(patch(f"meshfl.{name}", value))
+        # A worker process would import the unchanged constants.
+        sys.argv += ["--workers", "1"]
+        radio.main()
+
+
+if __name__ == "__main__":
+    main()
