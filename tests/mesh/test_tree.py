@@ -164,3 +164,13 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
             set_running(simulation, index, True)
             simulation.run_for(15)
         assert list_sent_bytes(simulation)[root] - sent_bytes < 20 * 150
+
+
+def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted():
+    links = [(row, row + 1) for row in range(199)]
+    with Simulation(plan_fleet(200, 40, links=links)) as simulation:
+        run_to_round(simulation, 3)
+    waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    # The first proposal needs three quarters of the votes, and so has no sweep.
+    first_seconds, *later_seconds = [w.duration_seconds for w in waves if w.kind == "propose"]
+    assert min(later_seconds) < 0.6 * first_seconds

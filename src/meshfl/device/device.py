@@ -17,6 +17,7 @@ from meshfl.device.tasks.base import WaveTask
 from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.delegation import DelegationTask
+from meshfl.device.tasks.sweep import create_sweep_task
 from meshfl.device.tasks.validation import ValidationTask
 from meshfl.device.tasks.voting import CensusTask, ProposeTask
 from meshfl.device.validation import ValidationDriver
@@ -275,7 +276,8 @@ class Device:
                 self.port.record_health(request.health, request.header.head_epoch)
             if request.witness_filter is not None and not self.replica.is_confirmed:
                 self._apply_witness_filter(request.witness_filter, request.header.head_epoch)
-            task = ProposeTask(
+            create_task = create_sweep_task if self.port.has_field_links else ProposeTask
+            task = create_task(
                 request=request, port=self.port, waves=self.waves, replica=self.replica
             )
             self._start_task(source, task)

@@ -111,6 +111,8 @@ class ValidationAnswer(WireStruct, frozen=True, tag=3):
 
 class ProposeAnswer(WireStruct, frozen=True, tag=4):
     votes: Votes | None = None
+    # It completes the votes within Propose.sweep_depth.
+    is_sweep: bool = False
 
 
 class CertificationAnswer(WireStruct, frozen=True, tag=5):

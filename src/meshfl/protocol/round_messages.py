@@ -90,6 +90,8 @@ class Propose(WireStruct, frozen=True, tag=7):
     witness_filter: bytes | None
     # That of all devices that answered the collect wave, if it asked.
     health: Health | None = None
+    # If not 0, the votes of this many levels, from the receiver down, return ahead of the others.
+    sweep_depth: Count = 0
 
 
 class Certification(WireStruct, frozen=True, tag=41):
