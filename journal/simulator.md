@@ -76,3 +76,9 @@ Afterwards the profile is flat: link layer and packet exchange 31%, kernels 14%,
 **The costs were too low on radio.** They came from batches, but a field device computes alone and pays
 NumPy's overhead itself: 1.1 ms for a signature, 1.05 for an update and 0.6 for a score, against the 0.4,
 0.5 and 0.25 charged. Each cost now has a part per call and a part per device.
+
+**The target of 240 s for 3 rounds at 400,000 devices is not shown to be met.** Before the workers
+collected garbage together, three runs on a quiet machine with 32 cores had not finished round 1 after
+190 s and up to 3,270 CPU-seconds. Afterwards, 50,000 devices took 11.6 ms of CPU time each for 3 rounds
+(measured). A quarter of that lies between the bursts of the waves, and grows with their duration. That
+gives about 15 ms at 400,000 devices, and 300 to 350 s at a speedup of 21 (computed).

@@ -135,3 +135,15 @@ of products alone would not reach 2.5 times pfl there.
 | That, and one buffer for the samples | 0.92 | Yes |
 | The ReLU mask as floats, bytes or integers | 0.96 to 1.01 | No |
 | Samples as rows instead of columns | The products: 0.90, which is 4% of the kernel | No: the other passes become strided |
+
+**Against pfl, the target of 2.5 is missed.** Measured at 9032381 on 8 cores of a quiet machine, on which
+OpenBLAS chose its AVX2 kernels by itself, in device-rounds per second, three alternating runs:
+
+| System | Runs | Median |
+|---|---|---|
+| d512fb0 | 11,887, 15,230, 13,129 | 13,129 |
+| meshfl | 19,596, 20,081, 17,835 | 19,596: 1.49 times d512fb0 |
+| pfl | 10,945, not recorded (a worker aborted), 12,511 | meshfl is 1.8 and 1.4 times as fast |
+
+The earlier 2.1 came from another host, where pfl reached 8,025. Both systems make the same BLAS calls,
+so slower products lower the ratio. Here 2.5 would need 270 µs per device-round and core, against 410.
