@@ -37,14 +37,14 @@ of a row shared one core at the same time, so they met the same contention. Betw
 
 | Change | Before | After |
 |---|---|---|
-| Freeze the heap after each slice, instead of a young collection | 573 | 521 |
 | Only 256 members of a cluster exchange signatures and weigh their edges | 481 | 453 |
 | Vote sets of up to 16 votes are lists, merged by concatenation (one vote: 4 bytes instead of 18) | 453 | 446 |
 | On stream links, summaries are contracted from 160 supernodes instead of 71, and not deflated | 446 | 420 |
 | Shared model sets, serve events and request encodings; fewer NumPy calls in the assignment | 465 | 439 |
 
 The second row gains more in a large fleet, since a fifth of these 12,500 devices are still in the sample.
-On real nodes, `--churn` also listed all devices for each departure, which cost 10 µs.
+In the profile of a real node, a young collection after each slice took another 46 µs; the heap is now frozen
+instead. `--churn` listed all devices for each departure (10 µs), and the start queried the store per device (9 µs).
 
 **Wrong guess: cache misses.** A census costs 1,900 bytecode instructions per device, and 14 to 16 ns per
 instruction for 20, 100, 600 and 12,500 devices alike. Nothing that addresses memory or the interpreter helped:
