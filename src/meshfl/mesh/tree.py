@@ -48,8 +48,8 @@ UPLINK_REPAIR_COUNT = 5
 # Only uplinks that form a cycle leave a device with a parent and no tree for this long.
 TREE_TIMEOUT_SECONDS = 900.0
 MAX_FORMER_TREES = 16
-# A tree of this size returns to a former tree only after a request has reached that one's root. A
-# needless merge costs each device about 1 kB; the request costs 0.6 kB per hop.
+# A tree of this size, or of any on stream links, returns to a former tree only after a request has
+# reached that one's root. A needless merge costs each device 1 kB; the request, 0.6 kB per hop.
 MIN_VERIFYING_DEVICE_COUNT = 30
 
 
@@ -325,11 +325,17 @@ class Tree:
 
     def _needs_verification(self, source: int, beacon: Beacon) -> bool:
         """Return whether `beacon` may come from a part of a former tree that has lost its root."""
+        if source in self._waves.children or source == self._verified_neighbor:
+            return False
         former = self._former_trees.get(beacon.tree_id)
-        if former is None or beacon.sequence > former[1] or source in self._waves.children:
+        if not self._waves.has_field_links:
+            # Even a leaf takes its whole tree along, and a restarted one knows no former tree.
+            is_election = self.tree_id != NO_TREE and not (self.term or beacon.is_flood)
+            return former is not None or (is_election and beacon.term > 0)
+        if former is None or beacon.sequence > former[1]:
             return False
         device_count = max(self._waves.measure_subtree()[0], *(self.shortfall or (0,))[:1])
-        return device_count >= MIN_VERIFYING_DEVICE_COUNT and source != self._verified_neighbor
+        return device_count >= MIN_VERIFYING_DEVICE_COUNT
 
     def _is_loop(self, parent_beacon: Beacon) -> bool:
         if parent_beacon.parent == self._port.index:

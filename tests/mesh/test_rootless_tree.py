@@ -1,0 +1,31 @@
+from unittest.mock import Mock
+
+import pytest
+
+from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.mesh_messages import Beacon, PathReply, PathRequest
+from meshfl.protocol.settings import DeviceSpec
+
+PARENT, NEIGHBOR = 1, 2
+OLD_TREE, NEW_TREE = 10, 20
+
+
+def build_beacon(tree_id, term):
+    return Beacon(tree_id, term, 0, 3.0, 9, 5, 1, 1, 0, 0, (), False)
+
+
+@pytest.mark.parametrize("was_member", [True, False])
+def test_on_stream_links_a_leaf_joins_the_old_tree_only_if_its_root_answers(was_member):
+    port = Mock(index=3, has_field_links=False)
+    tree = Tree(port, Waves(port, 0.002), Mock(), DeviceSpec(3, "d", (PARENT, NEIGHBOR), 3), 100)
+    tree.start((PARENT, NEIGHBOR))
+    if was_member:
+        tree.handle_beacon(PARENT, build_beacon(OLD_TREE, term=1))
+    tree.handle_beacon(PARENT, build_beacon(NEW_TREE, term=0))
+    tree.handle_beacon(NEIGHBOR, build_beacon(OLD_TREE, term=1))
+    assert tree.tree_id == NEW_TREE
+    port.send.assert_called_with(NEIGHBOR, PathRequest(OLD_TREE, 0.0))
+    tree.handle_path_reply(NEIGHBOR, PathReply(OLD_TREE, 0.0, 3.0))
+    tree.handle_beacon(NEIGHBOR, build_beacon(OLD_TREE, term=1))
+    assert tree.tree_id == OLD_TREE
