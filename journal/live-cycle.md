@@ -1,0 +1,110 @@
+# The cost of the live cycle
+
+**Problem.** Every 15 minutes each device takes a reading, trains and serves a forecast. For 400,000
+devices on 32 cores the goals are 8 s, which is 640 µs per device; a p99 of 25 ms for single forecasts;
+and 40 kB per device. At 2519418, three nodes of 12,500 devices took 15.6 and 17.0 s, of which the
+forecasts took 6.2 and 6.7 s, with a p99 of 229 ms and 51.6 kB.
+
+Unless marked, figures are measured once on a shared machine, where the same code takes up to 1.8
+times as long when the other cores are busy. Ratios are therefore medians of 31 pairs that alternate
+both versions in one process. Current figures are in `docs/serving.md`.
+
+## Forecasts
+
+**Roofline (computed).** A pass over a window of 2,688 loads takes 0.4 µs in the processor's cache. The
+pipeline needs about 120 passes and a sort: 55 µs. A batch also costs 1.2 to 2.2 ms of NumPy calls,
+whatever its size. One fit in 192 steps adds 40 µs.
+
+| Change | Time of a batched forecast | Kept |
+|---|---|---|
+| The analog search keeps all temporaries within a chunk, and shares the calendar's distances | 0.91 | Yes |
+| The band expands two limits instead of three series; rounding avoids `np.where` | 0.96 | Yes |
+| A batch pauses between stages, and so has 96 devices instead of 24 | 0.70 | Yes |
+| Both baselines share their sums over days | 0.98 | No: its cache held a whole batch |
+| A NumPy buffer of 1,024 values, which halves a broadcast product by itself | 0.98 | No |
+
+With the three changes, two nodes listed their forecasts in 4.3 to 4.6 s, expired fits included.
+
+**Wrong guess: that large batches lose on a full machine**, where they leave the processor's cache.
+With `benchmarks/serving_cost.py` on all 32 cores of another machine, batches of 32, 64, 96 and 160 took
+255 to 283, 202 to 228, 143 to 245 and 145 to 207 µs (four processes each). Memory sets the limit of 96.
+
+The second design does less instead of doing the same faster. `experiments/serving_shortcuts.py` gives,
+for 192 devices and the first residual layer:
+
+| Design | In a batch | With a fit | Error on Swiss / buildings / `regional` |
+|---|---|---|---|
+| The whole pipeline (kept) | 167 to 176 µs | 8.0 to 9.3 ms | |
+| A window of 1,344 steps | 117 to 124 µs | 7.7 to 8.9 ms | +2.1% / +0.1% / +0.6% |
+| A fit on 1,344 steps | 155 to 177 µs | 6.4 to 7.2 ms | +2.5% / -0.2% / +1.4% |
+| No residual layer | 107 to 124 µs | 7.7 to 8.5 ms | +13% / +4.0% / +4.7% |
+| All three | 75 to 106 µs | 6.3 to 7.1 ms | +18% / +4.5% / +6.7% |
+| One Newton step instead of two | 169 to 178 µs | 7.0 to 7.8 ms | -0.1% / 0% / -0.1% |
+
+So 75 µs is the price of a forecast with up to 18% more error. **Wrong guess: that one Newton step is
+free.** The error did not change, also a day ahead, but 55% of skewed loads then lay below the median.
+
+A fit has a flat profile: its largest line, a Gram matrix, takes 9%. A shorter path for quantiles
+without gaps was the only change; with the shared sums above, a fit took 0.97 of its time.
+
+Not built: Numba needs 147 MB per node, or 12 kB per device. Keeping each device's day sums and analogs
+between steps needs about 3.5 kB (computed), and makes a forecast depend on earlier requests.
+
+## Single forecasts
+
+A request waits for the longest piece of work that the event loop does not interrupt.
+
+| Cause | Change |
+|---|---|
+| A listing's batch took 10 ms | Its stages take at most 8 ms |
+| A full garbage collection of 0.6 s was charged to a request, whose debt blocked all requests for 3.0 s | A turn costs at most 0.1 s of credit |
+| A listing shortened the next round's training batches, although nobody waited | Only single forecasts do so |
+
+With one connection per node, two nodes had a p99 of 45 and 48 ms before these changes, and 18 to 23 ms
+in four later cycles. Rounds of the residual layer had 32 ms, since a contribution to it cannot be
+interrupted, and two nodes hold 16 times the contributors that each of 32 does.
+
+## Memory
+
+Peak RSS per device, on nodes of 12,500 devices whose histories have left the window:
+
+| Change | Saves | Result |
+|---|---|---|
+| None | | 52 kB |
+| A window of 2,880 steps instead of 5,376, which no fit has read since it shrank to 2,688 | 10.2 kB (computed) | 43.9 kB |
+| Shared neighbor indexes, bound methods instead of `partial`, 12 cached calendars instead of 32 | 1.6 kB (computed) | 39.2 kB in round 9, against 41.1 |
+| Three bytes per load, at 3 µs more per read of a window | 3.0 kB (computed) | See `docs/serving.md` |
+
+Two bytes would save as much again and change no forecast of a given model, but would make nearly flat
+loads look stuck or quantized to the signature.
+
+**Wrong guess: a leak.** Before the last change, memory grew to 46 kB in 27 rounds. A stopped device
+stays referenced by its tree's timer for 15 minutes, and then waits for a full collection. The benchmark
+has 15 minutes of churn in every 18 s; at the real interval that is two rounds of churn, or 0.5 kB.
+
+## `readings.parquet`
+
+| Change | Before | After |
+|---|---|---|
+| One file in memory per core: 16 processes write 1.3 GB | 1.4 s, or 5.8 s for 400,000 devices (computed) | 0.13 s |
+| `mmap` of the one file instead (not kept) | 1.4 s | 0.53 s |
+| No search for outlying dates if a history's bounds exclude them: a node of 12,500 devices | 0.87 s | 0.41 s |
+
+The first cost is invisible on four cores: a write to a file in memory holds its inode's lock. Decoding
+400,000 devices then took 5.0 s and 73 s of CPU time, beside a load average of 19.
+
+## Commands at ten times their usual size
+
+`benchmarks/command_times.py run` and `offline`, for 20,000 devices on two busy cores:
+
+| Command | Wall / CPU seconds | Finding |
+|---|---|---|
+| `simulate --rounds 2 --predictions` | 193 / 356 | 11 million forecasts at 28 µs each, on all cores |
+| The first `forecast --all` / a later one | 79 / 3.9 wall | A fit per device |
+| `audit` | 73 / 117 | Now 0.82 of the time: a filter that fits the cache, and patterns that start with a character class |
+| `simulate --rounds 2`, with / without `--report` | 63 / 105 and 34 / 50 | |
+| `import` of 54 million Parquet rows | 40 / 40 | The slowest on one core. Now 0.76 of the time and 0.84 of the memory: absent columns are not encoded, and sorted series not gathered |
+| `fleet freeze`, `set`, `resume` | 22 to 44 / 2 to 3 | They wait for the commit |
+| `up --rounds 2 --capture` | 28 / 50 | |
+| `generate --write-readings`; `import` of 5 million CSV rows; `report` | 9, 7 and 5 | |
+| All others | At most 3.2 | |

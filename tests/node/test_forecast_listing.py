@@ -1,0 +1,45 @@
+"""A listing whose batch waits at the request gate, on a node without a host."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+
+from aiohttp import web
+from aiohttp.test_utils import TestClient, TestServer
+
+from meshfl.node.assembly import STOPPED_STATUS
+from meshfl.node.http import forecasts
+from meshfl.protocol.settings import DeviceSpec, FleetSettings
+from tests.learning.support import create_buffer, create_workload, generate_loads
+
+
+def create_application(workload, turns):
+    node = SimpleNamespace(
+        config=SimpleNamespace(settings=FleetSettings(fleet_id="test")),
+        host=SimpleNamespace(specs={i: DeviceSpec(i, str(i), (), i) for i in range(5)}),
+        driver=SimpleNamespace(request_gate=SimpleNamespace(wait_for_listing_turn=turns.acquire)),
+        forecasting=SimpleNamespace(workload=workload),
+        get_status=lambda _: STOPPED_STATUS,
+    )
+    application = web.Application()
+    application.add_routes(forecasts.ForecastHandlers(node).build_routes())
+    return application
+
+
+def test_a_waiting_listing_sends_whitespace_and_an_abandoned_one_blocks_no_other(monkeypatch):
+    monkeypatch.setattr(forecasts, "KEEPALIVE_SECONDS", 0.001)
+    workload = create_workload(create_buffer(generate_loads(5)))
+
+    async def list_forecasts():
+        # The first listing gets one turn, in which it groups the devices.
+        turns = asyncio.Semaphore(1)
+        async with TestClient(TestServer(create_application(workload, turns))) as client:
+            responses = [await client.get("/v1/forecasts") for _ in range(2)]
+            assert await responses[0].content.readexactly(3) == b"[  "
+            responses[0].close()
+            for _ in range(1000):
+                turns.release()
+            return json.loads(await responses[1].read())
+
+    listed = [forecast["load_kw"] for forecast in asyncio.run(list_forecasts())]
+    assert listed == [forecast.load_kw for forecast in workload.compute_forecasts(range(5), None)]
