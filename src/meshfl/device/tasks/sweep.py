@@ -1,8 +1,8 @@
 """The propose wave in a tall tree on field links, where a majority need not wait for the leaves.
 
 The devices at the sweep depth answer at once, without votes. Each relay above them forwards the
-votes that it has as soon as all of its pending children have answered so. If these votes are no
-majority, the ordinary replies complete it.
+votes that it has as soon as all of its pending children have answered so. Ordinary batches and
+replies go on, in case a dead relay delays the sweep or its votes are no majority.
 """
 
 from collections.abc import Sequence
@@ -40,7 +40,7 @@ class SweepTask(ProposeTask):
     ) -> Sequence[Answer]:
         waves = self.waves
         if self.has_swept or (waves.children.keys() & waves.pending) - self.swept_children:
-            return ()
+            return super().take_partial_answers(last, is_only_pending_child, subtree_size)
         self.has_swept = True
         # The final reply repeats this vote, which merging tolerates.
         own_vote = self.replica.vote if self.state in ANSWERING_STATES else None
