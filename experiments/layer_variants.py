@@ -41,6 +41,10 @@ VARIANTS = {
         patch.object(CandidateSet, "build_group", build_blend_group),
     ],
     "untrained-attention": [patch("meshfl.learning.refined.HEAD_RELAXATION", 0)],
+    "no-attention": [
+        patch("meshfl.learning.refined.HEAD_RELAXATION", 0),
+        patch("meshfl.learning.attention._DEFAULT_COEFFICIENT", 0),
+    ],
     "unlimited-shifts": [patch.object(Shift, "limit_medians", lambda _, __, shifted: shifted)],
 }
 

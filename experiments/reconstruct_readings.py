@@ -96,8 +96,8 @@ def decode_day(forecaster, series, step_count: int, member_count: int) -> list[f
     """Estimate readings from the messages of 96 consecutive rounds, without and with the layer.
 
     The decoder gets the difference between the mean messages after and before a reading, over 1, 6
-    and all recorded rounds. Then it also gets the residual layer's statistics from the round of
-    the reading, as if every device contributed to that layer in every round.
+    and all recorded rounds. Then it gets the same for the residual layer's updates too, as if every
+    device contributed to that layer in every round.
     """
     model, parameters = forecaster.model, forecaster.parameters
     messages, readings, layers, targets = [], [], [], range(42, 54, 2)
@@ -109,22 +109,22 @@ def decode_day(forecaster, series, step_count: int, member_count: int) -> list[f
         update = model.compute_minibatch_updates(parameters, window, 2, member_count)
         loss = measure_losses(forecaster.predict_scaled_loads(window), window)
         messages.append(np.column_stack([update, loss]))
-        if index in targets:
-            readings.append(window.loads[:, -1])
-            layers.append(model.compute_minibatch_updates(parameters, window, 4, 1))
-    observations = [
-        np.hstack(
-            [
-                np.mean(messages[index:][:count], 0) - np.mean(messages[:index][-count:], 0)
-                for count in (1, 6, 96)
-            ]
-            + [messages[index]]
-        )
-        for index in targets
+        layers.append(model.compute_minibatch_updates(parameters, window, 4, 1))
+        readings.append(window.loads[:, -1])
+    linear, layer = (
+        np.stack([compare_rounds(rounds, index) for index in targets], axis=1)
+        for rounds in (messages, layers)
+    )
+    expected = np.transpose(readings)[:, targets]
+    return [decode_targets(inputs, expected) for inputs in (linear, np.dstack([linear, layer]))]
+
+
+def compare_rounds(messages, index: int):
+    differences = [
+        np.mean(messages[index:][:count], 0) - np.mean(messages[:index][-count:], 0)
+        for count in (1, 6, 96)
     ]
-    observations, layers, readings = (np.stack(a, axis=1) for a in (observations, layers, readings))
-    with_layers = np.concatenate([observations, layers], axis=2)
-    return [decode_targets(inputs, readings) for inputs in (observations, with_layers)]
+    return np.hstack([*differences, messages[index]])
 
 
 def draw_zeros(secrets, count):

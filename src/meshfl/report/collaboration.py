@@ -1,12 +1,13 @@
 """What a device gains from the fleet, by the length of its history.
 
 "served" is compared with two baselines that use the same model, rounds and private correction:
-"alone" trains on the device's own readings, and "unclustered" on all devices as one cluster.
+"alone" trains on the device's own readings, and "unclustered" on devices of all clusters as one.
 """
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import islice
+from random import Random
 
 import numpy as np
 from joblib import delayed
@@ -35,6 +36,8 @@ HISTORY_RANGES = {
 DEVICES_PER_RANGE = 24
 # Ranges are filled from this many candidates per device of a range.
 _CANDIDATE_FACTOR = 20
+# "unclustered" trains on the scored devices and this many others. Each costs about 20 ms.
+_UNSCORED_MEMBER_COUNT = 128
 # The built-in models have converged by then.
 _MAX_ROUND_COUNT = 40
 
@@ -48,10 +51,13 @@ def compare_by_history(
 ) -> dict[str, dict[str, float]]:
     """Return the errors of METHODS and "device_count", for each range that has a device."""
     ranges = _sample_ranges(fleet, settings, list(served), devices_per_range)
+    others = [batch for members in ranges.values() for batch in members[devices_per_range:]]
+    ranges = {name: members[:devices_per_range] for name, members in ranges.items()}
     batches = [batch for members in ranges.values() for batch in members]
+    others = Random(0).sample(others, min(len(others), _UNSCORED_MEMBER_COUNT))
     round_count = min(round_count, _MAX_ROUND_COUNT)
     with threadpool_limits(1):
-        unclustered = _train_cluster(settings, batches, round_count)
+        unclustered = _train_cluster(settings, batches + others, round_count)
         tasks = (
             delayed(_compare_device)(
                 settings, batch, served[batch.rows[0]], unclustered, round_count
@@ -82,7 +88,7 @@ def _sample_ranges(
         seconds = find_readings(batches[index].training.values).sum() * fleet.step_seconds
         name = next(name for name, days in HISTORY_RANGES.items() if seconds < days * DAY_SECONDS)
         ranges[name].append(batches[index])
-    return {name: ranges[name][:devices_per_range] for name in HISTORY_RANGES}
+    return {name: ranges[name] for name in HISTORY_RANGES}
 
 
 def _train_cluster(
