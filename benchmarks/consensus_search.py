@@ -18,7 +18,7 @@ from itertools import product
 from typing import NamedTuple
 
 from msgspec import Struct, structs
-from pyroaring import BitMap
+from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.consensus import events, promises
 from meshfl.consensus.acceptor import Acceptor
@@ -45,6 +45,8 @@ class Scope(NamedTuple):
     # Unless this is set, nothing else happens between a phase's first vote and its end, a request
     # is lost when its phase ends, and a voter learns an epoch only from a request that names it.
     is_interleaved: bool = False
+    # If not empty, no voter starts confirmed, and only proposer 0 knows that these are installed.
+    installed: tuple = ()
 
 
 SCOPES = {
@@ -58,6 +60,7 @@ SCOPES = {
     "confirmation": Scope(prepare_count=3, epoch_count=2, restart_count=1),
     "roster_change": Scope(next_rosters=((1, 2, 3), (0, 3)), prepare_count=3, epoch_count=2),
     "seal_expiry": Scope(prepare_count=3, epoch_count=2, restart_count=2, has_seals=True),
+    "staged_start": Scope(roster=(0, 1, 2, 3, 4), installed=(0, 1, 2), restart_count=1),
     "interleaved": Scope(is_interleaved=True),
     "interleaved_duel": Scope(prepare_count=3, is_interleaved=True),
     "interleaved_disks": Scope(restart_count=1, is_interleaved=True),
@@ -128,7 +131,7 @@ class Search:
         # How many distinct steps of the core had each outcome; shows that a scope is not vacuous.
         self.outcome_counts = Counter()
         self._next_rosters = scope.next_rosters or (scope.roster, scope.roster)
-        rosters = (scope.roster, *self._next_rosters)
+        rosters = (scope.roster, scope.installed or scope.roster, *self._next_rosters)
         self._voter_count = max(map(max, rosters)) + 1
         # Voters with the same rosters and faults are interchangeable.
         classes = {}
@@ -170,7 +173,8 @@ class Search:
     def _build_initial_state(self):
         head = build_epoch(0, self.scope.roster)
         acceptor = Acceptor(0, events.AcceptorState(head, False, NO_BALLOT, NO_BALLOT, None))
-        acceptor.step(events.Persisted(acceptor.step(events.ReceiptVerified(head.hash)).state))
+        if not self.scope.installed:
+            acceptor.step(events.Persisted(acceptor.step(events.ReceiptVerified(head.hash)).state))
         voter = Voter(self._intern(acceptor), self._intern(Disk(acceptor.state)))
         first = voter._replace(delays_writes=self.scope.has_delayed_writes)
         blank = Disk(events.AcceptorState(NO_EPOCH, True, NO_BALLOT, NO_BALLOT, None))
@@ -299,7 +303,9 @@ class Search:
         for event_id, promised in product(state.decided, {NO_BALLOT, highest}):
             head = self.objects[event_id].epoch
             if head.record.ancestor_count < self.scope.epoch_count:
-                event = events.StartPrepare(head, promised, 10 * proposer + state.prepare_count + 1)
+                nonce = 10 * proposer + state.prepare_count + 1
+                installed = FrozenBitMap(self.scope.installed if proposer == 0 else ())
+                event = events.StartPrepare(head, promised, nonce, installed)
                 machine, ready = self._step_object(state.proposers[proposer], self._intern(event))
                 started = self._set_proposer(state, proposer, machine, self._intern(ready.request))
                 label = f"proposer {proposer} prepares {ready.request.ballot} after {head.number}"
