@@ -174,3 +174,17 @@ def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted():
     # The first proposal needs three quarters of the votes, and so has no sweep.
     first_seconds, *later_seconds = [w.duration_seconds for w in waves if w.kind == "propose"]
     assert min(later_seconds) < 0.6 * first_seconds
+
+
+def test_relays_that_died_between_rounds_do_not_delay_the_next_round():
+    with Simulation(plan_fleet(300)) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        parents = simulation.plan.placement.uplinks[:, 0]
+        leaves = sorted(set(range(300)) - set(parents))
+        for index in set(parents[parents[leaves[::25]]]) - set(list_roots(simulation)):
+            set_running(simulation, index, False)
+        wait_until_served(simulation, 4, 900)
+    waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    *_, normal_seconds, seconds = [w.duration_seconds for w in waves if w.kind == "collect"]
+    assert seconds < normal_seconds + 3

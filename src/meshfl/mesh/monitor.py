@@ -70,11 +70,13 @@ class LinkMonitor:
     __slots__ = (
         "_fresh_seconds",
         "_intervals",
+        "_is_checking_in",
         "_is_probing",
         "_on_check_in",
         "_outbox",
         "_pause_count",
         "_port",
+        "_stall_times",
         "_stalled",
         "_watches_children",
         "_watches_parent",
@@ -96,8 +98,9 @@ class LinkMonitor:
         self._watches_parent = self._watches_children = True
         # For each neighbor whose link has stalled, the wave that stopped waiting for it, or 0.
         self._stalled: dict[int, int] = {}
+        self._stall_times: dict[int, float] = {}
         self._outbox: tuple[Reply, ...] = ()
-        self._is_probing = False
+        self._is_probing = self._is_checking_in = False
         self._fresh_seconds = FRESH_SECONDS
 
     def start_wave(self, pause_seconds: float) -> None:
@@ -107,7 +110,7 @@ class LinkMonitor:
         if self.poll_seconds < MAX_POLL_SECONDS:
             overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_POLL_COUNT * self.poll_seconds)
             self.overdue_time = self._port.get_time() + pause_seconds + overdue_seconds
-        self._pause_count += 1
+        self._pause_count, self._is_checking_in = self._pause_count + 1, False
         delay_seconds = pause_seconds - CHECK_IN_LEAD_SECONDS
         self._watches_parent = self._watches_children = delay_seconds <= 0
         if delay_seconds > 0:
@@ -141,7 +144,7 @@ class LinkMonitor:
     def set_stalled(self, neighbor: int, is_stalled: bool) -> None:
         waves = self._waves
         if is_stalled:
-            self._stalled[neighbor] = 0
+            self._stalled[neighbor], self._stall_times[neighbor] = 0, self._port.get_time()
             self.update_watches()
         elif self._stalled.pop(neighbor, None) == waves.wave_id and neighbor in waves.children:
             waves.resume_child(neighbor)
@@ -156,6 +159,7 @@ class LinkMonitor:
 
     def remove_link(self, neighbor: int) -> None:
         self._stalled.pop(neighbor, None)
+        self._stall_times.pop(neighbor, None)
         self._intervals.pop(neighbor, None)
 
     def update_watches(self) -> None:
@@ -163,7 +167,9 @@ class LinkMonitor:
         for child in self._stalled:
             if child in waves.pending:
                 self._stalled[child] = waves.wave_id
-                waves.stop_waiting(child, waves.children.get(child), is_lost=True)
+                # After an older stall, the child's orphans have had their time.
+                is_recent = self._port.get_time() - self._stall_times[child] < HOLD_SECONDS
+                waves.stop_waiting(child, waves.children.get(child), is_lost=is_recent)
         intervals = {}
         for neighbor in waves.pending:
             if neighbor >= 0:
@@ -174,6 +180,8 @@ class LinkMonitor:
             height = max(height, subtree.height + 1)
             if child in intervals:
                 intervals[child] = compute_pending_interval(subtree.height)
+            elif self._is_checking_in:
+                intervals[child] = CHECK_IN_GRACE_SECONDS
             elif self._watches_children:
                 intervals[child] = PASSIVE_FACTOR * self._compute_poll_interval(
                     subtree.device_count, subtree.height
@@ -207,19 +215,16 @@ class LinkMonitor:
     def _check_in(self, pause_count: int) -> None:
         if pause_count != self._pause_count:
             return
-        self._watches_parent = True
+        self._watches_parent, self._is_checking_in = True, bool(self._waves.children)
         self._port.probe_link(self._waves.parent)
         self.update_watches()
         self._on_check_in()
-        for child in self._waves.children:
-            self._intervals[child] = CHECK_IN_GRACE_SECONDS
-            self._port.watch_link(child, CHECK_IN_GRACE_SECONDS)
-        if self._waves.children:
+        if self._is_checking_in:
             # After the probes of silent children, and before those of any that have checked in.
             delay_seconds = CHECK_IN_GRACE_SECONDS + self._waves.hop_seconds / 2
             self._port.call_later(delay_seconds, partial(self._end_check_in, pause_count))
 
     def _end_check_in(self, pause_count: int) -> None:
         if pause_count == self._pause_count:
-            self._watches_children = True
+            self._watches_children, self._is_checking_in = True, False
             self.update_watches()

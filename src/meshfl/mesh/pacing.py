@@ -109,7 +109,8 @@ class Pacer:
         self._retry_seconds = self._min_delay_seconds
         self._round_start = 0.0
         self._due_time = self._early_round_time = self._loss_time = -math.inf
-        self._storm_end_time = -math.inf
+        # The absent voters in the last wave with a confirmed majority.
+        self._absent_count, self._storm_end_time = 0, -math.inf
         self._versionless_epoch_count = 0
         self._first_height: int | None = None
         # The voters when their number last grew notably, and that time.
@@ -186,9 +187,8 @@ class Pacer:
             self._due_time = -math.inf if is_stalled else self._due_time
         if -growth >= UNSTABLE_SHARE * tally.roster_size:
             self._loss_time = self._port.get_time()
-            if -growth >= MIN_STORM_DEVICE_COUNT and self._waves.has_field_links:
-                storm_seconds = STORM_INTERVAL_COUNT * self._round_interval_seconds
-                self._early_round_time = self._storm_end_time = self._loss_time + storm_seconds
+        if self._waves.has_field_links and tally.has_confirmed_majority():
+            self._detect_storm(tally)
         self._absent_bounds = ()
         if self._may_proceed(tally):
             self._is_blocked = False
@@ -251,6 +251,13 @@ class Pacer:
             self._due_time = max(self._due_time, self._port.get_time() + self._take_retry_delay())
         else:
             self._retry_seconds = self._min_delay_seconds
+
+    def _detect_storm(self, tally: Tally) -> None:
+        absent_count = tally.roster_size - tally.voter_count
+        lost_count, self._absent_count = absent_count - self._absent_count, absent_count
+        if lost_count >= max(MIN_STORM_DEVICE_COUNT, UNSTABLE_SHARE * tally.roster_size):
+            storm_seconds = STORM_INTERVAL_COUNT * self._round_interval_seconds
+            self._early_round_time = self._storm_end_time = self._port.get_time() + storm_seconds
 
     def _plan_field_round(self) -> None:
         round_seconds = self._port.get_time() - self._round_start

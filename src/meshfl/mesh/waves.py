@@ -27,6 +27,9 @@ LATE_RATIO = 16
 # On field links, its ancestors follow up to this ratio. Without a limit, each device that returns
 # costs two replies on every link to the root.
 FORWARDED_LATE_RATIO = 256
+# A wave that awaits every subtree, as a fleet's first does, exempts only this many devices of a
+# relay from that limit. The slowest of hundreds of repairs would otherwise set its time.
+EXEMPT_DEVICE_COUNT = 2000
 # A local repair takes about this many hop times: a few requests with their replies, and a join.
 REPAIR_HOP_COUNT = 12
 # Covers the scheduling delays of a busy host, where a hop takes microseconds.
@@ -330,10 +333,12 @@ class Waves:
         """If `late_count` is not 0, only that many devices of the child's subtree are late."""
         if not self.is_open or self._late_count:
             ratio = FORWARDED_LATE_RATIO if late_count else LATE_RATIO
-            min_count = self.measure_subtree()[0] / ratio
+            device_count = self.measure_subtree()[0]
+            min_count = device_count / ratio
             late_count = late_count or self.children[child].device_count
             if self.has_field_links:
-                min_count = min(min_count, self._min_awaited_count)
+                least_count = (device_count - EXEMPT_DEVICE_COUNT) / FORWARDED_LATE_RATIO
+                min_count = max(min(min_count, self._min_awaited_count), least_count)
             if self.is_open:
                 if late_count > 2 * self._late_count:
                     # An ancestor may have ignored the smaller subtree.
