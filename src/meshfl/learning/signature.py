@@ -246,7 +246,7 @@ def _find_change_days(interval_means: Floats, coverage: Floats) -> Indexes:
     shapes = shapes @ (np.eye(interval_count, dtype=np.float32) - 1 / interval_count)
     # The arrays below are by [device, day type, last day before the change].
     day_types = _build_day_types(week_count)
-    sums = np.tri(7 * week_count, dtype=np.float32) * day_types[:, None] @ shapes
+    sums = (shapes * day_types[:, :, None]).cumsum(axis=2)
     days_before = (coverage.reshape(device_count, 1, -1) * day_types).cumsum(axis=2)
     days_after = days_before[:, :, -1:] - days_before
     weights = 1 / np.maximum(days_before, 1) + 1 / np.maximum(days_after, 1)
