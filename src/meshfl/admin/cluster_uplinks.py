@@ -9,7 +9,7 @@ tree spans all devices.
 import numpy as np
 
 from meshfl.admin.uplinks import NO_UPLINK, Floats, Integers, find_minima
-from meshfl.protocol.settings import CLUSTER_TREE_COUNT
+from meshfl.protocol.settings import CLUSTER_TREE_COUNT, CLUSTER_UPLINK_COUNT
 
 # Each device is assumed to be a member with this probability.
 MEMBER_SHARE = 0.1
@@ -31,7 +31,7 @@ SWAP_PASS_COUNT = 6
 
 
 def plan_cluster_uplinks(offsets: Integers, neighbors: Integers, parents: Integers) -> Integers:
-    """Return a parent and a backup for each device and tree, or NO_UPLINK.
+    """Return a parent and its backups for each device and tree, or NO_UPLINK.
 
     `parents` describes the shared tree. In each tree, every sequence of uplinks ends at its hub.
     """
@@ -39,7 +39,7 @@ def plan_cluster_uplinks(offsets: Integers, neighbors: Integers, parents: Intege
     from scipy.sparse.csgraph import dijkstra
 
     device_count = len(parents)
-    uplinks = np.full((device_count, CLUSTER_TREE_COUNT, 2), NO_UPLINK, np.int32)
+    uplinks = np.full((device_count, CLUSTER_TREE_COUNT, CLUSTER_UPLINK_COUNT), NO_UPLINK, np.int32)
     sources = np.repeat(np.arange(device_count), np.diff(offsets))
     loads = SHARED_CHILD_LOAD * _sum_children(parents, 1 + _compute_shares(parents))
     # For each link, the probability that no earlier tree uses it.
@@ -49,14 +49,15 @@ def plan_cluster_uplinks(offsets: Integers, neighbors: Integers, parents: Intege
         shape = device_count, device_count
         graph = csr_array((relay_costs[sources] + link_costs, neighbors, offsets), shape)
         distances, predecessors = dijkstra(graph, indices=hub, return_predecessors=True)
-        parents, backups = uplinks[:, tree_index].T
+        parents, *backup_columns = uplinks[:, tree_index].T
         parents[:] = np.maximum(predecessors, NO_UPLINK)
         is_backup = (distances[neighbors] < distances[sources]) & (neighbors != parents[sources])
-        if len(links := np.flatnonzero(is_backup)):
-            costs = (distances + relay_costs)[neighbors[links]] + link_costs[links]
-            best = links[find_minima(sources[links], costs)]
-            backups[sources[best]] = neighbors[best]
-        _relieve_relays(parents, backups, loads)
+        costs = (distances + relay_costs)[neighbors] + link_costs
+        for backups in backup_columns:
+            if len(links := np.flatnonzero(is_backup)):
+                best = links[find_minima(sources[links], costs[links])]
+                backups[sources[best]], is_backup[best] = neighbors[best], False
+        _relieve_relays(parents, backup_columns[0], loads)
         shares = _compute_shares(parents)
         used_shares = shares[sources] * (parents[sources] == neighbors)
         used_shares += shares[neighbors] * (parents[neighbors] == sources)
@@ -111,7 +112,7 @@ def _choose_hubs(parents: Integers) -> list[int]:
         for _ in range(CLUSTER_TREE_COUNT.bit_length() - 1 + HUB_DISTANCE):
             if len(children := np.flatnonzero(parents == hub)):
                 hub = int(
-                    children[(np.log1p(sizes[children]) / (1 + hub_counts[children])).argmax()]
+                    children[(np.sqrt(sizes[children]) / (1 + hub_counts[children])).argmax()]
                 )
                 hub_counts[hub] += 1
         hubs.append(hub)

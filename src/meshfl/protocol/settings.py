@@ -7,8 +7,10 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 MAX_DEVICE_COUNT = 1 << 23
 # Further clusters reuse these planned trees. With 8 trees for 24 clusters, the busiest device sends
-# 85% more. Each tree costs a device 8 bytes of hints.
+# 85% more. Each tree costs a device 16 bytes of hints.
 CLUSTER_TREE_COUNT = 24
+# A relay that has lost all of these parents loads the shared tree with a sum, up to the root.
+CLUSTER_UPLINK_COUNT = 4
 
 AggregationMode = Literal["shared-tree", "cluster-parents", "cluster-aggregators"]
 
@@ -62,13 +64,12 @@ class DeviceSpec(Struct, frozen=True, array_like=True):
     # The neighbors to prefer as parent, best first. They lead to the device of rank 0 without a
     # cycle, and affect speed only. None stands for the neighbors with a lower index.
     uplinks: tuple[int, ...] | None = None
-    # The same for each of CLUSTER_TREE_COUNT trees: two little-endian 32-bit indexes, or -1. Empty
+    # The same for each of CLUSTER_TREE_COUNT trees: little-endian 32-bit indexes, or -1. Empty
     # unless the device was provisioned with a fleet that has cluster trees.
     cluster_uplinks: bytes = b""
 
     def list_cluster_uplinks(self, cluster_index: int) -> tuple[int, ...] | None:
         if not self.cluster_uplinks:
             return None
-        return unpack_from(
-            "<2i", self.cluster_uplinks, 8 * cluster_index % len(self.cluster_uplinks)
-        )
+        offset = 4 * CLUSTER_UPLINK_COUNT * cluster_index % len(self.cluster_uplinks)
+        return unpack_from(f"<{CLUSTER_UPLINK_COUNT}i", self.cluster_uplinks, offset)
