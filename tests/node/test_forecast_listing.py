@@ -16,7 +16,10 @@ from tests.learning.support import create_buffer, create_workload, generate_load
 def create_application(workload, turns):
     node = SimpleNamespace(
         config=SimpleNamespace(settings=FleetSettings(fleet_id="test")),
-        host=SimpleNamespace(specs={i: DeviceSpec(i, str(i), (), i) for i in range(5)}),
+        host=SimpleNamespace(
+            specs={i: DeviceSpec(i, str(i), (), i) for i in range(5)},
+            newest_epoch=SimpleNamespace(record=SimpleNamespace(policy=None)),
+        ),
         driver=SimpleNamespace(request_gate=SimpleNamespace(wait_for_listing_turn=turns.acquire)),
         forecasting=SimpleNamespace(workload=workload),
         get_status=lambda _: STOPPED_STATUS,
