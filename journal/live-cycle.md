@@ -47,6 +47,11 @@ free.** The error did not change, also a day ahead, but 55% of skewed loads then
 A fit has a flat profile: its largest line, a Gram matrix, takes 9%. A shorter path for quantiles
 without gaps was the only change; with the shared sums above, a fit took 0.97 of its time.
 
+At full size the cycle **misses** its goal: the round alone takes 7 s, and the forecasts 6.1 s. In one
+of the two cycles they took 12.1 s, which is unexplained and did not recur on two nodes. There, a listing
+of 4.4 s spends 2.6 s in the pipeline, 0.4 s on fits, 0.5 s on the protocol's work after the round, and
+0.8 s on statuses, JSON and the event loop.
+
 Not built: Numba needs 147 MB per node, or 12 kB per device. Keeping each device's day sums and analogs
 between steps needs about 3.5 kB (computed), and makes a forecast depend on earlier requests.
 
@@ -64,6 +69,12 @@ With one connection per node, two nodes had a p99 of 45 and 48 ms before these c
 in four later cycles. Rounds of the residual layer had 32 ms, since a contribution to it cannot be
 interrupted, and two nodes hold 16 times the contributors that each of 32 does.
 
+The second design, `experiments/joined_requests.patch`, lets queued requests for one model share a
+batch. With 32 connections on one node of 4,000 devices it answered 245 to 273 requests a second instead
+of 196 and 212, but the p99 stayed: 496 to 586 ms against 540 and 574. Eight clusters divide the queue
+into small batches, and a request passes the gate twice. On 32 nodes few requests queue at all, so it
+was not kept. The p99 there is 28.9 ms: a **miss**.
+
 ## Memory
 
 Peak RSS per device, on nodes of 12,500 devices whose histories have left the window:
@@ -73,7 +84,7 @@ Peak RSS per device, on nodes of 12,500 devices whose histories have left the wi
 | None | | 52 kB |
 | A window of 2,880 steps instead of 5,376, which no fit has read since it shrank to 2,688 | 10.2 kB (computed) | 43.9 kB |
 | Shared neighbor indexes, bound methods instead of `partial`, 12 cached calendars instead of 32 | 1.6 kB (computed) | 39.2 kB in round 9, against 41.1 |
-| Three bytes per load, at 3 µs more per read of a window | 3.0 kB (computed) | See `docs/serving.md` |
+| Three bytes per load, at 3 µs more per read of a window | 3.0 kB (computed) | 36.1 kB in round 6; 39.4 on 32 nodes in round 12 |
 
 Two bytes would save as much again and change no forecast of a given model, but would make nearly flat
 loads look stuck or quantized to the signature.
@@ -92,6 +103,10 @@ has 15 minutes of churn in every 18 s; at the real interval that is two rounds o
 
 The first cost is invisible on four cores: a write to a file in memory holds its inode's lock. Decoding
 400,000 devices then took 5.0 s and 73 s of CPU time, beside a load average of 19.
+
+On 32 cores of another machine, start-up took 7.0 s against 2.2 from a recipe, and time to model 27.6 s
+against 22.7. An earlier pair with the same decoder had 44.4 and 27.4 s, with start-ups of 12.1 and 3.0 s;
+during that Parquet run, the virtual CPUs waited 319 s for their host, against 4 s. Each is one run.
 
 ## Commands at ten times their usual size
 
