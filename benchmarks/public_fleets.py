@@ -1,6 +1,5 @@
 """Imports the public load data in the wheels of `simbench` and `citylearn` as fleets.
 
-    pip install pandas
     pip download --no-deps --dest wheels simbench==1.6.3 citylearn==2.1.2
     python benchmarks/public_fleets.py wheels fleets
 
@@ -14,13 +13,17 @@ import tempfile
 from pathlib import Path
 from zipfile import ZipFile
 
-import pandas as pd
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyarrow import csv
 
 PROFILE_PATH = "simbench/networks/1-complete_data-mixed-all-0-sw/LoadProfile.csv"
-PROFILE_PEAK_KW = 10
+PROFILE_PEAK_KW = 10.0
+# The first day, and the day after the last.
 PROFILE_RANGES = {
-    "profiles-autumn": slice("2016-08-01", "2016-10-23"),
-    "profiles-winter": slice("2016-01-04", "2016-03-20"),
+    "profiles-autumn": ("2016-08-01", "2016-10-24"),
+    "profiles-winter": ("2016-01-04", "2016-03-21"),
 }
 HOME_PATH = "citylearn/data/citylearn_challenge_2022_phase_all/Building_{}.csv"
 HOME_COUNT = 17
@@ -28,24 +31,33 @@ HOME_COUNT = 17
 SOLAR_CAPACITY_KW = 4
 
 
-def read_profiles(wheel: ZipFile) -> pd.DataFrame:
-    loads = pd.read_csv(wheel.open(PROFILE_PATH), sep=";").filter(like="pload") * PROFILE_PEAK_KW
-    return loads.set_index(pd.date_range("2015-12-31T23:00Z", periods=len(loads), freq="15min"))
+def build_rows(device_id: str, loads, start: str, step_minutes: int) -> pa.Table:
+    times = np.datetime64(start, "s") + np.arange(len(loads)) * np.timedelta64(step_minutes, "m")
+    timestamps = pa.array(times, pa.timestamp("s", "UTC"))
+    return pa.table(
+        {"timestamp": timestamps, "device_id": [device_id] * len(loads), "load_kw": loads}
+    )
 
 
-def read_homes(wheel: ZipFile) -> pd.DataFrame:
-    loads = pd.DataFrame()
+def read_profiles(wheel: ZipFile):
+    table = csv.read_csv(wheel.open(PROFILE_PATH), parse_options=csv.ParseOptions(delimiter=";"))
+    for name in table.column_names:
+        if name.endswith("pload"):
+            yield build_rows(name, table[name].to_numpy() * PROFILE_PEAK_KW, "2015-12-31T23:00", 15)
+
+
+def read_homes(wheel: ZipFile):
     for number in range(1, HOME_COUNT + 1):
-        table = pd.read_csv(wheel.open(HOME_PATH.format(number)))
-        demand, generation = (table.filter(like=name).iloc[:, 0] for name in ("Equipment", "Solar"))
-        loads[f"h{number}"] = demand - generation * SOLAR_CAPACITY_KW / 1000
-    return loads.set_index(pd.date_range("2016-08-01T07:00Z", periods=len(loads), freq="h"))
+        table = csv.read_csv(wheel.open(HOME_PATH.format(number)))
+        columns = {name.split()[0]: table[name] for name in table.column_names}
+        generation = columns["Solar"].to_numpy() * SOLAR_CAPACITY_KW / 1000
+        loads = columns["Equipment"].to_numpy() - generation
+        yield build_rows(f"h{number}", loads, "2016-08-01T07:00", 60)
 
 
-def import_fleet(loads: pd.DataFrame, path: Path, time_zone: str) -> None:
-    table = loads.rename_axis("timestamp").reset_index()
+def import_fleet(table: pa.Table, path: Path, time_zone: str) -> None:
     with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
-        table.melt("timestamp", var_name="device_id", value_name="load_kw").to_parquet(file.name)
+        pq.write_table(table, file.name)
         arguments = ["import", file.name, "--output", path, "--time-zone", time_zone]
         subprocess.run([sys.executable, "-m", "meshfl", *arguments], check=True)
 
@@ -60,9 +72,14 @@ def main() -> None:
         for path in arguments.wheel_directory.glob("*.whl")
     }
     arguments.output_directory.mkdir(exist_ok=True)
-    profiles, homes = read_profiles(wheels["simbench"]), read_homes(wheels["citylearn"])
-    for name, dates in PROFILE_RANGES.items():
-        import_fleet(profiles.loc[dates], arguments.output_directory / name, "Europe/Berlin")
+    profiles = pa.concat_tables(read_profiles(wheels["simbench"]))
+    homes, times = (
+        pa.concat_tables(read_homes(wheels["citylearn"])),
+        profiles["timestamp"].to_numpy(),
+    )
+    for name, (start, stop) in PROFILE_RANGES.items():
+        selected = profiles.filter((times >= np.datetime64(start)) & (times < np.datetime64(stop)))
+        import_fleet(selected, arguments.output_directory / name, "Europe/Berlin")
     import_fleet(homes, arguments.output_directory / "homes", "America/Los_Angeles")
 
 
