@@ -54,10 +54,8 @@ class WaveContent(Protocol):
 
     def add_answer(self, child: int, answer: Answer) -> None: ...
 
-    def take_partial_answers(
-        self, last: Answer, is_only_pending_child: bool, subtree_size: int
-    ) -> Sequence[Answer]:
-        """Return what to send ahead, now that a child has sent `last` and more is pending."""
+    def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
+        """Return what to send ahead, now that `child` has sent `last` and more is pending."""
 
     def take_final_answers(self) -> Sequence[Answer]:
         """Return the rest, in at least one answer. Late answers can cause another call."""
@@ -225,8 +223,7 @@ class Waves:
             if self.parent == NO_DEVICE:
                 self.root_listener.handle_progress(False)
             elif answer is not None and self.parent != ORPHANED:
-                is_only_child = len(pending) == 1 and source in pending
-                parts = self.content.take_partial_answers(answer, is_only_child, self._reported[0])
+                parts = self.content.take_partial_answers(source, answer, self._reported[0])
                 if parts:
                     self._send_replies(parts, is_final=False)
             if reply.is_final and self.monitor is not None:

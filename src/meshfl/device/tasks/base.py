@@ -91,9 +91,7 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     def take_final_answers(self) -> Sequence[Answer]:
         """Return the merge of the device's own answer and of all that were not yet taken."""
 
-    def take_partial_answers(
-        self, last: Answer, is_only_pending_child: bool, subtree_size: int
-    ) -> Sequence[Answer]:
+    def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
         return ()
 
     def take_answer(self) -> Answer:

@@ -1,7 +1,7 @@
 """The task of the collect wave: promise, train, and sum the updates of each cluster.
 
 Sums are the bulk of a round's bytes, so they leave as early as they can without leaving twice. On
-field links, a relay forwards each cluster's sum when its last pending child has sent it. A member
+field links, a relay forwards each cluster's sum once all pending children are past it. A member
 that has no other member below it hands its update over before its children have answered.
 """
 
@@ -42,6 +42,8 @@ class CollectTask(VotingTask[Collect], kw_only=True):
     # By child and cluster index. They route the validations that follow.
     member_counts: dict[tuple[int, int], int] = field(default_factory=dict)
     distances: dict[int, Distances] = field(default_factory=dict)
+    # By child, the cluster index of its newest sum. Sums arrive in ascending order.
+    streamed_indexes: dict[int, int] | None = None
     own_vote: Votes | None = None
     domains: tuple[int, ...] = ()
     surveys: tuple[Survey, ...] = ()
@@ -72,17 +74,18 @@ class CollectTask(VotingTask[Collect], kw_only=True):
             self.witness_filter |= child_filter
             self.search.add_child_filter(child, child_filter)
 
-    def take_partial_answers(
-        self, last: Answer, is_only_pending_child: bool, subtree_size: int
-    ) -> Sequence[Answer]:
+    def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
         assert type(last) is CollectAnswer
         answers: list[Answer] = []
-        if is_only_pending_child and last.sums and self._is_pipelined():
-            answers += map(CollectAnswer, zip(self._take_sums(last.sums[-1].cluster_index)))
+        if last.sums and self.port.has_field_links and self._is_pipelined():
+            indexes = self.streamed_indexes = self.streamed_indexes or {}
+            indexes[child] = last.sums[-1].cluster_index
+            if (max_index := min(indexes.get(key, -1) for key in self.waves.pending)) >= 0:
+                answers += map(CollectAnswer, zip(self._take_sums(max_index)))
         if self.request.needs_summary:
             answers += self._take_survey_batch()
         elif self.vote_count >= MIN_VOTE_BATCH:
-            answers += super().take_partial_answers(last, is_only_pending_child, subtree_size)
+            answers += super().take_partial_answers(child, last, subtree_size)
         return answers
 
     def take_final_answers(self) -> Sequence[Answer]:

@@ -35,12 +35,10 @@ class SweepTask(ProposeTask):
         if isinstance(answer, ProposeAnswer) and answer.is_sweep:
             self.swept_children.add(child)
 
-    def take_partial_answers(
-        self, last: Answer, is_only_pending_child: bool, subtree_size: int
-    ) -> Sequence[Answer]:
+    def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
         waves = self.waves
         if self.has_swept or (waves.children.keys() & waves.pending) - self.swept_children:
-            return super().take_partial_answers(last, is_only_pending_child, subtree_size)
+            return super().take_partial_answers(child, last, subtree_size)
         self.has_swept = True
         # The final reply repeats this vote, which merging tolerates.
         own_vote = self.replica.vote if self.state in ANSWERING_STATES else None

@@ -38,9 +38,7 @@ class VotingTask(WaveTask[RequestT], kw_only=True):
         """Return the merge of the children's votes, without taking them."""
         return merge_votes(votes for _, votes in self.vote_parts)
 
-    def take_partial_answers(
-        self, last: Answer, is_only_pending_child: bool, subtree_size: int
-    ) -> Sequence[Answer]:
+    def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
         if self.vote_count < max(MIN_VOTE_BATCH, subtree_size // VOTE_BATCH_COUNT):
             return ()
         return (self.answer_type(votes=self._take_votes()),)
