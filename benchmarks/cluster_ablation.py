@@ -3,7 +3,7 @@
     python benchmarks/cluster_ablation.py [--first-seed 3000] [--seeds 150] [--only product]
 
 "Changed" counts the fleets in which any device is grouped differently than by the product. Seeds
-under 210 were used for tuning.
+under 360 were used for tuning.
 """
 
 import argparse
@@ -30,7 +30,7 @@ from meshfl.synthetic.generator import generate_fleet
 
 def cut_randomly(graph, rows, sizes=None):
     first, second = np.array_split(np.random.default_rng(0).permutation(rows), 2)
-    return replace(find_sweep_cut(graph, rows, sizes), first=first, second=second, eigenvalue=0.1)
+    return replace(find_sweep_cut(graph, rows, sizes), first=first, second=second)
 
 
 ABLATIONS = {
@@ -46,17 +46,19 @@ ABLATIONS = {
         lambda loads, *_: np.zeros((len(loads), 4)),
     ),
     "no weekly shrinkage": ("learning.signature._shrink_effects", lambda effects, *_: effects),
-    "no sketch": ("clustering.parameters.UNRELATED_SKETCH_DISTANCE", 1e-9),
     "no rare clusters": ("clustering.landmarks.compute_min_side_count", lambda _: 0),
-    "no Fiedler vector or bounds": ("clustering.grouping.find_sweep_cut", cut_randomly),
+    "no Fiedler vector": ("clustering.grouping.find_sweep_cut", cut_randomly),
     "no lower bound": ("clustering.parameters.CONNECTED_CONDUCTANCE", 1),
     "no upper bound": ("clustering.parameters.SEPARATED_CONDUCTANCE", 0),
-    "bounds alone": ("clustering.grouping.measure_separation", lambda *_: 0),
+    "bounds alone": ("clustering.grouping.measure_separations", lambda pairs: np.zeros(len(pairs))),
     "no valley condition": ("clustering.parameters.MIN_GAP_RATIO", 1e-9),
     "no base tolerance": ("clustering.parameters.TOLERANCE", 1e-3),
     "no weather tolerance": ("clustering.parameters.WEATHER_GAIN", 0),
     "no defect tolerance": ("clustering.parameters.DEFECT_TOLERANCE", 0),
     "no near-neighbor prior": ("clustering.parameters.PRIOR_MEMBERS", 0),
+    "no time-shift prior": ("clustering.parameters.PRIOR_SHIFT_HOURS", 0),
+    "no weekly weight": ("clustering.parameters.WEEKLY_WEIGHT", 1),
+    "no soft minimum": ("clustering.parameters.CONDITION_NORM_ORDER", np.inf),
     "no reclassification": (
         "clustering.grouping.classify_supernodes",
         lambda nodes, _: np.zeros(len(nodes), np.intp),

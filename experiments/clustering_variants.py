@@ -25,6 +25,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.cluster_ablation import draw_random_fleet
 from benchmarks.cluster_pipeline import cluster_devices, score_clusters
 from meshfl.clustering import grouping, parameters
+from meshfl.clustering.coarsening import contract_supernodes
 from meshfl.clustering.encoding import decode_signatures
 from meshfl.clustering.spectral import build_graph, find_sweep_cut
 from meshfl.learning.signature import compute_signatures
@@ -58,8 +59,9 @@ def compute_dense_errors(batch):
     return np.log(errors)
 
 
-def split_by_conductance(threshold, nodes, _previous):
+def split_by_conductance(threshold, records, _previous):
     """The textbook rule: take every sweep cut whose conductance is under `threshold`."""
+    nodes = contract_supernodes(records, parameters.MAX_SUPERNODES)
     graph, labels = build_graph(nodes), np.zeros(len(nodes), np.intp)
     minimum = max(grouping.MIN_MEMBER_COUNT, parameters.MIN_MEMBER_SHARE * nodes.counts.sum())
     pending = [np.arange(len(nodes))]
@@ -72,7 +74,7 @@ def split_by_conductance(threshold, nodes, _previous):
             if len(sides) == 2:
                 labels[cut.second] = labels.max() + 1
             pending += sides
-    return grouping.Grouping(labels, False)
+    return nodes, grouping.Grouping(labels, False)
 
 
 FORMS = {

@@ -168,10 +168,11 @@ def test_assignment_has_hysteresis_and_flags_outliers():
 def test_edges_within_the_cluster_carry_the_weight():
     signatures = draw_groups(30, 20)
     partition, neighbors = plan_fleet(signatures), [signatures[row] for row in (1, 40, 2)]
-    cut_weight, volume, positions = measure_edges(partition, signatures[0], "c1", neighbors)
-    assert positions == [0, 2]
+    cut_weight, volume, peers = measure_edges(partition, signatures[0], "c1", neighbors)
+    assert list(peers) == [0, 2]
+    assert sum(peers.values()) == pytest.approx(volume - cut_weight)
     assert 0 < cut_weight < 0.05 * volume
-    assert measure_edges(partition, signatures[0], "c1", []) == (0, 0, [])
+    assert measure_edges(partition, signatures[0], "c1", []) == (0, 0, {})
 
 
 def test_corrupt_partition_raises_only_value_error():

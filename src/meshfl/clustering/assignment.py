@@ -38,11 +38,11 @@ def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> t
 
 def measure_edges(
     partition: bytes, signature: bytes, cluster_id: str, neighbor_signatures: Sequence[bytes]
-) -> tuple[float, float, list[int]]:
+) -> tuple[float, float, dict[int, float]]:
     """Weight a device's mesh links by similarity.
 
     Return the weight of the links that leave `cluster_id`, the weight of all links, and the
-    positions in `neighbor_signatures` of the neighbors in `cluster_id`.
+    weight of each link within `cluster_id`, by its index in `neighbor_signatures`.
     """
     rule = decode_partition(partition)
     points = decode_signatures([signature, *neighbor_signatures])
@@ -50,6 +50,6 @@ def measure_edges(
     weights = np.exp(np.vecdot(offsets, offsets) * (-0.5 / RESOLUTION**2)).tolist()
     labels = rule.labels[rule.score_landmarks(points[1:]).argmin(axis=1)].tolist()
     own_label = rule.cluster_ids.index(cluster_id)
-    positions = [position for position, label in enumerate(labels) if label == own_label]
+    peers = {index: weights[index] for index, label in enumerate(labels) if label == own_label}
     volume = sum(weights, 0.0)
-    return volume - sum([weights[position] for position in positions]), volume, positions
+    return volume - sum(peers.values()), volume, peers

@@ -35,16 +35,11 @@ class Supernodes:
         return Supernodes(*map(np.concatenate, zip(astuple(self), astuple(other), strict=True)))
 
 
-def contract_supernodes(
-    nodes: Supernodes, max_count: int, labels: Indexes | None = None
-) -> Supernodes:
-    """Join `nodes` of equal `labels` in the order of Ward's cost, until `max_count` remain."""
+def contract_supernodes(nodes: Supernodes, max_count: int) -> Supernodes:
+    """Join `nodes` in the order of Ward's cost, until `max_count` remain."""
     if len(nodes) <= max_count:
         return nodes
-    points = nodes.centroids
-    if labels is not None:
-        points = np.column_stack([points, labels * _LABEL_DISTANCE])
-    return _combine_supernodes(nodes, _plan_contraction(nodes.counts, points, max_count))
+    return combine_supernodes(nodes, plan_contraction(nodes, max_count))
 
 
 def find_nearest(points: Floats, candidates: Floats) -> Indexes:
@@ -61,8 +56,14 @@ def compute_squared_distances(first: Floats, second: Floats) -> Floats:
     return np.abs(distances, out=distances)
 
 
-def _plan_contraction(counts: Floats, centroids: Floats, max_count: int) -> Indexes:
-    """Return the row, below `max_count`, into which each supernode is contracted."""
+def plan_contraction(nodes: Supernodes, max_count: int, labels: Indexes | None = None) -> Indexes:
+    """Return the row, below `max_count`, into which each supernode is contracted.
+
+    Supernodes with different `labels` stay apart.
+    """
+    counts, centroids = nodes.counts, nodes.centroids
+    if labels is not None:
+        centroids = np.column_stack([centroids, labels * _LABEL_DISTANCE])
     targets = np.arange(len(counts))
     while (excess := len(counts) - max_count) > 0:
         edge_count = min(excess, max(excess // 2, _MIN_PASS_EDGES))
@@ -101,7 +102,7 @@ def _compute_shares(counts: Floats, targets: Indexes) -> tuple[Floats, Floats]:
     return totals, shares
 
 
-def _combine_supernodes(nodes: Supernodes, targets: Indexes) -> Supernodes:
+def combine_supernodes(nodes: Supernodes, targets: Indexes) -> Supernodes:
     counts, shares = _compute_shares(nodes.counts, targets)
     centroids = shares @ nodes.centroids
     offsets = nodes.centroids - centroids[targets]

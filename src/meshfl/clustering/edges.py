@@ -7,6 +7,7 @@ Gossip needs the edges of every device, with local steps or on field links. Othe
 each cluster's conductance, and a sample of the members asks all of its tree links.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from meshfl.clustering.assignment import measure_edges
@@ -26,11 +27,11 @@ class EdgeWeights(NamedTuple):
     # The weight of the edges that leave the device's cluster, and of all its edges.
     cut_weight: float
     volume: float
-    # The neighbors in the device's cluster.
-    peers: tuple[int, ...]
+    # The weight of the edge to each neighbor in the device's cluster.
+    peers: Mapping[int, float]
 
 
-_NO_WEIGHTS = EdgeWeights(0.0, 0.0, ())
+_NO_WEIGHTS = EdgeWeights(0.0, 0.0, {})
 
 
 class SimilarityEdges:
@@ -100,8 +101,8 @@ class SimilarityEdges:
             self._weights_key, self._weights = key, self._measure_weights(epoch)
         return self._weights
 
-    def list_peers(self, epoch: Epoch) -> tuple[int, ...]:
-        return self.get_weights(epoch).peers if self.is_measuring else ()
+    def list_peers(self, epoch: Epoch) -> Mapping[int, float]:
+        return (self.get_weights(epoch) if self.is_measuring else _NO_WEIGHTS).peers
 
     def _measure_weights(self, epoch: Epoch) -> EdgeWeights:
         signature, cluster_id = self._membership.signature, self._membership.cluster_id
@@ -110,7 +111,8 @@ class SimilarityEdges:
         if signature is None or cluster_id is None or not is_member or not self._signatures:
             return _NO_WEIGHTS
         neighbors = list(self._signatures)
-        cut_weight, volume, peer_indexes = measure_edges(
+        cut_weight, volume, weights = measure_edges(
             epoch.partition, signature, cluster_id, list(self._signatures.values())
         )
-        return EdgeWeights(cut_weight, volume, tuple(map(neighbors.__getitem__, peer_indexes)))
+        peers = {neighbors[index]: weight for index, weight in weights.items()}
+        return EdgeWeights(cut_weight, volume, peers)

@@ -1,31 +1,30 @@
 """Recursive spectral partitioning of the coarse graph. The number of clusters is a result.
 
-1. Fiedler sweep cuts divide the graph. The Cheeger bounds settle a cut where they are conclusive:
-   a high lower bound ends the recursion, and a low upper bound proves a valley. Otherwise,
-   parts that fail the separation test are joined as the recursion returns.
+1. Fiedler sweep cuts divide the graph while the Cheeger bounds are conclusive: a low upper bound
+   makes a cut final, and a high lower bound makes a part one group. Between the bounds, the
+   separation test decides which of the part's vertices belong together.
 2. If the largest group is too heterogeneous for one model, the fleet is a continuum, as real
    meters are. It is then cut further, without density valleys.
-3. Parts that are too small are dropped, and each supernode joins the nearest remaining one.
+3. Parts that are too small are dropped, and each record joins the most likely remaining one.
 """
 
-from dataclasses import dataclass
-from functools import cache
-from itertools import combinations, product
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from meshfl.clustering import parameters
+from meshfl.clustering.agglomeration import join_inseparable_parts
 from meshfl.clustering.certificates import CutCertificate, Verdict, build_certificate
-from meshfl.clustering.coarsening import Supernodes, compute_squared_distances
-from meshfl.clustering.encoding import MAX_UNCERTAINTY, RESOLUTION, UNCERTAINTY_INDEX, Indexes
-from meshfl.clustering.separation import (
-    Part,
-    PartBuilder,
-    classify_supernodes,
-    measure_distance,
-    measure_radius,
-    measure_separation,
+from meshfl.clustering.coarsening import (
+    Supernodes,
+    combine_supernodes,
+    find_nearest,
+    plan_contraction,
 )
+from meshfl.clustering.encoding import MAX_UNCERTAINTY, RESOLUTION, UNCERTAINTY_INDEX, Indexes
+from meshfl.clustering.parts import Part, PartBuilder, weight_weekly_blocks
+from meshfl.clustering.separation import classify_supernodes, measure_radius, measure_separations
 from meshfl.clustering.spectral import SweepCut, build_graph, build_mass_graph, find_sweep_cut
 
 # A version is saved on three members.
@@ -40,9 +39,15 @@ class Grouping:
     certificates: tuple[CutCertificate, ...] = ()
 
 
-def find_groups(nodes: Supernodes, previous: Grouping | None) -> Grouping:
-    """Partition `nodes`. `previous` holds their clusters under the previous partition."""
-    return _Partitioner(nodes, previous).find_groups()
+# Returns the clusters of supernodes under the previous partition.
+PreviousRule = Callable[[Supernodes], Grouping]
+
+
+def find_groups(
+    records: Supernodes, find_previous: PreviousRule | None
+) -> tuple[Supernodes, Grouping]:
+    """Partition a summary's `records`. Return them, or a contraction of them, with the labels."""
+    return _Partitioner(records, find_previous).find_groups()
 
 
 def compute_min_side_count(nodes: Supernodes) -> float:
@@ -55,17 +60,25 @@ def _get_count(part: Part) -> float:
 
 
 class _Partitioner:
-    def __init__(self, nodes: Supernodes, previous: Grouping | None) -> None:
-        self._nodes = nodes
-        self._previous = previous
+    def __init__(self, records: Supernodes, find_previous: PreviousRule | None) -> None:
+        self._records = records
+        if find_previous and (previous := find_previous(records)).is_continuum:
+            # The boundaries lie in no valley, so free contraction would erase small clusters. These
+            # vertices are also the landmarks, which a further contraction could move across one.
+            vertex_rows = plan_contraction(records, parameters.MAX_SUPERNODES, previous.labels)
+        else:
+            weighted = replace(records, centroids=weight_weekly_blocks(records.centroids))
+            vertex_rows = plan_contraction(weighted, parameters.MAX_VERTICES)
+        self._vertex_rows = vertex_rows
+        self._nodes = nodes = combine_supernodes(records, vertex_rows)
+        self._previous = find_previous(nodes) if find_previous else None
         self._device_count = float(nodes.counts.sum())
         self._graph = build_graph(nodes)
-        self._build_part = PartBuilder(nodes).build_part
-        self._measure_separation = cache(measure_separation)
+        self._build_part = PartBuilder(records, self._vertex_rows).build_part
         # Every cut tried, by the rows of its sides.
         self._cuts: dict[tuple[bytes, bytes], tuple[SweepCut, Verdict]] = {}
 
-    def find_groups(self) -> Grouping:
+    def find_groups(self) -> tuple[Supernodes, Grouping]:
         rows, previous = np.arange(len(self._nodes)), self._previous
         parts = self._split_at_valleys(rows, 1.0)
         radius = measure_radius(max(parts, key=_get_count))
@@ -91,18 +104,19 @@ class _Partitioner:
         if self._device_count < parameters.SMALL_FLEET_DEVICES:
             self._add_spare_members(parts)
         parts = sorted(parts, key=_get_count, reverse=True)[: parameters.MAX_CLUSTER_COUNT]
-        labels = self._label_supernodes(parts, is_continuum)
-        return Grouping(labels, is_continuum, self._certify_cuts(parts))
+        nodes, labels = self._label_supernodes(parts, is_continuum)
+        return nodes, Grouping(labels, is_continuum, self._certify_cuts(parts))
 
     def _split_at_valleys(self, rows: Indexes, hysteresis: float) -> list[Part]:
-        @cache
-        def score_pair(pair: tuple[Part, Part]) -> float:
-            score = self._measure_separation(*pair)
+        def apply_hysteresis(pair: tuple[Part, Part], score: float) -> float:
             if not 1 / hysteresis < score < hysteresis:
                 return score
             if all(map(self._continues_cluster, pair)):
                 return score * hysteresis
             return score if self._were_apart(*pair) else score / hysteresis
+
+        def score_pairs(pairs: Sequence[tuple[Part, Part]]) -> list[float]:
+            return list(map(apply_hysteresis, pairs, measure_separations(pairs).tolist()))
 
         def split_rows(rows: Indexes) -> list[Part]:
             if len(rows) == 1:
@@ -111,19 +125,10 @@ class _Partitioner:
             if cut.lower_bound > parameters.CONNECTED_CONDUCTANCE:
                 return [self._build_part(rows)]
             self._record_cut(cut, "separated")
-            first, second = split_rows(cut.first), split_rows(cut.second)
-            parts = first + second
-            # The bound proves a valley. Weather and defects make valleys too, but close ones.
-            if cut.upper_bound < parameters.SEPARATED_CONDUCTANCE and all(
-                measure_distance(*pair) > hysteresis for pair in product(first, second)
-            ):
-                return parts
-            while len(parts) > 1:
-                pair = min(combinations(parts, 2), key=score_pair)
-                if score_pair(pair) > 1:
-                    break
-                parts = [*(part for part in parts if part not in pair), self._join_parts(*pair)]
-            return parts
+            if cut.upper_bound < parameters.SEPARATED_CONDUCTANCE:
+                return split_rows(cut.first) + split_rows(cut.second)
+            vertices = list(map(self._build_part, rows[:, None]))
+            return join_inseparable_parts(vertices, self._build_part, score_pairs)
 
         return split_rows(rows)
 
@@ -191,18 +196,19 @@ class _Partitioner:
         counts = self._nodes.counts * (self._previous.labels == self._find_previous_label(part))
         return bool(2 * counts[part.rows].sum() > counts.sum())
 
-    def _label_supernodes(self, parts: list[Part], is_continuum: bool) -> Indexes:
+    def _label_supernodes(
+        self, parts: list[Part], is_continuum: bool
+    ) -> tuple[Supernodes, Indexes]:
         if not is_continuum and self._device_count >= parameters.SMALL_FLEET_DEVICES:
             # Each part is one group. Reclassifying corrects joins made on a few members' evidence.
-            refined = classify_supernodes(self._nodes, parts)
-            if np.bincount(refined, self._nodes.counts, len(parts)).min() >= MIN_MEMBER_COUNT:
-                return refined
+            refined = classify_supernodes(self._records, parts)
+            if np.bincount(refined, self._records.counts, len(parts)).min() >= MIN_MEMBER_COUNT:
+                return self._records, refined
         rows = np.concatenate([part.rows for part in parts])
         part_labels = np.repeat(np.arange(len(parts)), [len(part.rows) for part in parts])
-        distances = compute_squared_distances(self._nodes.centroids, self._nodes.centroids[rows])
-        labels: Indexes = part_labels[distances.argmin(axis=1)]
+        labels = part_labels[find_nearest(self._nodes.centroids, self._nodes.centroids[rows])]
         labels[rows] = part_labels
-        return labels
+        return self._nodes, labels
 
     def _record_cut(self, cut: SweepCut, verdict: Verdict) -> None:
         self._cuts[cut.first.tobytes(), cut.second.tobytes()] = cut, verdict

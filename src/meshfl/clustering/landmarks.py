@@ -4,7 +4,6 @@ The sample decides every cluster that it represents well, so those do not depend
 whole coarse graph, which does, only adds the rare clusters and refines the member counts.
 """
 
-from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -15,21 +14,22 @@ from meshfl.clustering import parameters
 from meshfl.clustering.certificates import scale_certificate
 from meshfl.clustering.coarsening import (
     Supernodes,
+    combine_supernodes,
     compute_squared_distances,
     contract_supernodes,
     find_nearest,
+    plan_contraction,
 )
 from meshfl.clustering.encoding import RESOLUTION, Floats
 from meshfl.clustering.grouping import (
     MIN_MEMBER_COUNT,
     Grouping,
+    PreviousRule,
     compute_min_side_count,
     find_groups,
 )
 from meshfl.clustering.summary import Summary
 
-# Returns the clusters of supernodes under the previous partition.
-PreviousRule = Callable[[Supernodes], Grouping]
 # A cluster's share of the sample is this many standard errors off once in 15,000 clusters.
 _MAX_STANDARD_ERRORS = 4
 
@@ -44,8 +44,9 @@ def choose_landmarks(summary: Summary, find_previous: PreviousRule | None = None
     sample, others = summary
     # The sample is small where few devices have a signature.
     if not len(others) or len(sample) < parameters.SMALL_FLEET_DEVICES:
-        return _group_supernodes(sample.append_rows(others), find_previous)
-    nodes, grouping = _group_supernodes(sample, find_previous)
+        records = sample.append_rows(others)
+        return _recount_continuum(_group_supernodes(records, find_previous), records)
+    nodes, grouping = _recount_continuum(_group_supernodes(sample, find_previous), sample)
     # Coarse supernodes straddle a continuum's previous boundaries, so a cluster could seem rare.
     whole_rule = None if grouping.is_continuum else find_previous
     whole = _group_supernodes(sample.append_rows(others), whole_rule)
@@ -97,12 +98,21 @@ def _keeps_assignments(
     return bool((foreign > parameters.MOVE_RATIO * own).all() and not is_outlier[is_member].any())
 
 
-def _group_supernodes(nodes: Supernodes, find_previous: PreviousRule | None) -> Landmarks:
-    # A continuum's boundaries lie in no valley, so free contraction would erase small clusters.
-    previous = find_previous(nodes) if find_previous else None
-    labels = previous.labels if previous and previous.is_continuum else None
-    nodes = contract_supernodes(nodes, parameters.MAX_SUPERNODES, labels)
-    return Landmarks(nodes, find_groups(nodes, find_previous(nodes) if find_previous else None))
+def _group_supernodes(records: Supernodes, find_previous: PreviousRule | None) -> Landmarks:
+    nodes, grouping = find_groups(records, find_previous)
+    targets = plan_contraction(nodes, parameters.MAX_SUPERNODES, grouping.labels)
+    labels = grouping.labels[np.unique(targets, return_index=True)[1]]
+    return Landmarks(combine_supernodes(nodes, targets), replace(grouping, labels=labels))
+
+
+def _recount_continuum(landmarks: Landmarks, records: Supernodes) -> Landmarks:
+    """Count each record at its nearest landmark, which in a continuum is often not its own."""
+    nodes, grouping = landmarks
+    nearest = find_nearest(records.centroids, nodes.centroids)
+    counts = np.bincount(nearest, records.counts, len(nodes)).astype(float)
+    if not grouping.is_continuum or np.bincount(grouping.labels, counts).min() <= MIN_MEMBER_COUNT:
+        return landmarks
+    return _select_landmarks(Landmarks(replace(nodes, counts=counts), grouping), counts > 0)
 
 
 def _add_rare_clusters(common: Landmarks, whole: Landmarks, weight: float) -> Landmarks:

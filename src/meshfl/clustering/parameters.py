@@ -1,5 +1,6 @@
-"""Every tuned value of the clustering. journal/tree-independent-groups.md has the measurements.
+"""Every tuned value of the clustering.
 
+journal/exact-covariances.md and journal/tree-independent-groups.md have the measurements.
 Distances are in units of encoding.RESOLUTION. Modules read these as attributes, so that
 benchmarks/cluster_ablation.py can replace one at a time.
 """
@@ -16,44 +17,50 @@ CONTRACTED_SUPERNODES = 50
 
 # The graph and its Cheeger bounds
 
-# Lowest bandwidth of the kernel. A wider one blurs the close groups that the sweep must order.
-MIN_BANDWIDTH = 0.25
-# A cut lies in a valley if its upper bound is below this. A long, thin group also has a small
-# eigenvalue, and is cut at 0.3.
-SEPARATED_CONDUCTANCE = 0.1
-# A part is not cut if its lower bound exceeds this. At 0.25, a tenth of the passes are lost.
-CONNECTED_CONDUCTANCE = 0.4
+# Five vertices for each of 24 groups. With fewer, a vertex mixes small groups; the time of the
+# separation test grows in proportion.
+MAX_VERTICES = 128
+# Weight of the weekend and weekday blocks when neighbors are chosen, since their noise has long
+# tails. At 1, a twenty-fifth of the random fleets' passes are lost.
+WEEKLY_WEIGHT = 0.5
+# Lowest bandwidth of the kernel. A wider one makes the lower bound conclusive more often, and the
+# upper bound less often.
+MIN_BANDWIDTH = 0.5
+# A cut is final if its upper bound is below this. A long, thin group also has a small eigenvalue.
+SEPARATED_CONDUCTANCE = 0.3
+# A part is one group if its lower bound exceeds this. A lower value overlooks small groups.
+CONNECTED_CONDUCTANCE = 0.33
 
 # The separation test: a density valley
 
+# A part is tested against this many nearest parts. Seven gain nothing.
+JOIN_CANDIDATES = 4
 # Distance between the means over the sum of the standard deviations, along Fisher's discriminant.
 # It is 1.32 for the halves of a Gaussian and 1.73 for any cut of a uniform continuum.
-MIN_GAP_RATIO = 2.5
-# Weight, in members, of the typical variation between near neighbors in a part's covariance. A few
-# members always have a gap in some of the many directions.
-PRIOR_MEMBERS = 2.5
-# A supernode does not record the directions of its spread. Assume that each block's spread lies
-# in this many directions, one of which is the discriminant. A higher rank splits more.
-BLOCK_RANK = 3.0
-# Added in every direction, so that nearly identical signatures form no valley.
-MIN_DEVIATION = 0.1
+MIN_GAP_RATIO = 3.0
+# Weight, in members, of the prior that a part varies equally in all directions of each block.
+PRIOR_MEMBERS = 1.4
+# Standard deviation of the prior on a time shift between members, with the weight of one member.
+PRIOR_SHIFT_HOURS = 2.0
+# Order of the norm that combines the two conditions. At infinity each must merely hold; at this
+# value, two conditions that hold equally well need a margin of 12%.
+CONDITION_NORM_ORDER = 6
 
 # The separation test: a difference that matters
 
 # One group's parts may be this far apart, plus the terms below as a root sum of squares.
-TOLERANCE = 0.7
-# Per unit of the signatures' standard error, between parts under unrelated weather.
-WEATHER_GAIN = 1.2
-# Weather counts as unrelated from this mean squared difference between the parts' sketches.
-UNRELATED_SKETCH_DISTANCE = 0.5
+TOLERANCE = 0.85
+# Per unit of the signatures' standard error and of the difference between the parts' sketches.
+WEATHER_GAIN = 0.9
 # Per unit of difference in how the parts' readings cover the week.
-IMBALANCE_GAIN = 5.0
+IMBALANCE_GAIN = 2.5
 # Factor on both gains in the weekend and weekday blocks, which rest on a few days each.
-WEEKLY_FACTOR = 4.0
-# In the blocks that sensor noise changes, for a part that may be the other's noisy sensors. The
-# term's square has half of its weight where the ratio of their sizes is DEFECT_SHARE.
-DEFECT_TOLERANCE = 1.7
-DEFECT_SHARE = 0.08
+WEEKLY_FACTOR = 9.0
+# For a part that may be the other's faulty sensors. The term's square has half of its weight where
+# the ratio of their sizes is DEFECT_SHARE. A higher share joins small groups that differ only in
+# their dynamics, and a lower one gives noisy sensors their own cluster.
+DEFECT_TOLERANCE = 1.8
+DEFECT_SHARE = 0.018
 
 # Continua
 

@@ -1,6 +1,6 @@
 """Trains at most one round per epoch, and turns it into the device's term of the cluster's sum."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
 
@@ -43,10 +43,10 @@ class Trainer:
         tree: TreeView,
         models: ModelCache,
         platform: Platform,
-        list_peers: Callable[[Epoch], Sequence[int]],
+        list_peers: Callable[[Epoch], Mapping[int, float]],
         on_finished: Callable[[], None],
     ) -> None:
-        """`list_peers` returns the neighbors that are known to be in the device's cluster."""
+        """`list_peers` returns the similarity weight of each known neighbor in the cluster."""
         self._port = port
         self._tree = tree
         self._models = models
@@ -171,10 +171,10 @@ class Trainer:
             return served.serving.round, served.served_model
         return -1, None
 
-    def _list_gossip_peers(self, epoch: Epoch) -> list[int]:
+    def _list_gossip_peers(self, epoch: Epoch) -> dict[int, float]:
         tree = self._tree
-        peers = () if self._is_busy_relay() else self._list_peers(epoch)
-        return [peer for peer in peers if peer == tree.parent or peer in tree.children]
+        peers = {} if self._is_busy_relay() else self._list_peers(epoch)
+        return {peer: peers[peer] for peer in peers if peer == tree.parent or peer in tree.children}
 
     def _is_busy_relay(self) -> bool:
         cluster_mask = 0

@@ -7,7 +7,8 @@ happens to an exchange, no member's work enters another's update.
 """
 
 import logging
-from collections.abc import Callable, Sequence
+import random
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -28,6 +29,13 @@ class RoundKey(NamedTuple):
     epoch: int
     cluster_index: int
     base_round: int
+
+
+def choose_peer(peers: Mapping[int, float], seed: int) -> int:
+    """Draw one of `peers` with a probability proportional to its similarity weight."""
+    # The weights of an outlier's edges can all underflow to 0.
+    weights = list(peers.values()) if any(peers.values()) else None
+    return random.Random(seed).choices(list(peers), weights)[0]
 
 
 def decline_offer(port: Port, source: int, offer: Gossip) -> None:
@@ -84,7 +92,7 @@ class GossipSteps:
         key: RoundKey,
         first_job: UpdateJob,
         step_count: int,
-        list_peers: Callable[[], Sequence[int]],
+        list_peers: Callable[[], Mapping[int, float]],
         on_update: Callable[[bytes | JobError | None], None],
     ) -> None:
         self._port = port
@@ -166,7 +174,7 @@ class GossipSteps:
         if self._step == self._step_count:
             self._on_update(self._update)
         elif draw & 1 and (peers := self._list_peers()):
-            self._peer, self._offered = peers[(draw >> 1) % len(peers)], self._estimate
+            self._peer, self._offered = choose_peer(peers, draw), self._estimate
             self._port.send(self._peer, Gossip(*self._key, True, self._estimate))
         else:
             self._continue_training()
