@@ -22,7 +22,8 @@ The whole protocol of commit `d512fb0` in the simulator: 4,000 devices, wisun-15
 
 The static model sends a sum once every child has sent that cluster's. The product is simpler: it
 forwards early only while a single child is pending. At 4,000 devices the model saves 9.8 s
-(15.5 to 5.7 s) and the product 8.6 s, so the simpler rule gets most of the gain.
+(15.5 to 5.7 s) and the product 8.6 s, so the simpler rule gets most of the gain. With large sums it did not, and the
+product now uses the static model's rule ([rounds on radio](radio-rounds.md)).
 
 **Decision: pipelined.** It costs about 1% of the mean in reply headers. At 400,000 devices,
 sequential sums alone would take 159 s of a round's 180 s. Models go down one message each under

@@ -62,6 +62,8 @@ repeated, and the round took 115 s instead of 102 s.
 
 ## Not reached
 
+[Rounds on radio](radio-rounds.md) continues from these figures.
+
 - **Twice the floor** on deep meshes: 2.2 to 4.1 times. The floor omits the validation and save waves.
   On shallow meshes it is 5 to 6 times, since queues at the root outweigh the hops.
 - **The busiest device.** Planned loads and moves limit most relays to two large children. One that carries
