@@ -86,6 +86,8 @@ Peak RSS per device, on nodes of 12,500 devices whose histories have left the wi
 | Shared neighbor indexes, bound methods instead of `partial`, 12 cached calendars instead of 32 | 1.6 kB (computed) | 39.2 kB in round 9, against 41.1 |
 | Three bytes per load, at 3 µs more per read of a window | 3.0 kB (computed) | 36.1 kB in round 6; 39.4 on 32 nodes in round 12 |
 
+These nodes had stored 35 days. One with `--stored-days 365` had 36.3 kB in round 8.
+
 Two bytes would save as much again and change no forecast of a given model, but would make nearly flat
 loads look stuck or quantized to the signature.
 
