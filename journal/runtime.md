@@ -76,6 +76,10 @@ models, and resident memory stayed at 116 to 124 MB from epoch 900 on. The rate 
 per 30 s. What keeps growing per epoch: a node's store (12 kB), its history (95 kB), the unlimited
 `/v1/versions` (263 ms at 9,248 versions), and the launcher (12 kB).
 
+A later node of 12,500 devices, before the changes in `live-cycle.md`, held 407 to 414 MB. At 14
+forecasts a second, its median latency was 15 ms and its p99 34 to 37 ms (two runs at a load average of
+45; `benchmarks/node_runtime.py --rate 14 --nodes 1 --seconds 20`).
+
 ## Provisioning
 
 `init` for 400,000 devices on 1,000 hosts took 30 s with 8 threads that each wrote and synced a
