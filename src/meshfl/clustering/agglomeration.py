@@ -44,10 +44,14 @@ def join_inseparable_parts(
 
     enqueue_neighbors(list(parts))
     while queue:
-        _, (first, second) = heapq.heappop(queue)
-        if first in parts and second in parts:
-            index = max(parts) + 1
-            parts[index] = build_part(np.append(parts.pop(first).rows, parts.pop(second).rows))
-            means[index] = weight_weekly_blocks(parts[index].mean)
-            enqueue_neighbors([index])
+        # Pairs with tied scores are joined in one pass, so that the tests run in batches.
+        max_score, new_indexes = queue[0][0] * parameters.HYSTERESIS, []
+        while queue and queue[0][0] <= max_score:
+            _, (first, second) = heapq.heappop(queue)
+            if first in parts and second in parts:
+                index = max(parts) + 1
+                parts[index] = build_part(np.append(parts.pop(first).rows, parts.pop(second).rows))
+                means[index] = weight_weekly_blocks(parts[index].mean)
+                new_indexes.append(index)
+        enqueue_neighbors([index for index in new_indexes if index in parts])
     return list(parts.values())

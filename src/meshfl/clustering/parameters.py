@@ -85,7 +85,8 @@ MAX_CLUSTER_COUNT = 40
 
 # Change over time
 
-# Factor by which evidence must exceed a threshold to change the previous partition.
+# Separation scores within this factor are a tie. Evidence must exceed a threshold by more to change
+# the previous partition.
 HYSTERESIS = 1.2
 # Factor on MIN_SIDE_COUNT for a new cut in an existing continuum, since sizes vary from day to day.
 RECUT_SIDE_FACTOR = 4
