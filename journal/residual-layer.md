@@ -20,7 +20,7 @@ as held-out error over that without the layer. Current figures are in `docs/fore
 
 **Choice.** A linear layer on 24 kernel features. The nonlinearity that matters, moving to the nearest
 mode of a switching load, fits in the features. It adds 112 bytes to the model, needs no optimizer
-state and no pretraining. `experiments/residual_perceptron.py` repeats the comparison on the final
+state and no pretraining. `experiments/residual_perceptron.py` repeated the comparison on those
 features: 0.887 and 0.942 after 3 Newton steps, against 0.909 and 0.948 after 12 steps of a perceptron
 and 0.887 and 0.938 after 40.
 
@@ -57,7 +57,9 @@ sample first sent zeros, so a version of a small cluster could rest on one devic
 The update also counts the layer's contributors. With fewer than 3 the layer stays as it is, and
 the step's length follows the true count instead of the expected one.
 
-## Still open
+## Open at that point
+
+[attention.md](attention.md) continues from here, and replaces the 24 features.
 
 - LightGBM remains up to 5% better on the buildings and the profiles. On the profiles, the gap comes mostly from
   chargers that are rarely on.
