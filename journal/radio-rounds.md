@@ -1,0 +1,89 @@
+# Rounds on radio: the busiest device and the critical path
+
+## Problem
+
+At 400,000 devices on wisun-150, a first model took 530 s (target 360) and a round 164 s (140). The busiest
+device sent 9 times the mean at 4,000 devices, 16 times at 20,000 and 55 times at 400,000 (target 5).
+
+All figures are simulated with `benchmarks/radio.py`, one seed each unless given. A single death on the
+critical path adds about 10 s to a round, so smaller differences between runs mean little.
+
+## Why the busiest device grew with the fleet
+
+The guesses were vote sets, rosters and health. At 20,000 devices, they were 7 of that device's 81 kB, and
+sums 9 kB. Packet headers and acknowledgments were 52 kB (`--list-messages`). A log of its messages showed:
+
+- **Each returning device reopened the last census on its whole path.** A relay reopens a wave for a
+  subtree of 1/16 of its size. Its parent applied the same test to the relay, not to the late subtree, so
+  every ancestor agreed. A reply now states how many devices are late.
+- **Probes multiplied.** A probe runs ahead of the sums, gains 0.1 to 0.2 s per hop on them, and was
+  obsolete after 0.3 s. So every few hops started another, and each ran to the root. The limit now grows
+  with the height.
+
+## Each change by itself
+
+`python experiments/radio_variants.py VARIANT --devices 6000 --scenario rural-line --intervals 1`, 55 hops:
+
+| Variant | Time to model | Round | Mean kB | Busiest kB |
+|---|---|---|---|---|
+| The product | 93 s | 42 s | 5.6 | 41 |
+| `unlimited-late-replies` | 93 s | 39 s | 5.7 | 55 |
+| `constant-freshness` | 96 s | 46 s | 5.7 | 45 |
+| `no-distances` | 99 s | 46 s | 5.6 | 41 |
+| `whole-surveys` | 92 s | 41 s | 5.6 | 42 |
+| `narrow-tree` (rejected) | 98 s | 44 s | 6.2 | 44 |
+| `flat-tree` (rejected) | 93 s | 38 s | 5.6 | 68 |
+
+The other changes were measured before and after their commits. "200 hops" is
+`--devices 4000 --line-reach 10 --nodes 400`, which has the depth of the full fleet at 1% of its cost.
+
+| Change | Fleet | Before | After |
+|---|---|---|---|
+| Forward a sum once all pending children are past it, not only while one is pending | 2,000 devices | Collect wave 12.5 s | 9.8 s |
+| | 20,000, 24 groups, horizon 96, wisun-50 | 936 s to a model | 744 s |
+| Validate on the nearest members, not in the smallest subtree | 30,000 | Validation 11.9 s, 41 hops | 5.2 s |
+| Spread the commit during the certification | 3,000, `rural-line` | Served 4 s after the save | 2 s before it |
+| Return the votes of the inner 62% of the height first | 200 hops | Propose wave 43 to 47 s | 29 to 36 s |
+| | 30,000 | 13.4 s | 13.4 s |
+| Surveys in batches | 3,000, `rural-line` | 25.3 s | 21.3 s |
+| | 200 hops | 133 s | 131 s |
+| Keep probing a silent child at the check-in when a sibling reports | 2,000, 5 rounds | 25 to 29 s | 19 to 21 s, once 29 s |
+
+Batches of surveys gain little here. They stay because a whole survey with its vote set exceeds 15 kB near
+the root of 400,000 devices (computed); that size was not run without them.
+
+### Loss recovery
+
+Link layers alone, on a chain of 100 at 50 kbit/s and 10% loss. The time is per hop, summed over 9 typical
+transfers. A false stall starts a repair.
+
+| Variant | Time | kB per device | False stalls |
+|---|---|---|---|
+| Timeouts from the mean round trip | 4.90 s | 53.0 | 141 |
+| Two early retries after the least round trip | 4.11 s | 56.9 | 12 |
+| The same, only after a recent loss (chosen) | 4.23 s | 56.1 | 9 |
+| Early retries, and the last packet asks for an immediate acknowledgment | 4.20 s | 59.6 | 25 |
+| Early retries, and acknowledgments leave before any long transfer | 4.32 s | 55.9 | 15 |
+
+At 1% loss, unconditional early retries gained nothing and cost 5% more bytes. On a chain of 60, windows of
+2, 3 and 8 packets were all slower than 4. A false stall also held its wave for 8 to 16 s, although the child
+was heard again within a second; the hold now ends then.
+
+### Elections
+
+A minority of 80 devices behind a cut had no root after 140 s. Each search took 35 s, of which 17 s waited
+for replies from candidates that had never acknowledged, and an election needs up to four searches. A search
+now ends when no candidate has been heard, and asks more at once after three silent ones. Slow censuses in a
+storm had also doubled the estimate of a hop each time, and with it every repair time.
+
+Asking twice as many after each silent candidate, at 2/3 of the interval, elected that root in 20 s. It
+cost about 0.3 kB more per round with flapping links, which is within the spread, and was not kept.
+
+## Failures and wrong guesses
+
+| Attempt | Result |
+|---|---|
+| A first root repeats collect waves while its tree is small | Without uplinks, trees merged 150 s later, since only a census searches. It now repeats one |
+| Limit late subtrees by their size in the first wave too | Until its first reply, any subtree counts as one device. On 200 hops at 10% loss, the survey ran three times. The first wave now awaits all, below relays of 2,000 devices |
+| Fewer candidates and polls (`few-candidates`), for storms and flapping | The storm's interval cost 13.3 instead of 16.6 kB, but one with flapping links 28 instead of 9.5 kB |
+| A device without a planned parent moves to a neighbor nearer the root (`experiments/tree_shortcuts.patch`) | After half of 1,000 devices were replaced under new identifiers (`--fault replacement --intervals 16`), rounds took 22 to 25 s with it and 23 to 26 s without; a fresh plan gives 17 to 19 s. Backup uplinks keep most of the plan, so uplinks are still planned once |
