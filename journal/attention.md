@@ -72,7 +72,8 @@ instead of 0.4 s. The sample is now a 64th.
   the fitted median day then scaled the night down too. The median now stops at the current level.
 - **That restoring clipped load would help the chargers.** Adding the excess over 40 times the mean to
   forecasts that continue the load cost 0.9% on the profiles.
-- **That a better model would widen the lead over `alone`.** On the households it shrank from 3.8% to 2.1%.
+- **That a better model would widen the lead over `alone`.** On the households it is 2.1% after 40
+  rounds; the first layer had 3.8%, but after 14 rounds, in which a lone device takes few steps.
   Four weeks of one device's readings nearly suffice for 51 weights. A wider lead probably needs a far larger
   model, which the radio budget excludes, or inputs from other devices at the time of the forecast.
 
