@@ -70,3 +70,11 @@ def test_a_full_inbox_refuses_frames():
     receive_envelopes(router, (3, 2, LinkUp()), *[(3, 2, MESSAGE)] * 20_000)
     with pytest.raises(ProtocolError, match="20001 messages wait"):
         receive_envelopes(router, (3, 2, MESSAGE))
+
+
+def test_link_events_for_a_previous_boot_are_discarded():
+    router = create_router(StreamRouter)
+    receive_envelopes(router, (3, 2, LinkUp()))
+    router.stop_device(2)
+    router.discard_queued({2})
+    assert list(router.inbox) == [(2, 1, LinkDown())]

@@ -429,6 +429,7 @@ class Host:
         for state, group in group_devices(states).items():
             self._recorder.write_entry(group, history.Start(state.head.number))
             self._record_durable(state, group)
+        self._router.discard_queued(states)
         for index, routes in self._router.start_devices(indexes).items():
             port = DevicePort(index, routes, self._queues, self.get_sent_bytes(index))
             boot_nonce = self._draw_nonce()

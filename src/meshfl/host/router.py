@@ -89,6 +89,13 @@ class Router(ABC):
         self._routes.pop(index).clear()
         self.packets.remove_device(index)
 
+    def discard_queued(self, targets: Container[int]) -> None:
+        """A new boot must not take its predecessor's link events for its own."""
+        for queue in (self.inbox, self.deferred):
+            kept = [envelope for envelope in queue if envelope[1] not in targets]
+            queue.clear()
+            queue.extend(kept)
+
     def add_device(self, spec: DeviceSpec) -> None:
         self.specs[spec.index] = replace(spec, neighbors=())
         self._boundary.pop(spec.index, None)
