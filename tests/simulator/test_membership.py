@@ -172,3 +172,22 @@ def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monke
         set_running(simulation, members[: len(members) // 2 + 1], False)
         simulation.run_for(8)
     assert check.violations.keys() == {"cluster_minority"}
+
+
+def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member():
+    with start_simulation(LightFleet(200, 20, 2, drift_epoch=8)) as simulation:
+        simulation.run_for(2.5)
+        host = simulation.get_hosts()[0]
+        assert simulation.run_until(lambda: host.newest_epoch.number >= 8, 60)
+        cut_off_nodes(simulation, [0])
+        simulation.run_for(12)
+        cut_off_nodes(simulation, [])
+        waiting = []
+        for _ in range(60):
+            simulation.run_for(0.05)
+            waiting += [s for s in simulation.get_statuses().values() if s.state == "recovering"]
+    assert waiting
+    for status in waiting:
+        assert "missed a repartition" in status.reason
+        assert status.epoch >= status.serving.version
+        assert status.cluster_id == status.serving.cluster_id

@@ -70,6 +70,7 @@ class Replica:
         "head_source",
         "is_confirmed",
         "is_durable",
+        "member_state",
         "options",
         "served_model",
         "serving",
@@ -103,6 +104,9 @@ class Replica:
         self.durable = self._submitted = (
             replace(state, cluster_id=None) if state.cluster_id else state
         )
+        # This boot's newest durable state with a cluster. It lags `durable` while the device waits
+        # for another cluster to count it.
+        self.member_state: DurableState | None = None
         # No write is outstanding.
         self.is_durable = True
         self._saved: SavedHeads | None = None
@@ -260,6 +264,8 @@ class Replica:
 
     def handle_durable(self, state: DurableState) -> None:
         previous, self.durable = self.durable, state
+        if state.cluster_id is not None:
+            self.member_state = state
         if state.head is not previous.head or state.cluster_id != previous.cluster_id:
             head = state.head
             self._port.record(history.Commit(head.number, head.hex_hash, state.cluster_id))

@@ -8,8 +8,9 @@ from meshfl.protocol.status import DeviceStatus, State
 def build_status(device: Device, job_error: str | None, disk_problem: str | None) -> DeviceStatus:
     """`job_error` describes an exception in one of the device's own computations."""
     replica = device.replica
-    cluster_id = replica.durable.cluster_id
-    epoch = None if cluster_id is None else replica.durable.head.number
+    epoch = cluster_id = None
+    if replica.member_state is not None:
+        epoch, cluster_id = replica.member_state.head.number, replica.member_state.cluster_id
     state, reason = _describe_state(device)
     if disk_problem is not None:
         state, reason = (
@@ -38,8 +39,11 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
     durable = device.replica.durable
     membership = device.membership
     quorum_reason = _describe_missing_quorum(device)
-    if durable.cluster_id is not None and quorum_reason is not None:
+    was_member = device.replica.member_state is not None
+    if was_member and quorum_reason is not None:
         return "paused", quorum_reason
+    if was_member and durable.cluster_id is None:
+        return "recovering", "missed a repartition; waiting for 1 new epoch to join its new cluster"
     if membership.is_signature_known and membership.signature is None and quorum_reason is None:
         return "insufficient_history", "a signature needs 2 days of readings that are not constant"
     if durable.cluster_id is None:
