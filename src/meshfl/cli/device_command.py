@@ -61,9 +61,11 @@ def run_enroll(
     with change_fleet(state, urls) as operator:
         known_ids = operator.registry.device_ids
         if path:
-            entries = enroll_devices(operator, read_new_devices(path, known_ids), api_port)
-            print(f"Enrolled {len(entries):,} devices on {len(set(entries)):,} nodes.")
-            print(f"New nodes are at the end of {state / 'nodes.json'}, in the order of the file.")
+            devices = read_new_devices(path, known_ids)
+            entries = enroll_devices(operator, devices, api_port)
+            print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
+            if any(device.node_name is None for device in devices):
+                print(f"New nodes are at the end of {state / 'nodes.json'}, in the file's order.")
             return
         device = NewDevice(
             device_id or "", split_identifiers(neighbors or (), known_ids), node, address
