@@ -71,7 +71,13 @@ def test_a_device_counts_once_at_its_weakest_status(votes):
 
 @pytest.mark.parametrize(
     ("confirmed", "unconfirmed", "empty", "expected"),
-    [(5, 0, 0, (5, 7)), (4, 2, 0, (4, 7)), (1, 6, 2, (8, 10)), (0, 6, 3, (7, 10))],
+    [
+        (5, 0, 0, (5, 7)),
+        (4, 2, 0, (4, 7)),
+        (1, 6, 2, (8, 10)),
+        (0, 6, 3, (7, 10)),
+        (0, 1, 0, (1, 10)),
+    ],
 )
 def test_the_shortfall_is_that_of_the_closer_rule(confirmed, unconfirmed, empty, expected):
     statuses = [CONFIRMED] * confirmed + [UNCONFIRMED] * unconfirmed + [EMPTY] * empty

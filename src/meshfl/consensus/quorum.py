@@ -142,6 +142,8 @@ class Tally:
         majority = self.confirmed_count, self.roster_size // 2 + 1
         weighted_count = self.voter_count - (self.empty_count + 1) // 2
         supermajority = weighted_count, 3 * self.roster_size // 4 + 1
+        if not self.confirmed_count:
+            return supermajority
         return min(majority, supermajority, key=lambda counts: counts[1] - counts[0])
 
 
