@@ -69,3 +69,42 @@ expected to show in time to model, and hardly did: a collect wave still takes 6.
 On radio, 400,000 devices take 530 s at 76dd74f, where the lossless simulator of d512fb0 reported 406 s.
 The busiest device sends 55 times the mean, against 17 at 20,000 devices. Its messages have not been
 broken down at that size, which is the next step.
+
+## Idle time, startup and the protocol's CPU time
+
+`transit-priority.md` and `protocol-calls.md` have each change by itself. A node also decoded its specs four
+times at its start (60 ms each), and `init` decoded and encoded them again (3 s of 12 on a busy machine).
+Together with the faster kernels, on a quiet machine with compiled bytecode, three alternating runs each:
+
+| Figure, 400,000 devices | Before | After | Commits |
+|---|---|---|---|
+| Time to model | 23.1 s (22.0 to 24.5) | 18.7 s (17.2 to 18.7) | 6dffb00, 1c94d24 |
+| Round 1 | 12.1 s (11.7 to 12.7) | 9.0 s (8.4 to 9.2) | The same |
+| Propose wave | 1.6 s (1.6 to 1.8) | 1.2 s (1.1 to 1.2) | The same |
+| From saved to served | 2.2 s (2.2 to 2.5) | 1.1 s (1.0 to 1.2) | The same |
+| Forecast request, p99 | 46 ms (45 to 50) | 55 ms (47 to 62) | The same |
+| `meshfl up --nodes 32 --rounds 1 --churn 0.05` | 34.4 s (34.4 to 47.9) | 25.0 s (24.2 to 31.7) | d512fb0, 52559fc |
+
+The rest is mostly CPU time. On a busy machine, a device's update takes 290 µs, its signature 170, its generated
+readings 115 and the protocol about 450. Kernels and startup alone thus take 9 s of the target's 12. While
+forecasts are requested, batches shrink to 8 ms, and an update costs 296 µs in a batch of 30 against 262 in one of 80.
+
+3,000,000 devices took 167 s and 25.7 kB each, 77 GB in all (one run at 52559fc).
+
+Not built: a fork server, which would share only the imports, and parsing a node's options without Typer (0.3 s).
+
+## A node fails during a round
+
+`time_to_model.py --devices 400000 --nodes 32 --seed 59 --fault ...` at 52559fc, one run each. Undisturbed rounds
+took 8.3 to 10.6 s in these runs.
+
+| Fault | Round | Where the time went |
+|---|---|---|
+| `freeze` | 9.0 s | The collect wave was no longer than usual |
+| `kill` | 22.2 s; 36.6 s from its first collect wave | The epoch was decided on time, but not every cluster got a version. Then a census of 7 s, and a collect wave that lasted until its timeout of 19.5 s |
+| `kill --fault-target proposer` | 19.7 s | A new proposer decided an epoch 6.7 s after the kill. Reaching 99% of the devices took a further epoch |
+
+The observer dates a round from the epoch in which its last cluster trained, which gives the 22.2 s.
+None of the causes is confirmed. Sums that had reached the dead node are lost, and may have cost a cluster its
+majority. The 7 s census, which also followed the freeze, is probably the flood that rebuilds a deepened tree:
+20 messages per device, although height matters little inside a node.
