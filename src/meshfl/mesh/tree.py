@@ -190,6 +190,8 @@ class Tree:
 
     def handle_link_up(self, neighbor: int) -> None:
         self.links[neighbor] = None
+        # This neighbor missed the flood, so its own flood beacon needs an answer.
+        self._has_flooded = False
         if self.tree_id != NO_TREE:
             self._send_beacon(neighbor)
             if self._reparenting is not None:

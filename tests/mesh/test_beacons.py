@@ -11,15 +11,20 @@ PARENT, NEIGHBOR = 1, 2
 OLD_TREE, NEW_TREE = 10, 20
 
 
-def build_beacon(tree_id, term):
-    return Beacon(tree_id, term, 0, 3.0, 9, 5, 1, 1, 0, 0, (), False)
+def build_beacon(tree_id, term, is_flood=False):
+    return Beacon(tree_id, term, 0, 3.0, 9, 5, 1, 1, 0, 0, (), False, is_flood)
+
+
+def start_tree():
+    port = Mock(index=3, has_field_links=False)
+    tree = Tree(port, Waves(port, 0.002), Mock(), DeviceSpec(3, "d", (PARENT, NEIGHBOR), 3), 100)
+    tree.start((PARENT, NEIGHBOR))
+    return port, tree
 
 
 @pytest.mark.parametrize("was_member", [True, False])
 def test_on_stream_links_a_leaf_joins_the_old_tree_only_if_its_root_answers(was_member):
-    port = Mock(index=3, has_field_links=False)
-    tree = Tree(port, Waves(port, 0.002), Mock(), DeviceSpec(3, "d", (PARENT, NEIGHBOR), 3), 100)
-    tree.start((PARENT, NEIGHBOR))
+    port, tree = start_tree()
     if was_member:
         tree.handle_beacon(PARENT, build_beacon(OLD_TREE, term=1))
     tree.handle_beacon(PARENT, build_beacon(NEW_TREE, term=0))
@@ -29,3 +34,13 @@ def test_on_stream_links_a_leaf_joins_the_old_tree_only_if_its_root_answers(was_
     tree.handle_path_reply(NEIGHBOR, PathReply(OLD_TREE, 0.0, 3.0))
     tree.handle_beacon(NEIGHBOR, build_beacon(OLD_TREE, term=1))
     assert tree.tree_id == OLD_TREE
+
+
+def test_a_neighbor_that_started_after_the_flood_gets_an_answer_to_its_own():
+    port, tree = start_tree()
+    tree.handle_link_down(NEIGHBOR)
+    tree.handle_beacon(PARENT, build_beacon(NEW_TREE, term=2, is_flood=True))
+    tree.handle_link_up(NEIGHBOR)
+    port.send.reset_mock()
+    tree.handle_beacon(NEIGHBOR, build_beacon(NEW_TREE, term=2, is_flood=True))
+    assert [call.args[0] for call in port.send.call_args_list] == [NEIGHBOR]
