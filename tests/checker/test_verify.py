@@ -139,6 +139,33 @@ def test_empty_voters_count_half(empty_count, expected):
     assert get_rules(verify_entries(entries, assume_complete=True)) == expected
 
 
+@pytest.mark.parametrize(
+    ("voter_count", "installed", "expected"),
+    [
+        (3, (0, 3), set()),
+        (3, (0, 4), {"no_quorum"}),
+        (3, (1, 4), {"no_quorum"}),
+        (2, (0, 2), {"no_quorum"}),
+    ],
+)
+def test_first_quorum_of_installed_devices(voter_count, installed, expected):
+    entries = remove_events(build_history(1), events.Vote, DEVICES[voter_count:])
+    entries = change_events(entries, events.Decide, installed=(installed,))
+    assert get_rules(verify_entries(entries, assume_complete=True)) == expected
+
+
+def test_installed_devices_are_no_quorum_after_epoch_1():
+    second = change_events(build_epoch(2), events.Vote, voter_status="unconfirmed")
+    second = change_events(second, events.Decide, installed=((0, 3),))
+    entries = build_history(1) + remove_events(second, events.Vote, [3, 4])
+    assert get_rules(verify_entries(entries, assume_complete=True)) == {"no_quorum"}
+
+
+def test_confirm_event_needs_an_epoch_after_the_restart():
+    entries = build_history() + build_boot(1, 3) + build_entries(events.Confirm(3), [1])
+    assert get_rules(verify_entries(entries, assume_complete=True)) == {"stale_confirmation"}
+
+
 def test_votes_lost_with_a_history_tail_are_unverified():
     entries = build_history() + build_epoch(4, [0, 1]) + build_boot(2, 3)
     verdict = verify_entries(entries)

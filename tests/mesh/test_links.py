@@ -157,8 +157,9 @@ def test_a_lossy_link_retries_after_its_least_round_trip_although_the_mean_is_lo
     assert retry_times == pytest.approx([40, 40.42, 40.84, 43.3], abs=0.05)
 
 
-def test_a_dead_neighbor_goes_down_after_six_attempts_and_is_probed_rarely():
-    pair = create_lossless_pair()
+@pytest.mark.parametrize("create_pair", [create_used_pair, create_lossless_pair])
+def test_a_dead_neighbor_goes_down_after_six_attempts_and_is_probed_rarely(create_pair):
+    pair = create_pair()
     pair.blocked_senders, pair.packet_count = {0, 1}, 0
     pair.send_message(0, b"lost")
     pair.run_for(20)
