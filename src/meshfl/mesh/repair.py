@@ -23,12 +23,10 @@ from meshfl.protocol.wire import NO_DEVICE
 
 # A candidate that is silent for this many repair times is overtaken by the next one. Less opens
 # more sessions; more lets a dead candidate delay the repair.
-STAGGER_REPAIR_COUNT = 3
-# After that, a search waits this many more (6 s or more on radio) if a candidate has acknowledged,
+STAGGER_REPAIR_COUNT = 2
+# After that, a search waits this many more (7 s or more on radio) if a candidate has acknowledged,
 # since it can die before it replies. Giving up early costs only time: the orphan becomes a root.
-REPLY_REPAIR_COUNT = 8
-# More silent candidates than this suggest a cut, and an orphan asks one more for each of them.
-EXPECTED_SILENT_COUNT = 2
+REPLY_REPAIR_COUNT = 9
 # On stream links, an orphan asks this many further candidates after each refusal. One at a time, an
 # orphan whose 20 neighbors are all descendants needs 20 long round trips to learn that.
 STREAM_FAN_OUT = 4
@@ -168,8 +166,9 @@ class Repair:
         if search is not self._search or step != search.step:
             return
         if search.candidates:
-            excess_count = 0 if search.request.load else len(search.awaited) - EXPECTED_SILENT_COUNT
-            for _ in range(max(1, excess_count)):
+            # Silent candidates suggest a cut, so an orphan doubles their number.
+            count = 1 if search.request.load else max(1, len(search.awaited))
+            for _ in range(count):
                 self._ask_next_candidate(search)
         elif not search.is_extended and self._has_live_candidate(search):
             search.is_extended = True
