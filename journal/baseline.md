@@ -1,7 +1,7 @@
 # Baseline
 
 The baseline is commit `838f9b3`, the first that ran the main job end to end on real nodes.
-`docs/benchmarks.md` compares the current code with it on an idle machine.
+`time-to-model.md` compares later code with it.
 
 Figures at that commit (measured, one run each, 32 cores at a load average of 35 to 40):
 

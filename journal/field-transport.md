@@ -88,6 +88,17 @@ Staggered boots also exposed a stall that the simulated run of the same fleet mi
 entered the tree through another neighbor and waited for an answer from its first uplink, which never
 sent one. Waves then took up to 195 s instead of about 10 s, at 250 nodes on the slow radio.
 
+All runs with 250 nodes, one per row, at a load average of 15 to 150:
+
+| Radio | Commit | Seed | Time to model | Start-up | Mean bytes until then | Mean bytes an interval | Simulated over real: time, bytes |
+|---|---|---|---|---|---|---|---|
+| 150 kbit/s, 1% loss | c931821 | 0 | 56 s | 25 s | 20.8 kB | 7.2 kB in 900 s | |
+| | cb57e98 | 1 | 56 s | | 16.4 kB | | |
+| | cb57e98 | 2 | 45 s | 20 s | 15.5 kB | 3.7 kB in 90 s | 1.09, 0.98 |
+| 50 kbit/s, 10% loss | 152cb6c | 0 | 174 s | 27 s | 29.0 kB | 9.2 kB in 900 s | 1.00, 0.90 |
+| | ca4c70f | 1 | 175 s | 44 s | 23.5 kB | 14.8 kB in 900 s | 0.94, 0.99 |
+| | 8bc21e6 | 1 | 121 s | 16 s | 18.7 kB | | 1.01, 0.94 |
+
 ## Fault runs
 
 The promise check allows 15 s for a fault to be noticed, which assumes keepalives. The testbed passes
