@@ -17,7 +17,7 @@ from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader, collect_served_models, get_row_clusters, pair_labels
 
 # Each point of the error curve costs one evaluation, so both dimensions are sampled.
-CURVE_DEVICE_COUNT = 400
+CURVE_DEVICE_COUNT = 100
 CURVE_ROUND_COUNT = 12
 
 PROMISES = {
