@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from meshfl.admin.discovery import connect_fleet
-from meshfl.admin.settings import convert_values, write_changed_settings
+from meshfl.admin.settings import DEFAULT_WAIT_SECONDS, convert_values, write_changed_settings
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
@@ -27,8 +27,6 @@ from meshfl.protocol.policy import (
 if TYPE_CHECKING:
     from meshfl.admin.registry import Registry
 
-# A change starts an epoch at once. On radio, one takes about 3 minutes at 400,000 devices.
-DEFAULT_WAIT_SECONDS = 600.0
 POLL_SECONDS = 0.2
 # Each of these determines the layout of a model file.
 MODEL_SETTINGS = ("horizon", "model")

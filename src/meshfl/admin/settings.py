@@ -40,6 +40,10 @@ class RunRecord(Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
+# A change starts an epoch at once. On radio, one takes about 3 minutes at 400,000 devices.
+DEFAULT_WAIT_SECONDS = 600.0
+
+
 def parse_assignments(assignments: Iterable[str] | None) -> dict[str, Any]:
     """Return the validated values of `NAME=VALUE` texts by name."""
     values = {}

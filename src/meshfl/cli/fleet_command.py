@@ -5,9 +5,7 @@ from typing import Annotated
 
 import typer
 
-from meshfl.admin import control
-from meshfl.admin.device_files import read_device_ids
-from meshfl.admin.settings import parse_assignments
+from meshfl.admin.settings import DEFAULT_WAIT_SECONDS, parse_assignments
 from meshfl.cli.operator_options import StateOption, UrlOption
 from meshfl.client.schema import FleetInfo
 
@@ -29,9 +27,11 @@ def run_set(
     assignments: Annotated[list[str], typer.Argument(metavar="NAME=VALUE...")],
     state: StateOption,
     urls: UrlOption = None,
-    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+    wait: WaitOption = DEFAULT_WAIT_SECONDS,
 ) -> None:
     """Change settings on all devices. With another horizon or model, training starts anew."""
+    from meshfl.admin import control
+
     values = parse_assignments(assignments)
     _report_outcome(control.set_settings(state, values, urls=urls or (), wait_seconds=wait))
 
@@ -43,8 +43,10 @@ def run_freeze_or_resume(
     state: StateOption,
     cluster_id: ClusterOption = None,
     urls: UrlOption = None,
-    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+    wait: WaitOption = DEFAULT_WAIT_SECONDS,
 ) -> None:
+    from meshfl.admin import control
+
     is_frozen = context.info_name == "freeze"
     _report_outcome(
         control.set_frozen(state, is_frozen, cluster_id, urls=urls or (), wait_seconds=wait)
@@ -57,9 +59,11 @@ def run_rollback(
     cluster_id: Annotated[str, typer.Option("--cluster", metavar="ID", help="The cluster.")],
     version: Annotated[int, typer.Option(metavar="N", help="One of its saved versions.")],
     urls: UrlOption = None,
-    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+    wait: WaitOption = DEFAULT_WAIT_SECONDS,
 ) -> None:
     """Commit an earlier model of a cluster as its new version. Freeze it first to keep that."""
+    from meshfl.admin import control
+
     fleet = control.roll_back_cluster(
         state, cluster_id, version, urls=urls or (), wait_seconds=wait
     )
@@ -76,9 +80,12 @@ def run_start(
         typer.Option(metavar="FILE", help="Table with the device_id of each installed device."),
     ],
     urls: UrlOption = None,
-    wait: WaitOption = control.DEFAULT_WAIT_SECONDS,
+    wait: WaitOption = DEFAULT_WAIT_SECONDS,
 ) -> None:
     """Begin training although up to half of the provisioned devices are not installed yet."""
+    from meshfl.admin import control
+    from meshfl.admin.device_files import read_device_ids
+
     device_ids = read_device_ids(installed)
     _report_outcome(control.start_fleet(state, device_ids, urls=urls or (), wait_seconds=wait))
 
