@@ -3,17 +3,20 @@
 from collections import Counter
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
 from graphlib import TopologicalSorter
 
 import numpy as np
 import pytest
 from msgspec import structs
 
+from meshfl.device.device import Device
 from meshfl.host.port import DevicePort
 from meshfl.protocol.cluster_messages import SumReply
 from meshfl.protocol.history import Candidate, Decide, WaveEnd
-from meshfl.protocol.mesh_messages import Reply
+from meshfl.protocol.mesh_messages import Flush, Reply
 from meshfl.protocol.settings import CLUSTER_TREE_COUNT
+from meshfl.rounds.trainer import Trainer
 from meshfl.simulator.campaign import Case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation, find_wrong_weights
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, plan_light_fleet
@@ -217,3 +220,28 @@ def test_node_processes_train_with_aggregators_and_lose_a_node(tmp_path, device_
         fleet.start_node(0)
         wait_until(lambda: get_min_round() >= 9)
         fleet.check_histories()
+
+
+def test_a_hub_whose_training_ends_after_a_flush_counts_its_update_once(monkeypatch):
+    start_round = Trainer.start_round
+
+    def flush_and_delay(trainer, *arguments):
+        start_round(trainer, *arguments)
+        if trainer is hub.trainer:
+            on_finished, trainer.round.on_finished = trainer.round.on_finished, lambda: None
+            hub.port.call_later(0.2, partial(hub.waves.flush_wave, Flush(hub.waves.wave_id)))
+            hub.port.call_later(0.3, on_finished)
+
+    def record_device(device, neighbors, start=Device.start):
+        devices[device.port.index] = device
+        start(device, neighbors)
+
+    devices = {}
+    monkeypatch.setattr(Device, "start", record_device)
+    with create_simulation(replace(FLEET, group_count=1)) as simulation:
+        run_to_round(simulation, 3)
+        hub = devices[int(np.argmin(simulation.plan.placement.cluster_uplinks[:, 0, 0]))]
+        monkeypatch.setattr(Trainer, "start_round", flush_and_delay)
+        run_to_round(simulation, 5)
+    assert list_events(simulation, Candidate)[-1].update_count == FLEET.device_count
+    assert list(find_wrong_weights(simulation)) == []

@@ -40,12 +40,17 @@ class ClusterCollectTask(CollectTask, kw_only=True):
     # By child and cluster index.
     update_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
     is_started: bool = False
+    # It leaves after the task's state has advanced, since a hub then takes its answer at once.
+    own_sum: ClusterSum | None = None
 
     def resume(self) -> None:
         if not self.is_started:
             self.is_started = True
             self.relays.open_wave()
         super().resume()
+        own_sum, self.own_sum = self.own_sum, None
+        if own_sum is not None:
+            self.relays.add_own_sum(own_sum)
         if self.state >= READY:
             self.relays.end_training()
 
@@ -88,8 +93,7 @@ class ClusterCollectTask(CollectTask, kw_only=True):
     def _hand_over_sum(self, cluster_index: int) -> bool:
         if not self.request.uses_cluster_trees:
             return super()._hand_over_sum(cluster_index)
-        own_sum = self.trainer.build_sum(self.request, cluster_index)
-        self.relays.add_own_sum(self._divert_sum(own_sum))
+        self.own_sum = self._divert_sum(self.trainer.build_sum(self.request, cluster_index))
         return True
 
     def _take_sums(self, max_cluster_index: int) -> tuple[ClusterSum, ...]:
