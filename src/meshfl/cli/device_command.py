@@ -17,8 +17,12 @@ from meshfl.errors import InputError
 
 app = typer.Typer(no_args_is_help=True, help="Change the provisioned devices of a running fleet.")
 
-DeviceArgument = Annotated[str, typer.Argument(metavar="DEVICE_ID")]
-OptionalDeviceArgument = Annotated[str | None, typer.Argument(metavar="[DEVICE_ID]")]
+DeviceArgument = Annotated[
+    str, typer.Argument(metavar="DEVICE_ID", help="Identifier of the device.")
+]
+OptionalDeviceArgument = Annotated[
+    str | None, typer.Argument(metavar="[DEVICE_ID]", help="One device. Omit it with --from.")
+]
 AddressOption = Annotated[
     str | None, typer.Option("--address", metavar="HOST:PORT", help="The new node's mesh address.")
 ]

@@ -24,7 +24,10 @@ WaitOption = Annotated[
 
 @app.command("set")
 def run_set(
-    assignments: Annotated[list[str], typer.Argument(metavar="NAME=VALUE...")],
+    assignments: Annotated[
+        list[str],
+        typer.Argument(metavar="NAME=VALUE...", help="Fleet settings, such as horizon=8."),
+    ],
     state: StateOption,
     urls: UrlOption = None,
     wait: WaitOption = DEFAULT_WAIT_SECONDS,

@@ -8,7 +8,9 @@ from meshfl.cli.operator_options import ForceOption, StateOption, UrlOption, cha
 
 app = typer.Typer(no_args_is_help=True, help="Change the mesh of a running fleet.")
 
-DevicesArgument = Annotated[tuple[str, str], typer.Argument(metavar="DEVICE_ID DEVICE_ID")]
+DevicesArgument = Annotated[
+    tuple[str, str], typer.Argument(metavar="DEVICE_ID DEVICE_ID", help="The two ends of the link.")
+]
 
 
 @app.command("add")

@@ -32,7 +32,9 @@ TrainFractionOption = Annotated[
 ]
 HorizonOption = Annotated[
     int | None,
-    typer.Option("--horizon", min=1, metavar="STEPS", help="Steps to forecast. Default: 4."),
+    typer.Option(
+        "--horizon", min=1, metavar="STEPS", help="Steps to forecast, up to 48 hours. Default: 4."
+    ),
 ]
 ModelOption = Annotated[
     str | None,
