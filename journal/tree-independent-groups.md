@@ -34,6 +34,8 @@ Behind a bridge, most of the sample crosses every hop, so the survey is slower t
 
 ## Accuracy: a miss
 
+`exact-covariances.md` refutes this section's conclusion that the signature is the limit.
+
 The aims were 125 of 150 random fleets and 176 of 180 nuisance fleets. On new seeds the result is 85
 (before: 84) and 163 of 181 (before: 166). On the tuning seeds:
 
