@@ -105,6 +105,15 @@ took 8.3 to 10.6 s in these runs.
 | `kill --fault-target proposer` | 19.7 s | A new proposer decided an epoch 6.7 s after the kill. Reaching 99% of the devices took a further epoch |
 
 The observer dates a round from the epoch in which its last cluster trained, which gives the 22.2 s.
-None of the causes is confirmed. Sums that had reached the dead node are lost, and may have cost a cluster its
+Sums that had reached the dead node are lost, and may have cost a cluster its
 majority. The 7 s census, which also followed the freeze, is probably the flood that rebuilds a deepened tree:
-20 messages per device, although height matters little inside a node.
+20 messages per device, although height matters little inside a node. Skipping it on large nodes was not tried.
+
+A forced flood under churn left a wave waiting until its timeout in 4 of 4 simulated runs. A device that restarted
+during the flood waited for beacons which its neighbors had sent before its links came up. Neighbors now answer
+it, and none of 3 runs waits. The full-size runs were not repeated.
+
+## Ratios at c94c5a5
+
+Time to model is 16.6 s (16.3 to 18.5) against 24.8 s (23.7 to 30.3) for d512fb0, on a new seed: 0.67. The earlier
+ratio of 0.75 to 838f9b3, measured at 1727d59 shortly before d512fb0, makes that about 0.50 of 838f9b3 (computed).
