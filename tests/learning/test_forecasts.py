@@ -151,6 +151,17 @@ def test_skewed_loads_have_an_unbiased_mean_and_calibrated_quantiles(name, horiz
     assert shares == pytest.approx([0.1, 0.5, 0.9], abs=0.04)
 
 
+@pytest.mark.parametrize(("old_noise", "new_noise"), [(0.05, 0.12), (0.12, 0.05)])
+def test_the_interval_stays_calibrated_after_the_noise_level_changes(old_noise, new_noise):
+    noise = np.where(np.arange(2400) < 1700, old_noise, new_noise)
+    loads = np.random.default_rng(0).normal(1, noise, (8, 2400)).astype(np.float32)
+    series = SeriesBatch(loads, START_SECONDS // 3600, 3600, "UTC")
+    batch = HeldOutBatch(list(range(8)), [], series, 2200, 4)
+    served = batch.forecast_served_loads(FleetSettings(fleet_id="", step_seconds=3600), None)
+    actual = batch.get_actual_loads()
+    assert 0.76 < ((served.lower <= actual) & (actual <= served.upper)).mean() < 0.84
+
+
 @pytest.mark.parametrize("name", ["linear", "mlp"])
 def test_a_public_holiday_is_forecast_as_a_sunday(name):
     # The readings end at noon on the day before Ascension Day, Thursday 2024-05-09.

@@ -98,11 +98,10 @@ class CorrectionInputs:
         )
 
     def build_features(self, forecasts: Floats, blocks: list[slice]) -> Floats:
+        """`forecasts` holds the leads that select_leads(blocks) selects."""
         seasonal = self._select_seasonal(blocks) - self._seasonal[:, :, :1]
         seasonal = seasonal.reshape(len(seasonal), -1, seasonal.shape[-1])
-        return np.concatenate(
-            [select_leads(forecasts, blocks) - self._loads, seasonal, self._state], axis=1
-        )
+        return np.concatenate([forecasts - self._loads, seasonal, self._state], axis=1)
 
     def get_mean_days(self, blocks: list[slice]) -> Floats:
         """Return the mean of other days at the targets, as [device, lead, origin]."""
@@ -141,11 +140,16 @@ class CorrectionInputs:
         return blend, autoregression.solve_filters(autocovariances)
 
     def apply_autoregression(self, blend: Floats, filters: Floats) -> Floats:
-        expected_loads = self._terms.stack_blend(blend, self.window)
+        # Not stack_blend, whose copy would double the memory of a fit with distant terms.
+        expected_loads = stack_shifts(self._terms.apply_blend(blend), self.window.horizon + 1)
         anomalies = baseline.compute_anomalies(self._series, expected_loads[:, 0])
         lags = stack_lags(anomalies, autoregression.ORDER)[:, :, self._origins].copy()
         forecasts: Floats = filters.astype(np.float32) @ lags
-        forecasts += expected_loads[:, 1:, self._origins]
+        split = self.window.calendar.slot_count
+        forecasts[:, :split] += expected_loads[:, 1 : split + 1, self._origins]
+        if distant := self._terms.distant:
+            distant_loads = distant.stack_blend(blend, self.window)
+            forecasts[:, split:] += distant_loads[:, split + 1 :, self._origins]
         return forecasts
 
 
@@ -164,24 +168,32 @@ def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
         blend, filters = inputs.fit_autoregression()
         own_model = {"blend": blend[0], "filters": filters[0].astype(np.float16)}
         forecasts = inputs.apply_autoregression(blend, filters)
+    selections = [
+        (blocks, select_leads(forecasts, blocks).copy()) for blocks in group_blocks(window.horizon)
+    ]
+    # All leads take 2 MB at the longest horizon.
+    del forecasts
     targets, is_target = window.get_targets()
     days = window.calendar.cells[:step_count] // window.calendar.slot_count
     folds = [np.flatnonzero((days % 2 == parity) & (window.observed[0] > 0)) for parity in (0, 1)]
     history_days = window.reading_counts[0] / window.calendar.slot_count
     groups = []
-    for blocks in group_blocks(window.horizon):
-        features = inputs.build_features(forecasts, blocks)
+    adjustments = np.empty((len(intervals.QUANTILE_LEVELS), window.horizon), np.float16)
+    for blocks, selected in selections:
+        features = inputs.build_features(selected, blocks)
         is_scored = select_leads(is_target, blocks) * window.observed[:, None]
-        errors = (select_leads(targets, blocks) - select_leads(forecasts, blocks)) * is_scored
+        errors = (select_leads(targets, blocks) - selected) * is_scored
         median_weights, residuals = _fit_median(features, errors, is_scored, folds)
         mean_weights = _fit_mean(features, errors, is_scored)
         mean_weights[:, :, _DAY_ANOMALY_FEATURE] += _compute_added_persistence(
-            select_leads(forecasts, blocks)
-            + mean_weights @ features
-            - inputs.get_mean_days(blocks),
+            selected + mean_weights @ features - inputs.get_mean_days(blocks),
             features[:, _DAY_ANOMALY_FEATURE] * window.observed,
         )
-        interval = intervals.fit_spreads(residuals, is_scored, inputs.volatility, window, blocks)
+        *interval, group_adjustments = intervals.fit_spreads(
+            residuals, is_scored, inputs.volatility, window, blocks
+        )
+        for block in blocks:
+            adjustments[:, block] = group_adjustments
         gain = max(1 - np.abs(residuals).sum() / (np.abs(errors).sum() + 1e-6), 0)
         weighted_days = history_days * (1 + GAIN_WEIGHT * gain)
         groups.append((np.concatenate([mean_weights, median_weights]), *interval, weighted_days))
@@ -196,6 +208,7 @@ def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
         weights=weights.astype(np.float16),
         spreads=spreads.astype(np.float16),
         quantiles=quantiles,
+        adjustments=adjustments,
     )
 
 
@@ -210,7 +223,8 @@ def apply_correction(
     for group, blocks in enumerate(group_blocks(inputs.window.horizon)):
         spreads, quantiles = corrections["spreads"][:, group], corrections["quantiles"][:, group]
         for block in blocks:
-            offsets = weights[:, group] @ inputs.build_features(forecasts, [block])[:, None]
+            features = inputs.build_features(forecasts[:, block], [block])
+            offsets = weights[:, group] @ features[:, None]
             results[:2, :, block] = forecasts[:, block] + offsets.swapaxes(0, 1)
             results[2:, :, block] = results[1, :, block] + intervals.compute_offsets(
                 spreads, quantiles, inputs.volatility, inputs.window, [block]

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from meshfl.learning import anomalies, correction
+from meshfl.learning import anomalies, correction, intervals
 from meshfl.learning.arrays import Floats, Records, stack_lags
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.codec import Parameters
@@ -137,6 +137,7 @@ def forecast_loads(
     distribution = yield from _predict_distribution(inputs, corrections, forecaster, origin_count)
     yield "batch"
     loads = np.array(distribution)
+    intervals.adjust_bounds(loads[2:], corrections["adjustments"])
     lead_hours = np.arange(1, settings.horizon + 1)[:, None] * settings.step_seconds / 3600
     if (shares := np.interp(lead_hours, _LAST_DAY_LEAD_HOURS, (0, MAX_LAST_DAY_SHARE))).any():
         is_irregular = ~bands["is_regular"][:, None, None]
