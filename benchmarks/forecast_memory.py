@@ -1,15 +1,17 @@
 """Resident memory of a real one-device node that has trained every stage and served a forecast."""
 
+import argparse
+import re
 import sys
 import tempfile
+import time
 from contextlib import closing
 from pathlib import Path
 from unittest.mock import patch
 
-import psutil
-
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
+from meshfl.node.heap import TRIM_POLL_SECONDS
 from meshfl.synthetic.generator import generate_fleet
 from tests.support import process_fleet
 from tests.support.waiting import wait_until
@@ -25,22 +27,35 @@ def generate_long_fleet(*arguments, **options):
     return generate_fleet(*arguments, **options | {"days": HISTORY_DAYS})
 
 
+def read_megabytes(process_id: int, field: str) -> float:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(re.search(rf"{field}:\s*(\d+)", status)[1]) * 1024 / 1e6
+
+
 @patch.object(process_fleet, "generate_fleet", generate_long_fleet)
-def measure_resident_bytes(directory: Path, options: list[str]) -> int:
+def measure_memory(directory: Path, options: list[str], round_count: int) -> str:
     with closing(process_fleet.ProcessFleet(directory, 3, 3, "uniform", "dtls", options)) as fleet:
         fleet.start_all()
         client = fleet.get_client(0)
-        wait_until(lambda: client.list_devices()[0].serving.round >= ROUND_COUNT)
+        for number in range(round_count):
+            wait_until(lambda number=number: client.list_devices()[0].serving.round > number)
         assert client.list_forecasts()[0].source == "cluster"
-        return psutil.Process(fleet.processes[0].pid).memory_info().rss
+        # Without a quorum, the node is as idle as between two rounds.
+        fleet.kill_nodes(1, 2)
+        time.sleep(1.5 * TRIM_POLL_SECONDS)
+        peak, idle = (read_megabytes(fleet.processes[0].pid, field) for field in ("VmHWM", "VmRSS"))
+        return f"peak {peak:.1f} MB, idle {idle:.1f} MB"
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=ROUND_COUNT)
+    round_count = parser.parse_args().rounds
     lines = []
     for options in OPTIONS:
         with tempfile.TemporaryDirectory() as directory:
-            size = measure_resident_bytes(Path(directory), options.split())
-        lines.append(f"{options}: {size / 1e6:.1f} MB")
+            sizes = measure_memory(Path(directory), options.split(), round_count)
+        lines.append(f"{options}: {sizes}")
     print(*lines, sep="\n")
 
 

@@ -35,12 +35,14 @@ def run_node_if_restarted() -> None:
 
 
 def _import_http_server() -> None:
-    """Import aiohttp without the 90 ms in which its unused client loads the system's CAs."""
-    is_configured = "SSL_CERT_FILE" in os.environ
-    os.environ.setdefault("SSL_CERT_FILE", os.devnull)
+    """Import aiohttp without the 90 ms and 2 MB with which its unused client loads the CAs."""
+    configured_path = os.environ.get("SSL_CERT_FILE")
+    os.environ["SSL_CERT_FILE"] = os.devnull
     importlib.import_module("aiohttp")
-    if not is_configured:
+    if configured_path is None:
         del os.environ["SSL_CERT_FILE"]
+    else:
+        os.environ["SSL_CERT_FILE"] = configured_path
 
 
 def _run_node(

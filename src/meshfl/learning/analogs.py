@@ -36,7 +36,9 @@ def find_analogs(window: LoadWindow, origin_count: int) -> NDArray[np.int32]:
     An analog's horizon ends by the origin. The step is -1 where the history has too few.
     """
     (device_count, step_count), horizon = window.loads.shape, window.horizon
-    calendar_distances = _measure_calendar_distances(window.calendar, horizon, origin_count)
+    # Only serving reuses them. Those of a replay would keep 1 MB each.
+    measure = _measure_cached_distances if origin_count == 1 else _measure_calendar_distances
+    calendar_distances = measure(window.calendar, horizon, origin_count)
     steps = np.arange(step_count, dtype=np.int32)
     chunk_size = max(_CHUNK_VALUE_COUNT // ((len(_LAG_RANGES) + origin_count) * step_count), 1)
     nearest = np.empty((device_count, origin_count, ANALOG_COUNT), np.int32)
@@ -57,7 +59,6 @@ def find_analogs(window: LoadWindow, origin_count: int) -> NDArray[np.int32]:
     return np.where(nearest.view(np.float32) < _EXCLUDED_DISTANCE / 2, nearest & _STEP_MASK, -1).mT
 
 
-@lru_cache(maxsize=2)
 def _measure_calendar_distances(calendar: Calendar, horizon: int, origin_count: int) -> Floats:
     """Return the part of the distances [origin, step] that all devices share."""
     points = np.vstack([calendar.harmonics[:2], calendar.step_day_types])[None, :, :-horizon]
@@ -65,6 +66,9 @@ def _measure_calendar_distances(calendar: Calendar, horizon: int, origin_count: 
     steps = np.arange(distances.shape[1])
     distances[steps + horizon > steps[-origin_count:, None]] = _EXCLUDED_DISTANCE
     return distances
+
+
+_measure_cached_distances = lru_cache(maxsize=2)(_measure_calendar_distances)
 
 
 def _measure_distances(points: Floats, metric: Floats, origin_count: int) -> Floats:

@@ -60,7 +60,8 @@ def solve_filters(autocovariances: Floats) -> Floats:
     return np.ascontiguousarray(filters, np.float32)
 
 
-@lru_cache(maxsize=128)
+# An entry takes 18 kB at the longest horizon, and 0.1 ms to compute.
+@lru_cache(maxsize=16)
 def solve_cluster_filters(correlations: bytes) -> Floats:
     """Return the filters for a model's float32 `correlations`, which all members share."""
     return solve_filters(np.frombuffer(correlations, np.float32))

@@ -53,6 +53,7 @@ class FeatureBuilder:
         self, segment: Segment, baseline: Floats, anomalies: Floats, anomaly_forecasts: Floats
     ) -> None:
         device_count, step_count = segment.series.loads.shape
+        self.anomaly_forecasts = anomaly_forecasts
         self._forecasts = [
             (baseline[:, 0], baseline[:, 1:]),
             (anomalies, anomaly_forecasts),

@@ -62,11 +62,16 @@ def replay_runs(
         forecasts = model.predict_newest_loads(parameters, past, _RUN_STEPS)
         inputs = CorrectionInputs(past, _RUN_STEPS)
         loads = correction.blend_forecasts(fit, inputs, forecasts, model.equivalent_history_days)
-        leads = _sample_leads(horizon, phase)
-        targets = values[:, run_origins[:, None] + leads]
-        targets /= past.scales
-        layer_inputs = residual.select_inputs(past, loads, forecasts, slice(1), leads)
-        runs.append(_build_samples(coefficients, past, layer_inputs, leads, targets))
+        attention = Attention(coefficients, past, slice(1), find_analogs(past, _RUN_STEPS))
+        parts = []
+        # One range of leads at a time, which limits the temporary memory.
+        for leads in _sample_leads(horizon, phase):
+            targets = values[:, run_origins[:, None] + leads]
+            targets /= past.scales
+            layer_inputs = residual.select_inputs(past, loads, forecasts, slice(1), leads)
+            parts.append(_build_samples(attention, past, layer_inputs, leads, targets))
+        runs.append([np.concatenate(arrays, axis=1) for arrays in zip(*parts, strict=True)])
+        del attention, parts
     samples = Samples(*map(np.concatenate, zip(*runs, strict=True)))
     samples.weights[:] *= 1 + SECRET_WEIGHT_RANGE * noise[:, 2:].reshape(-1, 1)
     return samples
@@ -84,22 +89,21 @@ def _withhold_steps(batch: SeriesBatch, steps: NDArray[np.intp], horizon: int) -
     return build_window(batch, horizon, is_training=True)
 
 
-def _sample_leads(horizon: int, phase: float) -> NDArray[np.intp]:
+def _sample_leads(horizon: int, phase: float) -> list[NDArray[np.intp]]:
     """Return RUN_LEAD_COUNT evenly spaced leads of each range. `phase` is in [0, 1)."""
     fractions = (np.arange(RUN_LEAD_COUNT) + phase) / RUN_LEAD_COUNT
-    return np.concatenate(
-        [leads[(fractions * len(leads)).astype(np.intp)] for leads in residual.split_leads(horizon)]
-    )
+    return [
+        leads[(fractions * len(leads)).astype(np.intp)] for leads in residual.split_leads(horizon)
+    ]
 
 
 def _build_samples(
-    coefficients: Floats,
+    attention: Attention,
     window: LoadWindow,
     inputs: residual.LayerInputs,
     leads: NDArray[np.intp],
     targets: Floats,
 ) -> Samples:
-    attention = Attention(coefficients, window, slice(1), find_analogs(window, _RUN_STEPS))
     candidates = attention.collect_candidates(leads)
     is_scored = (targets == targets) * window.observed[:, -_RUN_STEPS:, None]
     targets = np.where(is_scored, targets, inputs.medians)

@@ -19,6 +19,7 @@ from meshfl.learning.baseline import BLEND_SIZE
 from meshfl.learning.calendar import DAY_TYPE_COUNT, count_slots
 from meshfl.learning.codec import Parameters
 from meshfl.learning.features import (
+    BLOCK_SIZE,
     FeatureBuilder,
     create_default_weights,
     group_blocks,
@@ -89,7 +90,10 @@ class LinearModel(ForecastModel):
         self, parameters: Parameters, window: LoadWindow, origin_count: int
     ) -> Floats:
         builder = _run_stages(parameters, select_tail(window, origin_count)).create_builder()
-        changes = np.empty((len(window.loads), window.horizon, origin_count), np.float32)
+        # A block overwrites its own input, which saves up to 2 MB, unless the last blocks overlap.
+        changes = np.ascontiguousarray(builder.anomaly_forecasts[:, :, -origin_count:])
+        if window.horizon % BLOCK_SIZE:
+            changes = np.empty_like(changes)
         for blocks, weights in zip(self._groups, parameters["output"], strict=True):
             for block in blocks:
                 features = builder.build_features([block])[:, :, -origin_count:]

@@ -19,6 +19,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.background_fits import run_background_fits
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
+from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, trim_heap_after_work
 from meshfl.node.http.api import serve_api
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
@@ -112,6 +113,8 @@ async def _serve(
             asyncio.create_task(node.run_maintenance()),
             asyncio.create_task(collect_frozen_garbage()),
         ]
+        if len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT:
+            tasks.append(asyncio.create_task(trim_heap_after_work()))
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
             tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))

@@ -1,7 +1,6 @@
 """A node's signed changes. They stay on disk, since enrolling 400,000 devices takes 56 MB."""
 
 import asyncio
-import ctypes
 import mmap
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -12,6 +11,7 @@ from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import CorruptStoreError, InputError
 from meshfl.node.config import CHANGES_FILE, read_provisioning_header
+from meshfl.node.heap import trim_heap
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
 from meshfl.node.storage.store_writer import StoreWriter
 
@@ -77,8 +77,7 @@ class ChangeStore:
         """Return the buffers of large changes to the system, which glibc would keep for good."""
         if self._handled_bytes >= MIN_RELEASED_BYTES and not self._unstored:
             self._cached, self._handled_bytes = (-1, b""), 0
-            if trim_heap := getattr(ctypes.CDLL(None), "malloc_trim", None):
-                trim_heap(0)
+            trim_heap()
 
     def _read_change(self, sequence: int) -> bytes | None:
         if (key := _build_key(sequence)) in self._unstored:
