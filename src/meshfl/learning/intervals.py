@@ -89,7 +89,7 @@ def _compute_quantiles(scores: Floats) -> Floats:
 
 def _sample_recent_origins(is_scored: Floats, calendar: Calendar) -> NDArray[np.intp]:
     """Return origins with a density that decays with their age. Gaps add nothing to an age."""
-    (origins,) = is_scored.any(axis=0).nonzero()
+    origins = np.flatnonzero(is_scored.any(axis=0))
     if not len(origins):
         return np.zeros(1, np.intp)
     ages = (_RELATIVE_AGES * (MEMORY_DAYS * calendar.slot_count)).astype(np.intp)
