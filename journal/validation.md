@@ -66,3 +66,10 @@ never served again. From the second rejection in a row, the head's model is now 
 
 Blends are still judged by the members nearest to the root. Clusters of up to 32 members, where blends
 matter most, are covered in full.
+
+## No skipped epoch after a rejection
+
+A first rejection used to give the cluster no version. On the testbed at 50 kbit/s, with posted loads
+that kept changing, 4 of 6 rounds in a row left some cluster without one, although all members trained.
+A restarted device serves only a version that is newer than its boot, so two returned devices waited 165
+and 213 s, against a limit of 150. Every rejection now commits the head's model again.

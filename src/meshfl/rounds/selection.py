@@ -3,7 +3,7 @@
 Two samples of members decide. Those nearest to the root score the candidates against the head. A
 sample that is drawn anew from the whole cluster in each epoch scores the head against the best
 earlier version. The product of the two ratios limits a candidate's loss relative to that best one.
-From the second rejection in a row, the head's model is committed again.
+After a rejection, the head's model is committed again.
 """
 
 from collections.abc import Mapping
@@ -126,7 +126,5 @@ class CandidateSet:
         self.is_rejected = True
         if self.rejection_count >= REPORTED_REJECTION_COUNT:
             self.stall_reason = "every candidate validates clearly worse than its best version"
-        if not self.rejection_count:
-            return None
         # A restarted member serves only a version that is newer than its boot.
         return Selection(self.head_model, result.loss_sums[0] / result.scored_count, best_hash)
