@@ -1,5 +1,8 @@
 # One shared tree or a tree per cluster
 
+This entry compares static models. [Trees per cluster](cluster-trees.md) has the later comparison in the
+real protocol.
+
 **Problem.** A cluster's members are scattered, so non-members relay its sums and models. On one
 tree, the same relays carry every cluster.
 
