@@ -90,15 +90,10 @@ def select_ranked(values: Floats, fraction: float) -> Floats:
 
     np.nanquantile would loop over the other axes in Python.
     """
-    return select_sorted(np.sort(values, axis=0), fraction)
-
-
-def select_sorted(ordered: Floats, fraction: float) -> Floats:
-    """Like select_ranked, for an array that is already sorted along its first axis."""
+    ordered = np.sort(values, axis=0)
     if not np.isnan(ordered[-1]).any():
-        return np.asarray(ordered[round(fraction * (len(ordered) - 1))])
-    counts = (ordered == ordered).sum(axis=0)
-    ranks = np.rint(fraction * np.maximum(counts - 1, 0)).astype(np.intp)
+        return np.asarray(ordered[round(fraction * (len(values) - 1))])
+    ranks = np.rint(fraction * np.maximum((values == values).sum(axis=0) - 1, 0)).astype(np.intp)
     return np.asarray(ordered.take(ranks * ranks.size + np.arange(ranks.size).reshape(ranks.shape)))
 
 

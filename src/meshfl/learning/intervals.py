@@ -12,7 +12,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, select_sorted, stack_shifts
+from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
 from meshfl.learning.features import select_leads
 from meshfl.learning.window import LoadWindow
@@ -82,8 +82,11 @@ def adjust_bounds(bounds: Floats, adjustments: Floats) -> None:
 
 def _compute_quantiles(scores: Floats) -> Floats:
     """Convert [lead, origin] to [level, lead]. A lead whose scores are all NaN gives 0."""
-    ordered = np.sort(scores).T
-    quantiles = np.array([select_sorted(ordered, level) for level in QUANTILE_LEVELS])
+    # Unlike select_ranked, this sorts once for both levels.
+    ordered = np.sort(scores)
+    max_ranks = [max(row.searchsorted(np.float32("nan")).item() - 1, 0) for row in ordered]
+    ranks = [[round(level * rank) for rank in max_ranks] for level in QUANTILE_LEVELS]
+    quantiles = ordered[np.arange(len(ordered)), ranks]
     return np.where(quantiles == quantiles, quantiles, 0)
 
 
