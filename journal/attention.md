@@ -81,4 +81,5 @@ instead of 0.4 s. The sample is now a 64th.
 
 A one-device node had 110 MB at `--horizon 192`. Training the layer on 12 leads instead of all changed
 nothing: the peak was an 8 MB copy of the correction's seasonal terms. Selecting from two views instead
-gives 101 to 102 MB, against 97 MB at horizon 4. Arrays of 192 leads by 2,688 origins, of 2 MB each, remain.
+gives 101 to 102 MB, against 97 MB at horizon 4. Arrays of 192 leads by 2,688 origins, of 2 MB each, remained;
+[node-memory.md](node-memory.md) continues from there.

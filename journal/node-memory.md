@@ -1,0 +1,24 @@
+# Memory of a one-device node
+
+The limit is 100 MB. At `--horizon 192` with holidays, a node had 103.9 MB after 7 rounds, and 98.4 MB at
+horizon 4 (measured; `python benchmarks/forecast_memory.py`). Of that, 42 MB are pages of shared libraries.
+`malloc_trim` released 8 MB, so temporary arrays mattered more than imports. Trimming alone would have
+left the peak, which is what a memory limit sees.
+
+| Change, cumulative | Peak, horizon 192 with holidays |
+|---|---|
+| None | 103.9 MB |
+| aiohttp's client loads no CAs even if `SSL_CERT_FILE` is set, as it was here (about 2 MB); a replay's calendar distances are not cached (0.9 MB each) | 101.4 MB |
+| The layer's replay takes one range of leads at a time (2 MB less in that phase), and a fit frees its forecasts early | 99.3 to 99.7 MB |
+| A fit does not copy the baseline of all leads (2 MB less in that phase); 16 cached filters instead of 128 (2 MB after 128 rounds, computed) | 100.1 MB: validation had become the peak |
+| The output layer overwrites its input | 97.7 MB |
+
+Runs vary by about 0.5 MB. Models, losses and forecasts stayed bit-identical at six horizons from 1 to 192.
+A node with up to 100 devices also trims its heap within 2 s of any work, which leaves 94.0 MB between rounds.
+
+No gain: `MALLOC_ARENA_MAX=1` (0.8 MB at first, 0.2 later) and `PYTHONNODEBUGRANGES=1`. A fixed `mmap`
+threshold of 300 kB gained 1.4 MB, but makes every large array fault its pages in. `holidays` already loads
+only the configured country, and the node has three threads.
+
+A node grows with its rounds. Between rounds 10 and 200, tracemalloc attributes 1 MB to cached models,
+0.3 MB to filters and 0.3 MB to pending timers. SQLite's page cache adds up to 2 MB per connection.
