@@ -3,8 +3,10 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.mesh.repair import Repair
+from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.mesh_messages import PathReply
+from meshfl.protocol.mesh_messages import Beacon, PathReply, PathRequest
+from meshfl.protocol.settings import DeviceSpec
 
 
 @pytest.mark.parametrize(("has_field_links", "expected_count"), [(False, 3), (True, 20)])
@@ -22,3 +24,18 @@ def test_round_trips_of_an_orphan_whose_neighbors_all_refuse(has_field_links, ex
             repair.handle_reply(candidate, PathReply(1, request.level_limit, 6.0, True))
     assert asked == list(range(20))
     assert round_trip_count == expected_count
+
+
+def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_election():
+    def build_beacon(tree_id, term):
+        return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 1, 0, 0, (), is_pending=False)
+
+    port, parent, orphan = Mock(has_field_links=True, index=0), 1, 2
+    spec = DeviceSpec(0, "leaf", (parent, orphan), 5, uplinks=(parent,))
+    tree = Tree(port, Waves(port, hop_seconds=0.065), Mock(), spec, boot_nonce=1000)
+    tree.start(spec.neighbors)
+    tree.handle_beacon(parent, build_beacon(tree_id=1, term=1))
+    tree.handle_beacon(parent, build_beacon(tree_id=2, term=0))
+    tree.handle_beacon(orphan, build_beacon(tree_id=1, term=1))
+    assert tree.tree_id == 2
+    port.send.assert_called_with(orphan, PathRequest(tree_id=1, level_limit=0.0))

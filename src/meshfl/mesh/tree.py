@@ -51,6 +51,9 @@ MAX_FORMER_TREES = 16
 # A tree of this size, or of any on stream links, returns to a former tree only after a request has
 # reached that one's root. A needless merge costs each device 1 kB; the request, 0.6 kB per hop.
 MIN_VERIFYING_DEVICE_COUNT = 30
+# Before a new tree's first census has ended, a device at this level takes it to be that large. Any
+# orphan that missed the election would otherwise lead the whole fleet back into the former tree.
+MIN_VERIFYING_LEVEL = 4
 
 
 class TreeListener(Protocol):
@@ -334,6 +337,8 @@ class Tree:
             # Even a leaf takes its whole tree along, and a restarted one knows no former tree.
             is_election = self.tree_id != NO_TREE and not (self.term or beacon.is_flood)
             return former is not None or (is_election and beacon.term > 0)
+        if not (self.term or self.shortfall) and self._waves.level >= MIN_VERIFYING_LEVEL:
+            return former is not None
         if former is None or beacon.sequence > former[1]:
             return False
         device_count = max(self._waves.measure_subtree()[0], *(self.shortfall or (0,))[:1])
