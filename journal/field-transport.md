@@ -95,9 +95,11 @@ All runs with 250 nodes, one per row, at a load average of 15 to 150:
 | 150 kbit/s, 1% loss | c931821 | 0 | 56 s | 25 s | 20.8 kB | 7.2 kB in 900 s | |
 | | cb57e98 | 1 | 56 s | | 16.4 kB | | |
 | | cb57e98 | 2 | 45 s | 20 s | 15.5 kB | 3.7 kB in 90 s | 1.09, 0.98 |
+| | b4c4e65 | 3 | 57 s | 31 s | 16.0 kB | 4.5 kB in 900 s | 0.89, 0.79 |
 | 50 kbit/s, 10% loss | 152cb6c | 0 | 174 s | 27 s | 29.0 kB | 9.2 kB in 900 s | 1.00, 0.90 |
 | | ca4c70f | 1 | 175 s | 44 s | 23.5 kB | 14.8 kB in 900 s | 0.94, 0.99 |
 | | 8bc21e6 | 1 | 121 s | 16 s | 18.7 kB | | 1.01, 0.94 |
+| | 1f9d6d9 | 3 | 116 s | 34 s | 21.0 kB | 6.3 kB in 900 s | 0.72, 0.77 |
 
 ## Fault runs
 

@@ -73,11 +73,21 @@ was heard again within a second; the hold now ends then.
 
 A minority of 80 devices behind a cut had no root after 140 s. Each search took 35 s, of which 17 s waited
 for replies from candidates that had never acknowledged, and an election needs up to four searches. A search
-now ends when no candidate has been heard, and asks more at once after three silent ones. Slow censuses in a
+now ends when no candidate has been heard, and asks more at once after a silent one. Slow censuses in a
 storm had also doubled the estimate of a hop each time, and with it every repair time.
 
-Asking twice as many after each silent candidate, at 2/3 of the interval, elected that root in 20 s. It
-cost about 0.3 kB more per round with flapping links, which is within the spread, and was not kept.
+| `benchmarks/radio_election.py`, 6 cuts; flapping at 500 devices, 4 seeds of 4 intervals | Election | kB with flapping links |
+|---|---|---|
+| Before | 38 to 183 s | 15.7 (8.8 to 28.8) |
+| More candidates only after three silent ones | 29 to 139 s | 15.3 (8.2 to 39.1) |
+| Twice as many after each silent one, at 2/3 of the interval (chosen) | 18 to 79 s | 13.0 (8.9 to 24.1) |
+
+One seed had suggested that the last rule costs bytes, and it was dropped and then restored.
+
+After the proposer's death at 20,000 devices, a root existed after 16 s, but the round took 206 s. An orphan
+that had missed the new tree's beacon still had the dead tree's higher term. Its neighbor, a small subtree,
+skipped the verification and led the whole fleet back, twice. A device that is 4 or more levels deep in an
+uncounted tree now always verifies: 85 s.
 
 ## Failures and wrong guesses
 
@@ -87,3 +97,20 @@ cost about 0.3 kB more per round with flapping links, which is within the spread
 | Limit late subtrees by their size in the first wave too | Until its first reply, any subtree counts as one device. On 200 hops at 10% loss, the survey ran three times. The first wave now awaits all, below relays of 2,000 devices |
 | Fewer candidates and polls (`few-candidates`), for storms and flapping | The storm's interval cost 13.3 instead of 16.6 kB, but one with flapping links 28 instead of 9.5 kB |
 | A device without a planned parent moves to a neighbor nearer the root (`experiments/tree_shortcuts.patch`) | After half of 1,000 devices were replaced under new identifiers (`--fault replacement --intervals 16`), rounds took 22 to 25 s with it and 23 to 26 s without; a fresh plan gives 17 to 19 s. Backup uplinks keep most of the plan, so uplinks are still planned once |
+
+## Not reached
+
+| Target | First design | Second design |
+|---|---|---|
+| Busiest device at most 5 times the mean | The shared tree: 7.3 at 6,000 devices, 9 at 20,000, 10 at 60,000; 22 at 400,000 (commit `b0a3bb8`) | `narrow-tree`: 7.1 at 6,000. [A tree per cluster](cluster-trees.md): 8 to 17% fewer bytes on that device |
+| Twice the floor: line, degree 200, 5% message loss | 2.3, 12 and 5.7 times | `flat-tree`: 11 and 5.4 times for the last two. A line has only one tree; with `whole-surveys` and the other earlier rules it took 2.6 times |
+| Twice the normal bytes in a storm | 3.1 times in its interval, then 1.2 to 1.9; no round is missed | `few-candidates`: 2.3 times, and worse with flapping links |
+| The same with flapping links | 2.0 times in the mean of 4 seeds, and up to 4 in one interval | See the elections |
+
+A relay with two large children sends 9 kB of sums, 4 kB of models and 15 to 18 kB of headers and
+acknowledgments. That alone is 5 times the mean. What the relay at 400,000 devices adds was not measured;
+vote sets are the likely cause.
+
+With flapping links, the time until 99% serve a first model got worse: 1,065 to 2,073 s over 4 seeds, against
+135 to 1,042 s before. A device that misses all three warm-up rounds waits for the next interval. At 300
+devices, two seeds took over 1,000 s before too, and no single change was found to be the cause.
