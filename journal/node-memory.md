@@ -21,4 +21,9 @@ threshold of 300 kB gained 1.4 MB, but makes every large array fault its pages i
 only the configured country, and the node has three threads.
 
 A node grows with its rounds. Between rounds 10 and 200, tracemalloc attributes 1 MB to cached models,
-0.3 MB to filters and 0.3 MB to pending timers. SQLite's page cache adds up to 2 MB per connection.
+0.3 MB to filters and 0.3 MB to pending timers. The model store adds 1 MB by round 700, and SQLite's page
+cache up to 2 MB per connection. At horizon 192 with holidays, the peak is 99.5 MB after 300 rounds, but
+104.0 MB after 1,200, which misses the limit. It is not known whether the growth ends there.
+
+A page cache of 32 pages was inconclusive in one run each of 1,200 rounds at intervals of 0.1 s, and was
+dropped: 95.2 instead of 96.7 MB at horizon 4, but 104.9 instead of 102.9 MB at 192 with holidays.
