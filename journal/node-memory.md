@@ -27,3 +27,7 @@ cache up to 2 MB per connection. At horizon 192 with holidays, the peak is 99.5 
 
 A page cache of 32 pages was inconclusive in one run each of 1,200 rounds at intervals of 0.1 s, and was
 dropped: 95.2 instead of 96.7 MB at horizon 4, but 104.9 instead of 102.9 MB at 192 with holidays.
+
+One part does not end: a witness's index of its saved versions takes 5 MB for a year of one cluster
+(tracemalloc, 35,040 versions). Sharing equal lists of witnesses would only lower that to 3 MB, so the
+index has to move into the store.
