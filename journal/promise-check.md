@@ -144,13 +144,90 @@ Consecutive runs overlapped on the same machines.
 pause once waves are overdue, and run 9 passed that check.
 
 **Runs 8 and 9 failed `available`** because their schedule began the first cut at a fixed time, before
-any model existed, and requests for a model then got the documented 503. They were not repeated, so no
-field run has passed all 19 checks. Start faults only once every device serves a model.
+any model existed, and requests for a model then got the documented 503. Later runs start faults only
+once every device serves a model.
 
 ### Promises that these runs do not check
 
 Update weights, the validation bound, cuts that last hours, revocation and replacement, clock skew,
 corrupt disks, errors in a model's code, and P5 on the wire. Simulated or local tests cover them.
+
+## After the changes to membership, fleet control and radio rounds
+
+Checked again by someone who wrote none of the code. Fleets, checks and limits are those of
+runs 5 and 7. Since run 6, a queued computation waits for at most 16 slices of messages.
+
+### Stream transport
+
+The fault lists of runs 5 and 6 had not been kept, so two new seeded schedules drew 98 faults of the
+same kinds at the same rate. The 60 s cut and the blackout followed. All runs below had the same draws.
+
+| | Run 10 | Run 12 |
+|---|---|---|
+| Commit | 185e646 | c94c5a5 |
+| Requests | 377,462 | 383,842 |
+| Saved versions, none lost | 4,752 | 4,643 |
+| Devices that changed cluster | 78 | 63 |
+| Acknowledged readings on surviving disks, all present | 123,723 | 126,452 |
+| Copies that a witness with a replaced disk did not restore | 4 | 0 |
+| Time until within 3 rounds: after the long cut / the last blackout | 1.7 / 4.5 s | 0.7 / 4.5 s |
+| Failed checks (`meshfl verify` passed) | `committed` | None |
+
+**Run 10 failed `committed`** in 30 responses. A repartition dissolved a cluster while one node had a
+slow disk and lossy links. Its 3 members there were counted in no new cluster for 5 epochs, and
+reported `epoch: null` while they served their last version. 5175727 reports the last epoch as a member
+instead. No response of run 12 showed that state, so the fix was checked in 149 campaign schedules
+with drift: 17 showed the defect before it; after it none did, and 19 showed the new state.
+
+### Field transport
+
+Run 7's faults, and 90 s with the disks of 3 machines (30 nodes) at 10 or 20 IOPS. Run 13 added 190 s
+with one machine at 10 IOPS, because run 11 had only 2 rounds with slow disks.
+
+| | Run 11 | Run 13 |
+|---|---|---|
+| Commit | 185e646 | c94c5a5 |
+| Requests | 517,368 | 631,765 |
+| Time to model on all nodes, from exec | 35 s | 38 s |
+| Saved versions, each on all its witnesses | 362 | 476 |
+| Acknowledged readings on surviving disks, all present | 28,305 | 34,581 |
+| Until the minority began to say `paused`: two-way / one-way cut | 23 / 61 s | 21 / 60 s |
+| Time until within 3 rounds: after a cut / kills / the blackout | 6.3 / 38 / 36 s | 5.9 / 32 / 42 s |
+| The round in which the proposer was killed, between decisions | 90 s | 68 s |
+| Mean / longest round with 3 slow machines | 39 / 44 s | 23 / 26 s |
+| The same with one slow machine | | 22 / 27 s |
+| The same with 538 one-way links | 31 / 59 s | 32 / 49 s |
+| Failed checks (`meshfl verify` passed) | None | None |
+
+The client posted half as often as in run 7, and no device changed cluster. In run 11, slow disks
+lengthened the time from a commit to the next round's training from 5 s to 16 and 19 s. Run 13 did
+not show that, and the cause was not determined.
+
+### Operator commands, on local processes
+
+Followed from the manual alone, at 185e646. `meshfl verify` passed after each row.
+
+| Scenario | Result |
+|---|---|
+| 9 nodes under load: `fleet freeze`, `rollback`, `resume` and `set horizon` or `model`, with a node down, a 6/3 cut, old and empty disks, and two blackouts | As documented; all 19 checks passed on 17,653 requests |
+| `init --installed` with 5 of 12 one-device nodes | 3 first voters and all 7 others did not start; 4 did. Cut off later, those 4 paused |
+| `fleet start` with 7 of 10, one of them cut off | The other 6 started, a second list was refused, and all 10 trained after the heal. The waiting reason had wrong counts, fixed in 3288a9f |
+| 90 devices, 4 different cuts of 20 s or more, with 30 enrolled on a majority and 30 on a minority | Each minority of the fleet or of a cluster paused, also with 50 voters and 30 newcomers against 70 voters |
+
+### Review of the changed fault tests
+
+| Change | Verdict |
+|---|---|
+| The rewritten `MinorityCheck` | Stricter. On 90 schedules with each of two seeded bugs, it found all that the former check found, and more in 14 cases; neither gave a false alarm. It does not count a device whose last commit was a survey's epoch |
+| Replaced tests of the roster's seats | Sound: they forbid any eviction without a revocation |
+| A revocation reaches every simulated node at once | Narrower than reality. With delays of up to 10 rounds per node, 266 schedules with replacements passed too; the campaign itself has no such delay |
+| `verify` accepts `Confirm`, and a first quorum of installed devices | Sound, and both now have failing cases. The list comes from the proposer, but over half of the roster is recounted anyway |
+| Weights are judged within a model's own cluster | Sound |
+| A settling time of 90 s on radio | Sound: 4.5 rounds, against 15 on `stream`, and unchanged after run 7 failed it. It does not affect safety checks |
+| `one_epoch` ignores `health` | Sound: the epoch's hash and all other fields are compared |
+| The lost head also loses its copies in flight; a rejected candidate commits the head again | Sound |
+| The dead-neighbor test used only a link without losses | Narrower; the original case is restored |
+| Window means are compared within 2^-15 instead of exactly | Follows from storing 3 bytes per load |
 
 ## Found by review instead
 
@@ -184,6 +261,3 @@ corrupt disks, errors in a model's code, and P5 on the wire. Simulated or local 
 - HTTP shows nothing about the wire; P5 is left to `meshfl audit`.
 - gzip's window is smaller than one device listing, so run 1's record took 128 MB; xz takes 32 MB.
   Concurrent probes cut the final sweep from 169 s to 85 s.
-
-After these runs, a queued computation waits for at most 16 slices of messages. That removes the
-starvation in a test, but the blackout has not been repeated on machines, and restoration is still unpaced.
