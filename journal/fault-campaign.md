@@ -68,4 +68,16 @@ both, the old disks date from before the bootstrap, which skips no numbers.
 | 8bc21e6, with that check fixed | 20,000 | Seed 7065 stuck, fixed in 42aad1c. Seed 8765 lagging, not diagnosed |
 
 The 7 minorities went away by a change of the check, not of the protocol: members that miss the bootstrap
-are in no count until they are heard, so a minority of the true members can train. That gap is open.
+are in no count until they are heard, so a minority of the true members can train.
+[Counting each device before it joins](roster.md) closed that gap, and the check has no allowance now.
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 8765 | 126 reconnected devices lagged 4 rounds | Their orphaned top asked 20 descendants for a path one at a time, and so did each of 3 reversals. On stream links each refusal now triggers 4 requests |
+| 30159, 30628 | `verify` reported an overstated vote | The history lacked a confirmation whose commit a repartition overtook |
+| 42542 | No quorum, for good | A restarted device received a LinkUp that was queued for its previous boot, and no LinkDown. Its parent never heard of it. A start now discards the queued messages |
+
+At 2d4ed4e, seeds 0 to 19,999 all pass, with 711,728 saved versions.
+
+On radio, the first 200 schedules passed without a change. The campaign's fleets were too small for
+the one radio bug found in the same period, an election that kept returning to a rootless tree at 20,000 devices.
