@@ -145,6 +145,7 @@ class RadioRun:
         self._simulation = simulation
         self._observer = simulation.observer
         self._actions = deque()
+        self._fault_round_start = 0.0
         self._connected_counts = {}
         simulation.entry_listeners.append(self._count_connected_devices)
         header_bytes = simulation.plan.options.profile.radio.header_bytes
@@ -174,6 +175,7 @@ class RadioRun:
     def _schedule_fault(self, start_time, round_seconds, duration_seconds):
         plan_fault, random = FAULTS[self._arguments.fault], Random(self._arguments.seed)
         actions = plan_fault(self._simulation, random, round_seconds, duration_seconds)
+        self._fault_round_start = start_time
         actions.sort(key=lambda pair: pair[0])
         self._actions.extend((start_time + seconds, action) for seconds, action in actions)
 
@@ -225,6 +227,9 @@ class RadioRun:
                 update_counts[event.cluster_id] = event.update_count
             elif isinstance(event, history.Decide) and (times := serve_times.pop(event.epoch, 0)):
                 round_start = min(self._list_round_starts(start_time), default=start_time)
+                if self._arguments.fault == "proposer" and start_time < self._fault_round_start:
+                    # A collect wave whose root died has no entry.
+                    round_start = min(round_start, self._fault_round_start)
                 seconds = times[len(times) * 99 // 100] - round_start
                 share = sum(update_counts.values()) / self._connected_counts[event.epoch]
                 text = f"{len(update_counts)} models in {seconds:.1f} s, {share:.1%} of the updates"

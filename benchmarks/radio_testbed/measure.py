@@ -25,8 +25,10 @@ from benchmarks.radio_testbed.fleet import (
 from benchmarks.radio_testbed.medium import FRAME_HEADER_BYTES, Transmission
 from benchmarks.radio_testbed.simulated import SimulatedRun
 from meshfl.checker.capture import read_capture
+from meshfl.checker.files import read_history
 from meshfl.errors import ProtocolError
 from meshfl.protocol.frames import decode_message
+from meshfl.protocol.history import Serve
 
 # A cluster's first three rounds run back to back, and belong to no interval.
 MILESTONE_ROUNDS = {"first_model": 1, "third_round": 3}
@@ -51,6 +53,22 @@ class RealRun:
             with (self._fleet.directory / f"node-{node}.jsonl").open() as history:
                 boot_times[node] = json.loads(history.readline())["time"] - start_unix_time
         return boot_times
+
+    def read_first_model(self):
+        """Return the time and the bytes until the last node served, by the nodes' histories.
+
+        Polling 250 nodes notices that some seconds later, when round 2 has sent its sums.
+        """
+        fleet, serve_times = self._fleet, []
+        for node in fleet.nodes:
+            entries = read_history(fleet.directory / f"node-{node}.jsonl")
+            serve_times.append(next(e.time for e in entries if isinstance(e.event, Serve)))
+        end_time = max(serve_times) - time.time() + time.monotonic()
+        byte_count = sum(p.frame_bytes for p in fleet.medium.transmissions if p.time <= end_time)
+        return {
+            "seconds": round(end_time - self._start_time, 1),
+            "mean_bytes": byte_count // len(fleet.nodes),
+        }
 
     def count_traffic(self):
         """Return the totals since the start."""
@@ -144,12 +162,14 @@ def main():
         real_run = RealRun(fleet)
         result = measure_fleet(fleet, real_run, options)
         fleet.kill_nodes(fleet.nodes)
-        if options.simulate:
+        if options.simulate and result["first_model"]["seconds"] is not None:
             run = SimulatedRun(fleet, options)
             with run.simulation:
                 run.replay_boots(real_run.read_boot_times())
                 result["simulated"] = measure_run(run, options)
-            result["simulated_over_real"] = compare_results(result["simulated"], result)
+            result["first_model_served"] = served = real_run.read_first_model()
+            real = result | {"first_model": served}
+            result["simulated_over_real"] = compare_results(result["simulated"], real)
     print(json.dumps(result))
     sys.exit(result["first_model"]["seconds"] is None)
 
