@@ -101,6 +101,9 @@ All runs with 250 nodes, one per row, at a load average of 15 to 150:
 | | 8bc21e6 | 1 | 121 s | 16 s | 18.7 kB | | 1.01, 0.94 |
 | | 1f9d6d9 | 3 | 116 s | 34 s | 21.0 kB | 6.3 kB in 900 s | 0.72, 0.77 |
 
+In the seed 3 rows, polling noticed the first model 4 s late, when round 2 had sent its sums. By the nodes'
+histories, which the comparison now uses, the ratios are 1.07, 0.94 and 0.76, 0.89.
+
 ## Fault runs
 
 The promise check allows 15 s for a fault to be noticed, which assumes keepalives. The testbed passes
@@ -108,3 +111,8 @@ The promise check allows 15 s for a fault to be noticed, which assumes keepalive
 progress check. One-way links delayed an epoch to 82 s, and the load client's readings had by then moved
 all but 3 members out of a cluster. The same run took 95 s to replace a killed root. After the tree
 began to act on stalled links, 250 nodes passed with the same limits.
+
+At 50 kbit/s, 60 nodes then missed the limit of 150 s to catch up: once by 4 s, and at `7b190dd` by 63 s in
+one of two runs. The radio was not the cause. A restarted device serves only a version newer than its boot,
+and its cluster skipped epochs whose candidate was rejected. Each rejection now commits the head's model
+again, and the same faults took at most 108 s.

@@ -114,3 +114,10 @@ vote sets are the likely cause.
 With flapping links, the time until 99% serve a first model got worse: 1,065 to 2,073 s over 4 seeds, against
 135 to 1,042 s before. A device that misses all three warm-up rounds waits for the next interval. At 300
 devices, two seeds took over 1,000 s before too, and no single change was found to be the cause.
+
+The proposer's death costs 2.3 times a normal round at 20,000 devices, 2.2 to 2.8 times at 10,000 (3 seeds)
+and 3.2 times at 200. Noticing a silent root takes about 16 s at any size.
+
+On wisun-50 with 400,000 devices, round 1 was saved at 992 s, and the next decision followed after 446 s. An
+earlier run there had not reached 99% of the devices after 3,300 s. That is undiagnosed. A guess: with
+rounds this long, the devices that returned from churn and await confirmation are about 1% at all times.
