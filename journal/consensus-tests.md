@@ -37,17 +37,18 @@ The search does not cover receipt routing or the tree, and only one voter has a 
 
 `python benchmarks/mutate_consensus.py` runs mutmut against the scripts and unit tests, without the
 search. Of 733 mutants, 90 survived the first run. They showed that no test outbid a refusal, merged
-a deflated vote set, checked a receipt's nonces or the exact shortfall. With those tests, 31 survive:
+a deflated vote set, checked a receipt's nonces or the exact shortfall. The quorum of a staged start and
+the policy later added 11 more without a test. With all those tests, 33 of 736 survive:
 
 | Count | Mutation | Why it is harmless |
 |---|---|---|
-| 9 | Initial values of the proposer's fields | Each is assigned before its first use in a valid sequence of events |
+| 10 | Initial values of the proposer's fields | Each is assigned before its first use in a valid sequence of events |
 | 5 | `>` to `>=` when merging ballots and epochs, or after a test for inequality | Equal keys have equal values |
 | 5 | zlib's level, memory level and strategy | Only size and speed change |
-| 4 | `reshape(-2)`, `sum(dtype=None)`, `difference` without an empty set | The libraries return the same result |
+| 3 | `reshape(-2)`, `sum(dtype=None)` | The libraries return the same result |
 | 3 | The limits on a decoded vote set are removed, raised or lowered by one | They bound memory for a malformed set from an authenticated peer, and no valid set is near them |
 | 2 | `()` or `False` to `None` | The core uses only the truth value; mypy rejects both |
-| 2 | The size thresholds for deflating and for batching move by one byte | Either choice is valid |
+| 4 | The thresholds between the encodings of a vote set move by one | Either choice is valid |
 | 1 | No base epoch for a newer record | Its bundle is complete |
 
 ## The minority check and moves

@@ -100,3 +100,15 @@ def test_only_a_large_vote_set_is_deflated_and_merges_like_any_other():
 def test_a_malformed_vote_set_is_refused(vote_set):
     with pytest.raises(ValueError, match="malformed vote set"):
         decode_vote_set(vote_set)
+
+
+@pytest.mark.parametrize(("installed_count", "required_count"), [(22, 21), (30, 23), (39, 30)])
+def test_a_first_quorum_needs_most_installed_devices_and_half_of_the_roster(
+    installed_count, required_count
+):
+    installed = BitMap(range(installed_count))
+    for voter_count in (required_count - 1, required_count):
+        statuses = [UNCONFIRMED] * voter_count + [EMPTY]
+        tally = count_votes(encode_votes(enumerate(statuses)), BitMap(range(41)), installed)
+        assert tally.get_shortfall() == (voter_count, required_count)
+        assert tally.has_quorum() is (voter_count == required_count)

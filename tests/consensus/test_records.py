@@ -6,6 +6,8 @@ from pyroaring import BitMap
 from meshfl.consensus import events
 from meshfl.consensus.acceptor import Acceptor, ConflictError, Ready
 from meshfl.consensus.proposer import Proposer
+from meshfl.consensus.quorum import VoterStatus, encode_vote, merge_vote_sets
+from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import NO_BALLOT, ClusterEntry, Version, build_epoch
 from meshfl.protocol.votes import Votes
 
@@ -61,3 +63,18 @@ def test_a_commit_clears_the_acceptance_and_keeps_the_promise(acceptor):
 def test_the_first_epoch_of_another_fleet_conflicts(acceptor):
     with pytest.raises(ConflictError, match="epoch 0"):
         acceptor.step(events.Learn(build_epoch(0, range(3))))
+
+
+@pytest.mark.parametrize(("installed", "expected_number"), [((), None), ((0, 1, 2), 1)])
+def test_the_installed_devices_suffice_for_the_first_record(installed, expected_number):
+    proposer, head = Proposer(), build_epoch(0, range(5))
+    request = proposer.step(events.StartPrepare(head, NO_BALLOT, 5, BitMap(installed))).request
+    votes = merge_vote_sets([encode_vote(index, VoterStatus.UNCONFIRMED) for index in range(3)])
+    assert proposer.step(events.VotesReceived(request, Votes(votes))).next_number == expected_number
+
+
+def test_a_new_record_holds_the_proposed_policy():
+    proposer, policy = Proposer(), Policy(change_count=3)
+    run_prepare(proposer)
+    ready = proposer.step(events.ProposeRecord(FIRST.roster, policy=policy))
+    assert ready.proposed.record.policy == policy
