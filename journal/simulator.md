@@ -82,3 +82,13 @@ collected garbage together, three runs on a quiet machine with 32 cores had not 
 190 s and up to 3,270 CPU-seconds. Afterwards, 50,000 devices took 11.6 ms of CPU time each for 3 rounds
 (measured). A quarter of that lies between the bursts of the waves, and grows with their duration. That
 gives about 15 ms at 400,000 devices, and 300 to 350 s at a speedup of 21 (computed).
+
+## 400,000 devices with the link layer
+
+Three rounds on `wisun-150` and 32 quiet cores, alternating: 221.8, 214.3 and 215.5 s at c614342, against
+214.7, 202.7 and 197.0 s at d512fb0, which has no link layer and kept no history. CPU time is 1.59 times as
+high. The estimate of 300 to 350 s was too high, probably because the tree has since dropped most probes.
+
+`radio.py --devices 400000 --intervals 1 --seed 7` gave 387 s to a model and a round of 151 s at b0a3bb8.
+With seed 0, c614342 serves round 1 after 306 s. On `wisun-50`, two runs were stopped before 99% served round 1:
+145a6a5 at 3,300 s, and 5144f5f at 1,780 s. The cause is not diagnosed.
