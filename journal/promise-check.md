@@ -160,23 +160,24 @@ runs 5 and 7. Since run 6, a queued computation waits for at most 16 slices of m
 ### Stream transport
 
 The fault lists of runs 5 and 6 had not been kept, so two new seeded schedules drew 98 faults of the
-same kinds at the same rate. The 60 s cut and the blackout followed. All runs below had the same draws.
+same kinds at the same rate. The 60 s cut and the blackout followed. All runs below had the same seeds
+and times; run 14 drew other machines for many faults.
 
-| | Run 10 | Run 12 |
-|---|---|---|
-| Commit | 185e646 | c94c5a5 |
-| Requests | 377,462 | 383,842 |
-| Saved versions, none lost | 4,752 | 4,643 |
-| Devices that changed cluster | 78 | 63 |
-| Acknowledged readings on surviving disks, all present | 123,723 | 126,452 |
-| Copies that a witness with a replaced disk did not restore | 4 | 0 |
-| Time until within 3 rounds: after the long cut / the last blackout | 1.7 / 4.5 s | 0.7 / 4.5 s |
-| Failed checks (`meshfl verify` passed) | `committed` | None |
+| | Run 10 | Run 12 | Run 14 |
+|---|---|---|---|
+| Commit | 185e646 | c94c5a5 | b1ddfa4 |
+| Requests | 377,462 | 383,842 | 360,307 |
+| Saved versions, none lost | 4,752 | 4,643 | 4,585 |
+| Devices that changed cluster | 78 | 63 | 58 |
+| Acknowledged readings on surviving disks, all present | 123,723 | 126,452 | 116,730 |
+| Copies that a witness with a replaced disk did not restore | 4 | 0 | 0 |
+| Time until within 3 rounds: after the long cut / the last blackout | 1.7 / 4.5 s | 0.7 / 4.5 s | 0.5 / 5.5 s |
+| Failed checks (`meshfl verify` passed) | `committed` | None | None |
 
 **Run 10 failed `committed`** in 30 responses. A repartition dissolved a cluster while one node had a
 slow disk and lossy links. Its 3 members there were counted in no new cluster for 5 epochs, and
 reported `epoch: null` while they served their last version. 5175727 reports the last epoch as a member
-instead. No response of run 12 showed that state, so the fix was checked in 149 campaign schedules
+instead. No response of runs 12 and 14 showed that state, so the fix was checked in 149 campaign schedules
 with drift: 17 showed the defect before it; after it none did, and 19 showed the new state.
 
 ### Field transport
@@ -201,7 +202,8 @@ with one machine at 10 IOPS, because run 11 had only 2 rounds with slow disks.
 
 The client posted half as often as in run 7, and no device changed cluster. In run 11, slow disks
 lengthened the time from a commit to the next round's training from 5 s to 16 and 19 s. Run 13 did
-not show that, and the cause was not determined.
+not show that, and the cause was not determined. Run 13 precedes 773fde7 (elections on field links), c614342
+(model selection) and 2096248 (node memory), and was not repeated after them.
 
 ### Operator commands, on local processes
 
