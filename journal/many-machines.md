@@ -20,3 +20,6 @@ That run led to three changes, which were not measured by themselves on machines
 - The peer timeout was 3 s *plus* 4 times the event loop's lag. It is now the larger of the two.
 - An orphan with most of the fleet below it still went through fallbacks and reversals, for up to 1.5 s in a
   simulation of 3,000 devices. On stream links it now becomes a root after its own search.
+
+At 6929e5e, with new seeds and all other changes since, time to model was 3.2 s, and 10.5 s with 4,000 devices
+each. Rounds took 1.19 / 1.37 s, the freezes 3.8 and 4.2 s, and the cuts 4.3 and 3.6 s.
