@@ -1,0 +1,44 @@
+"""Adds a device's membership requests and reports to its vote in a collect wave."""
+
+from msgspec.structs import replace
+
+from meshfl.clustering.membership import Membership
+from meshfl.consensus.quorum import VoterStatus, encode_vote
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.votes import EpochOptions, Votes
+
+
+def add_attendance(
+    vote: Votes,
+    membership: Membership,
+    *,
+    index: int,
+    status: VoterStatus,
+    head: Epoch,
+    options: EpochOptions,
+    wave_id: int,
+    is_member: bool,
+) -> Votes:
+    """Return the granted `vote` of device `index` with its join, leave and roll call entries.
+
+    `is_member` means that the boot is confirmed and a cluster counts the device.
+    """
+    is_voter = status is VoterStatus.CONFIRMED or index in head.roster
+    if not (is_voter and membership.is_signature_known):
+        return vote
+    # A disk may be old, so an unconfirmed member could not report leaving its cluster.
+    target = membership.choose_target(head) if is_member or not membership.is_counted else None
+    former_index = membership.former_cluster_index
+    is_called = is_member and options.roll_call_mask & membership.cluster_mask
+    if is_called or target or former_index is not None:
+        device = encode_vote(index, VoterStatus.CONFIRMED)
+        vote = replace(
+            vote,
+            members={membership.cluster_index: device} if is_called else None,
+            leavers=None if former_index is None else {former_index: device},
+            joiners=None if target is None else {head.cluster_indexes[target]: device},
+        )
+    if not is_member or target or membership.surveyed_signature:
+        membership.open_request(wave_id, head, target)
+        return replace(vote, needs_version=True)
+    return vote
