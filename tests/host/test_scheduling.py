@@ -1,15 +1,71 @@
+from itertools import pairwise
+
+import pytest
+
+from meshfl.device.device import Device
 from meshfl.protocol.effects import SignatureJob
+from meshfl.protocol.round_messages import ModelRequest
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.simulation import Simulation
 
 
-def test_constant_events_do_not_starve_a_computation():
+@pytest.fixture
+def simulation():
     with Simulation(plan_light_fleet(LightFleet(5, 1))) as simulation:
         simulation.run_for(1)
-        host, signatures = simulation.get_hosts()[0], []
-        port = host._ports[0]
-        port.compute(SignatureJob(), signatures.append)
-        for _ in range(100):
-            port.call_later(0, lambda: None)
-            host.advance(port.get_time())
+        yield simulation
+
+
+def test_constant_events_do_not_starve_a_computation(simulation):
+    host, signatures = simulation.get_hosts()[0], []
+    port = host._ports[0]
+    port.compute(SignatureJob(), signatures.append)
+    for _ in range(100):
+        port.call_later(0, lambda: None)
+        host.advance(port.get_time())
     assert len(signatures) == 1
+
+
+def test_a_message_storm_is_logged_and_starves_no_timer_or_completion(
+    simulation, monkeypatch, caplog
+):
+    host, results = simulation.get_hosts()[0], []
+    port = host._ports[0]
+    monkeypatch.setattr(
+        Device, "receive_message", lambda device, source, message: device.port.send(source, message)
+    )
+    port.send(host.specs[0].neighbors[0], ModelRequest(b"hash"))
+    port.call_later(0, lambda: results.append("timer"))
+    port.compute(SignatureJob(), lambda _: results.append("completion"))
+    host.advance(port.get_time())
+    assert (results, caplog.text) == ([], "")
+    for _ in range(40):
+        host.advance(port.get_time())
+    assert sorted(results) == ["completion", "timer"]
+    assert caplog.text.count("overloaded") == 1
+
+
+def test_an_internal_error_is_reported_and_restarts_the_device_with_a_backoff(
+    simulation, monkeypatch, caplog
+):
+    host, failure_times = simulation.get_hosts()[0], []
+    port = host._ports[0]
+
+    def raise_error():
+        failure_times.append(port.get_time())
+        raise ValueError("a bug")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            Device, "refresh_signature", lambda device: device.port.call_later(0, raise_error)
+        )
+        port.call_later(0, raise_error)
+        assert simulation.run_until(lambda: len(failure_times) == 6, 60)
+    delays = [later - earlier for earlier, later in pairwise(failure_times)]
+    assert delays == pytest.approx([0.1, 0.2, 0.4, 0.8, 1.6], abs=0.02)
+    assert (host.counters.device_errors, host.counters.invalid_messages) == (6, 0)
+    status = host.get_status(0)
+    assert status.state == "paused"
+    assert "internal error while handling a timer: ValueError" in status.reason
+    assert status.reason in caplog.text
+    assert simulation.run_until(lambda: host.get_status(0).state == "training", 60)

@@ -38,3 +38,10 @@ def test_a_device_gets_its_messages_in_order_while_it_becomes_a_transit_device(h
     assert [message for *_, message in queue.take_messages(1)] == ["b", "c"]
     inbox += [(0, 1, "d"), (0, 2, "e")]
     assert [message for *_, message in queue.take_messages(2)] == ["e", "d"]
+
+
+def test_an_overloaded_host_delivers_deferred_messages_first(host):
+    inbox, _, queue = host
+    inbox += [(0, 2, "a"), (0, 1, "b"), (0, 2, "c"), (0, 1, "d")]
+    assert next(queue.take_messages(0))[2] == "b"
+    assert [message for *_, message in queue.take_messages(0, True)] == ["a", "c", "d"]

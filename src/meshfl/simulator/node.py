@@ -213,7 +213,8 @@ class SimulatedNode:
             # The write in flight had reached the kernel.
             process.sync_write()
         self._message_count += process.host.counters.messages_sent
-        self._device_error_count += process.host.counters.invalid_messages
+        counters = process.host.counters
+        self._device_error_count += counters.invalid_messages + counters.device_errors
         if process.medium:
             self._handshake_count += process.medium.handshake_count
             queue_seconds = process.medium.radios.longest_queue_seconds

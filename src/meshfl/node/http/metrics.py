@@ -50,7 +50,8 @@ class NodeCollector(Collector):
         for name, description, value in (
             ("messages_sent", "Messages that devices sent.", host.messages_sent),
             ("sent_bytes", "Bytes that devices sent, to any neighbor.", host.bytes_sent),
-            ("invalid_messages", "Messages that devices discarded.", host.invalid_messages),
+            ("invalid_messages", "Messages that could not be decoded.", host.invalid_messages),
+            ("device_errors", "Exceptions that restarted a device.", host.device_errors),
             ("updates_computed", "Local model updates.", host.updates_computed),
             ("group_commits", "Commits of protocol state.", host.group_commits),
             ("write_failures", "Failed commits of protocol state.", host.write_failures),
