@@ -1,4 +1,4 @@
-"""The exhaustive search finds no fork in the real core, and finds one for each seeded bug."""
+"""The exhaustive search finds no violation in the real core, and finds one for each seeded bug."""
 
 import pytest
 
@@ -17,9 +17,9 @@ from experiments import unsafe_consensus
         ("seal_reuse", {"vouched"}),
     ],
 )
-def test_no_state_has_a_fork(scope, expected_outcomes):
+def test_no_state_has_a_violation(scope, expected_outcomes):
     search = Search(SCOPES[scope])
-    assert search.find_fork()[1] is None
+    assert search.find_violation()[1] is None
     assert expected_outcomes <= search.outcome_counts.keys()
 
 
@@ -35,4 +35,4 @@ def test_no_state_has_a_fork(scope, expected_outcomes):
 )
 def test_seeded_bug_gives_a_fork(seed_bug, scope):
     with seed_bug():
-        assert "decides a second epoch" in Search(SCOPES[scope]).find_fork()[1][-1]
+        assert "decides a second epoch" in Search(SCOPES[scope]).find_violation()[1][-1]

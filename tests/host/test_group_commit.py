@@ -5,7 +5,7 @@ from meshfl.host import archive
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
 from meshfl.protocol.answers import SavedHeads
 from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
-from meshfl.protocol.effects import DurableState
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
 from meshfl.protocol.witness_filter import may_contain
 from meshfl.rounds.witnesses import MAX_LISTED_WITNESS_COUNT

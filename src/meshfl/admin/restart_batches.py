@@ -10,7 +10,7 @@ import numpy as np
 
 from meshfl.admin.mesh_graph import Mask, MeshGraph, find_separated_devices
 from meshfl.admin.placement import Integers
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.consensus.majority import count_required_members
 
 # Of all devices. A batch takes about two round intervals, so a fleet takes 6 hours at 15 minutes.
 MAX_BATCH_FRACTION = 0.1
@@ -46,8 +46,7 @@ class BatchPlanner:
         is_down = is_down | (device_nodes < 0)
         voter_count = np.count_nonzero(device_nodes >= 0)
         # The last quorum is that of the whole fleet.
-        required_counts = np.maximum(np.append(member_counts, voter_count) // 2 + 1, WITNESS_COUNT)
-        required_counts[-1] = voter_count // 2 + 1
+        required_counts = [*map(count_required_members, member_counts), voter_count // 2 + 1]
 
         def count_devices(owners: Integers) -> Integers:
             """Return [node, quorum]: the running devices that are absent while the node is."""

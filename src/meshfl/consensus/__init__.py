@@ -1,15 +1,18 @@
-"""Paxos for the epoch log, as pure state machines: `step(event) -> Ready`.
+"""Paxos for the epoch log, as pure state machines whose outputs are a `Ready`.
 
 The roster of epoch n decides epoch n+1. The package has no clock, randomness, network or disk: the
 caller supplies nonces, carries requests and votes, and performs the writes. Requests and votes may
 be lost, duplicated, delayed and reordered.
 
-events          the inputs of both roles
+events          the inputs and requests of the proposer
 acceptor        promises, accepts and learns; releases a vote only after its write
+replica         an acceptor with confirmation, vouchers and the floor of served versions
+successors      which records may follow an epoch
+majority        how many members a new version needs
 proposer        chooses ballots, recovers accepted records and decides
 promises        merges votes on their way to the proposer
 quorum          vote sets and the quorum rule
-confirmation    proves to a restarted device that a record is newer than its boot
+freshness       routes the markers that prove a record to be newer than a boot
 seals           let a node keep its votes across a planned restart
 roster          who votes in the next epoch
 """

@@ -14,7 +14,8 @@ from meshfl.protocol.cluster_messages import (
     SumReply,
     SumRequest,
 )
-from meshfl.protocol.effects import DurableState, Port
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.effects import Port
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Platform

@@ -1,5 +1,6 @@
 """Describes a device's state to local clients."""
 
+from meshfl.consensus.majority import count_required_members
 from meshfl.device.device import Device
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.status import DeviceStatus, State
@@ -54,10 +55,11 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
     if durable.head.record.policy.is_cluster_frozen(durable.cluster_id):
         return "paused", f"cluster {durable.cluster_id} is frozen until `meshfl fleet resume`"
     entry = durable.head.record.clusters[durable.head.cluster_indexes[durable.cluster_id]]
-    if entry.answered_count is not None and entry.answered_count < entry.required_count:
+    required_count = count_required_members(entry.member_count)
+    if entry.answered_count is not None and entry.answered_count < required_count:
         return "paused", (
             f"too few members of cluster {durable.cluster_id}: "
-            f"{entry.answered_count} present, {entry.required_count} required in the last round; "
+            f"{entry.answered_count} present, {required_count} required in the last round; "
             "waiting for the next round; reconnect any others, or replace or revoke them"
         )
     if stall_reason := device.stall_reasons.get(membership.cluster_index):

@@ -12,7 +12,7 @@ from meshfl.host import archive
 from meshfl.host.disk_health import DiskHealth
 from meshfl.host.store import Store, WriteBatch
 from meshfl.host.witness_archive import WitnessArchive
-from meshfl.protocol.effects import DurableState
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import NO_EPOCH
 
 SNAPSHOT_INTERVAL = 128

@@ -9,7 +9,6 @@ from functools import partial
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from meshfl.consensus.events import Vouched
 from meshfl.consensus.seals import Seal, SealHolder
 from meshfl.device.device import Device
 from meshfl.host.port import DevicePort, HostQueues
@@ -115,4 +114,4 @@ class SealExchange:
         event = Vouch(seal.nonce, tuple(key.hex() for key in seal.epoch_hashes))
         self._queues.recorder.write_entry(indexes, event)
         for index in indexes:
-            self._devices[index].replica.inform_acceptor(Vouched(seal.epoch_hashes))
+            self._devices[index].replica.core.apply_voucher(seal.epoch_hashes)

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple
 
+from meshfl.consensus.majority import count_required_members
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.workload import Aggregation, Platform, describe_error
@@ -53,7 +54,9 @@ def build_candidate_sets(
         candidate_sets.append(candidate_set)
         if cluster_index in dictated_hashes:
             model = models.get_model(dictated_hashes[cluster_index])
-            if model is not None and total.member_count >= entry.required_count:
+            if model is not None and total.member_count >= count_required_members(
+                entry.member_count
+            ):
                 candidate_set.candidates, candidate_set.is_rollback = [model], True
             continue
         with _contain_errors(candidate_set):
@@ -77,7 +80,7 @@ def build_candidate_sets(
 
 def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> None:
     entry, total = candidate_set.entry, candidate_set.total
-    if total.member_count < entry.required_count:
+    if total.member_count < count_required_members(entry.member_count):
         return
     head_model = candidate_set.head_model
     # Members that trained from an older model get the head's from here for the next epoch.

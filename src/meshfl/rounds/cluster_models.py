@@ -5,7 +5,8 @@ from functools import partial
 from typing import Protocol
 
 from meshfl.protocol.cluster_messages import ClusterModelRequest
-from meshfl.protocol.effects import DurableState, Port
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Version
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE

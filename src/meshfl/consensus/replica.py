@@ -1,0 +1,93 @@
+"""The replica state machine: an acceptor with the rules for restarts and for served versions.
+
+    status                 input                               next status
+    UNCONFIRMED            a voucher that lists the head       VOUCHED
+    VOUCHED                a head that the seal does not list  UNCONFIRMED
+    any                    assign_cluster with a fresh head    CONFIRMED
+
+Any restart may have brought an old disk, so a replica starts UNCONFIRMED, or EMPTY on a blank disk.
+A record is fresh if it was created after this boot, which a marker proves (see
+meshfl.consensus.freshness). Whatever an earlier boot promised, accepted or served belongs to a
+fresh record's epoch or to an older one.
+
+A version's number is that of the epoch that committed it. A replica serves only the head of its
+durable cluster, and only from `version_floor` on. So the served number never falls, across moves
+and boots.
+
+Membership is an input. After a commit or a marker, the caller reports the cluster that counts the
+device with `assign_cluster`, before it starts a write. It may omit a call that repeats a confirmed
+replica's cluster. Omitting one for another replica only delays the confirmation.
+"""
+
+from meshfl.consensus.acceptor import NOTHING, WRITE, Acceptor, Ready
+from meshfl.consensus.quorum import VoterStatus
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.records import Epoch, Version, is_later_nonce
+
+# A new root may recover the record of a former one, so a replica keeps the markers of several.
+MAX_MARKER_COUNT = 4
+
+
+class ReplicaCore(Acceptor):
+    __slots__ = ("_markers", "_sealed_hashes", "version_floor")
+
+    def __init__(self, index: int, state: DurableState) -> None:
+        super().__init__(index, state)
+        # The replies to this boot's requests, the newest first.
+        self._markers: tuple[int, ...] = ()
+        self._sealed_hashes: tuple[bytes, ...] = ()
+        # No boot of this device has served a higher version in another cluster or before this boot.
+        self.version_floor = 0
+
+    def needs_marker(self, tree_id: int) -> bool:
+        """Return whether to ask the root of `tree_id` for a marker."""
+        if self.status is VoterStatus.CONFIRMED:
+            return False
+        return not any(is_later_nonce(marker, tree_id) for marker in self._markers)
+
+    def add_marker(self, marker: int) -> None:
+        """Take a nonce that a root drew after this boot."""
+        if self.status is not VoterStatus.CONFIRMED:
+            self._markers = (marker, *self._markers)[:MAX_MARKER_COUNT]
+
+    def can_confirm(self) -> bool:
+        """Return whether the next `assign_cluster` confirms the replica."""
+        return any(is_later_nonce(self.head.record.nonce, marker) for marker in self._markers)
+
+    def assign_cluster(self, cluster_id: str | None) -> Ready:
+        """Take the cluster that counts the device in the head; None if there is none."""
+        if self.status is VoterStatus.CONFIRMED:
+            if cluster_id == self.cluster_id:
+                return NOTHING
+        elif self.can_confirm():
+            self._set_status(VoterStatus.CONFIRMED)
+            self._markers = self._sealed_hashes = ()
+        else:
+            return NOTHING
+        self.cluster_id, self.version_floor = cluster_id, self.head.number
+        self.is_durable, self._submitted = False, None
+        return WRITE
+
+    def apply_voucher(self, sealed_hashes: tuple[bytes, ...]) -> None:
+        """Take the records that the seal of this boot's disk lists; see meshfl.consensus.seals."""
+        if self.status is VoterStatus.UNCONFIRMED:
+            self._sealed_hashes = sealed_hashes
+            self._apply_seal()
+
+    def get_servable_version(self) -> Version | None:
+        """Return the version that the device may start to serve now, if any."""
+        state = self.durable
+        if state.cluster_id is None:
+            return None
+        head = state.head.record.clusters[state.head.cluster_indexes[state.cluster_id]].head
+        return head if head.round and head.version >= self.version_floor else None
+
+    def _advance_head(self, epoch: Epoch) -> Ready:
+        ready = Acceptor._advance_head(self, epoch)
+        if self._sealed_hashes:
+            self._apply_seal()
+        return ready
+
+    def _apply_seal(self) -> None:
+        is_listed = self.head.hash in self._sealed_hashes
+        self._set_status(VoterStatus.VOUCHED if is_listed else VoterStatus.UNCONFIRMED)

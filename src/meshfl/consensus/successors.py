@@ -1,0 +1,43 @@
+"""The records that may follow an epoch. No proposer creates another, and no acceptor accepts it."""
+
+from functools import lru_cache
+
+from meshfl.consensus.majority import count_required_members
+from meshfl.protocol.records import ClusterEntry, Epoch
+
+
+@lru_cache(maxsize=64)
+def find_successor_error(head: Epoch, epoch: Epoch) -> str | None:
+    """Return why `epoch` cannot follow `head`, if so. The devices of a process share the result."""
+    record = epoch.record
+    if record.parent_hash != head.hash or epoch.number <= head.number:
+        return f"it does not extend epoch {head.number}"
+    if not epoch.roster:
+        return "its roster is empty"
+    if len(epoch.cluster_indexes) != len(record.clusters):
+        return "it lists a cluster twice"
+    previous_entries = {entry.head.cluster_id: entry for entry in head.record.clusters}
+    for entry in record.clusters:
+        cluster_id = entry.head.cluster_id
+        if error := _find_entry_error(previous_entries.get(cluster_id), entry, epoch.number):
+            return f"cluster {cluster_id} {error}"
+    return None
+
+
+def _find_entry_error(
+    previous: ClusterEntry | None, entry: ClusterEntry, number: int
+) -> str | None:
+    version = entry.head
+    if previous is None:
+        return f"starts at round {version.round}, expected 0" if version.round else None
+    parent = previous.head
+    if version == parent:
+        return None
+    link = version.version, version.round, version.parent_hash
+    if link != (number, parent.round + 1, parent.record_hash):
+        return f"has a head that does not extend version {parent.version}"
+    # With both counts, members that have just joined cannot outvote absent ones.
+    required_count = count_required_members(max(previous.member_count, entry.member_count))
+    if (answered_count := entry.answered_count or 0) < required_count:
+        return f"has a new version from {answered_count} members, {required_count} required"
+    return None
