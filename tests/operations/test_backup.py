@@ -8,6 +8,7 @@ from meshfl.node.storage.backup import copy_database, is_being_copied
 from meshfl.node.storage.store import SqliteStore
 from tests.support.commands import run_command
 from tests.support.running_fleet import post_next_reading
+from tests.support.waiting import wait_until
 
 
 def test_backup_of_a_running_node_restores_its_readings_and_versions(create_fleet, tmp_path):
@@ -67,3 +68,20 @@ def test_copy_is_consistent_while_the_log_is_restarted(tmp_path, monkeypatch):
     with SqliteStore(tmp_path / "copy/store") as copy:
         copy.verify_content()
         assert [key for key, _ in copy.scan_prefix(b"")] == written_keys[:-10]
+
+
+def test_restored_backups_form_no_quorum_until_a_recovery(create_fleet, tmp_path):
+    fleet, nodes = create_fleet(9, 3), range(3)
+    fleet.start_all()
+    for node in nodes:
+        run_command("backup", fleet.get_entry(node).config, "--output", tmp_path / str(node))
+    fleet.kill_nodes(*nodes)
+    for node in nodes:
+        shutil.rmtree(fleet.get_directory(node) / "data")
+        shutil.copytree(tmp_path / str(node), fleet.get_directory(node) / "data")
+        fleet.start_node(node)
+    client = fleet.get_client(0)
+    wait_until(lambda: "4 voters present, 7 required" in client.list_devices()[0].reason)
+    fleet.kill_nodes(*nodes)
+    assert run_command("recover", "--state", fleet.state).exit_code == 0
+    fleet.start_all()

@@ -41,3 +41,8 @@ def test_an_update_that_counts_twice_is_found(monkeypatch):
 
     monkeypatch.setattr(ContributorAggregation, "merge_updates", repeat_first_update)
     assert [rule for rule, _ in run_seed(1).failures] == ["wrong_weight"]
+
+
+def test_unmarked_backups_of_an_earlier_roster_are_found(monkeypatch):
+    monkeypatch.setattr("meshfl.simulator.disk.mark_backup", lambda store: None)
+    assert "version_fork" in dict(run_seed(8).failures)

@@ -6,10 +6,10 @@ node is derived from all active faults, and an action is issued whenever that st
 
 import math
 from collections import Counter
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from itertools import combinations, product
+from itertools import combinations, count, product
 from random import Random
 
 from msgspec.structs import replace
@@ -84,8 +84,18 @@ class FaultInjector:
         self._actions: list[Action] = []
         self._now = 0.0
         self._tasks: dict[Task, Wait] = {}
-        for position, fault in enumerate(fault_schedule.faults):
-            if isinstance(fault, schedule.Outage) and fault.disk == "old":
+        self._positions = count()
+        self._add_tasks(fault_schedule.faults)
+
+    def add_faults(self, faults: Iterable[Fault], enrolled_devices: list[int]) -> None:
+        """Start another fault phase, whose `after_recovery` also waits for `enrolled_devices`."""
+        self.fault_free_since = math.inf
+        self._tracker.expect_recovery(enrolled_devices)
+        self._add_tasks(faults)
+
+    def _add_tasks(self, faults: Iterable[Fault]) -> None:
+        for fault, position in zip(faults, self._positions, strict=False):
+            if isinstance(fault, schedule.Outage) and fault.disk in schedule.SNAPSHOT_DISKS:
                 self._tasks[self._take_snapshots(fault.snapshot_round, position)] = Wait(0.0)
             self._tasks[self._run_fault(fault, position)] = Wait(fault.at_seconds)
 

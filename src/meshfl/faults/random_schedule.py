@@ -16,6 +16,8 @@ from meshfl.faults.schedule import Disk, Fault, FaultSchedule, Phase, Role, Targ
 from meshfl.faults.targets import RECOVERY_TOLERANCE
 
 MAX_FAULT_COUNT = 8
+# This share of the schedules also restores one node's backup.
+BACKUP_SHARE = 0.1
 # Time scale for a run with back-to-back rounds, and length of an open-ended run.
 MIN_ROUND_SECONDS = 1.0
 DEFAULT_ROUND_COUNT = 20
@@ -64,7 +66,13 @@ def draw_schedule(
     sampler = FaultSampler(
         random, device_count, node_count, round_seconds, round_count, beyond_model
     )
-    return FaultSchedule(tuple(sampler.draw_faults()))
+    faults = tuple(sampler.draw_faults())
+    # A separate generator leaves the other faults of each seed unchanged.
+    random = Random(f"{seed}/backup")
+    if not beyond_model and random.random() < BACKUP_SHARE and sampler.fits_budget("old", 1):
+        nodes, at_round = (random.randrange(node_count),), random.randint(1, round_count)
+        faults += draw_backup_restore(random, nodes, round_seconds, at_round)
+    return FaultSchedule(faults)
 
 
 def draw_duel(
@@ -92,6 +100,27 @@ def draw_duel(
         faults.append(pause if random.random() < 0.3 else cut)
         at_seconds += random.uniform(0.5, 1) * max(round_seconds, detection_seconds)
     return tuple(faults)
+
+
+def draw_backup_restore(
+    random: Random, nodes: tuple[int, ...], round_seconds: float, at_round: int = 0
+) -> tuple[Fault, ...]:
+    """Return faults that restore backups on all `nodes` at once, often behind a cut.
+
+    The backups are taken when the faults are added. `nodes` must hold under half of the roster.
+    """
+
+    def draw_timing(min_rounds: float, max_rounds: float) -> dict[str, Any]:
+        seconds = round(random.uniform(min_rounds, max_rounds) * round_seconds, 3)
+        return {"at_round": at_round, "after_recovery": True, "duration_seconds": seconds}
+
+    cut = schedule.Partition(sides=(nodes,), **draw_timing(4, 16))
+    blackout = schedule.Blackout(**draw_timing(0.1, 12))
+    restore = schedule.PowerLoss(
+        targets=nodes, disk="backup", snapshot_round=0, **draw_timing(0.1, 2)
+    )
+    choices: list[tuple[Fault, ...]] = [(), (cut,), (cut,), (blackout,), (cut, blackout)]
+    return *random.choice(choices), restore
 
 
 class FaultSampler:
@@ -133,6 +162,10 @@ class FaultSampler:
             return random.choice([[], faults]) + self._draw_mass_disk_loss()
         return faults
 
+    def fits_budget(self, disk: Disk, node_count: int) -> bool:
+        device_count = node_count * -(-self._device_count // self._node_count)
+        return DISK_DAMAGE[disk] * device_count < self._damage_budget
+
     def _draw_timing(self, min_rounds: float = 0.02, max_rounds: float = 12) -> dict[str, Any]:
         """Return start conditions, and a duration between `min_rounds` and `max_rounds`."""
         random, round_seconds = self._random, self._round_seconds
@@ -165,10 +198,7 @@ class FaultSampler:
 
     def _draw_disk(self, node_count: int) -> dict[str, Any]:
         """Return the disk fields for `node_count` simultaneous restarts within the budget."""
-        device_count = node_count * -(-self._device_count // self._node_count)
-        disks = [
-            d for d, damage in DISK_DAMAGE.items() if damage * device_count < self._damage_budget
-        ]
+        disks = [disk for disk in DISK_DAMAGE if self.fits_budget(disk, node_count)]
         if (disk := self._random.choice(disks or ["same"])) == "same":
             return {}
         snapshot_round = self._random.randint(0, self._round_count // 2)

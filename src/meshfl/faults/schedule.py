@@ -14,7 +14,9 @@ Seconds = Annotated[float, Meta(ge=0, le=MAX_SECONDS)]
 Count = Annotated[int, Meta(ge=0)]
 Probability = Annotated[float, Meta(ge=0, le=1)]
 Phase = Literal["bootstrap", "commit", "recovery", "repartition"]
-Disk = Literal["same", "old", "empty", "corrupt"]
+Disk = Literal["same", "old", "backup", "empty", "corrupt"]
+# A backup is an old disk that is marked as `meshfl backup` marks it.
+SNAPSHOT_DISKS: tuple[Disk, ...] = ("old", "backup")
 Role = Literal["proposer", "aggregator", "witness", "witnesses", "bridge", "random", "all"]
 # A node number, or a role that is resolved when the fault starts.
 Target = Count | Role
@@ -47,7 +49,7 @@ class Outage(BaseFault, frozen=True, kw_only=True):
     """Nodes stop, and start again with `disk` when the fault ends."""
 
     disk: Disk = "same"
-    # An old disk is a copy taken at this round, or at the start if the round was not reached.
+    # SNAPSHOT_DISKS are copies taken at this round, or at the start if it was not reached.
     snapshot_round: Count = 1
 
 

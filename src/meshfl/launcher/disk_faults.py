@@ -1,10 +1,13 @@
 """Disk faults on a node's store. Posted readings cannot be recreated, so they are left alone."""
 
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from meshfl.errors import CorruptStoreError
 from meshfl.faults.actions import StartNode
+from meshfl.faults.schedule import SNAPSHOT_DISKS
+from meshfl.host.backups import mark_backup
 from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE
 from meshfl.node.storage.store import PAGE_BYTES, SqliteStore
@@ -22,12 +25,16 @@ def take_snapshot(data_directory: Path, snapshot_directory: Path) -> None:
 
 def prepare_disk(start: StartNode, data_directory: Path, snapshot_directory: Path) -> None:
     """Give a stopped node the disk that it is to start with."""
-    if start.disk in ("old", "empty"):
+    if start.disk in (*SNAPSHOT_DISKS, "empty"):
         for path in data_directory.glob(f"{STATE_FILE}*"):
             path.unlink()
-    if start.disk == "old":
+    if start.disk in SNAPSHOT_DISKS:
         for path in snapshot_directory.iterdir():
             shutil.copyfile(path, data_directory / path.name)
+    if start.disk == "backup":
+        # The snapshot of a corrupted store cannot be marked. The node discards its device states.
+        with suppress(CorruptStoreError), SqliteStore(data_directory / STATE_FILE) as store:
+            mark_backup(store)
     if start.disk == "corrupt":
         corrupt_store(data_directory / STATE_FILE)
 

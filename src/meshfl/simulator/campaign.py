@@ -12,6 +12,7 @@ from meshfl.faults.random_schedule import draw_duel, draw_schedule
 from meshfl.faults.schedule import Fault, FaultSchedule, PowerLoss
 from meshfl.protocol.history import Entry, Propose, Provision
 from meshfl.protocol.settings import AggregationMode
+from meshfl.simulator.backups import start_backup_phase
 from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.enrollments import add_enrollments
@@ -165,12 +166,18 @@ def run_case(simulation: Simulation) -> CaseResult:
     result = CaseResult(simulation.plan.options.seed, started_faults=injector.started_faults)
     durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
     reconnection, minorities = ReconnectionCheck(simulation), MinorityCheck(simulation)
+
+    def run_phases() -> bool:
+        simulation.run_until(lambda: injector.is_finished, FAULT_PHASE_ROUNDS * round_seconds)
+        injector.end_faults(simulation.time)
+        result.faults_end_time = simulation.time
+        return liveness.run_until_live(LIVENESS_PHASE_ROUNDS * round_seconds)
+
     try:
         with simulation:
-            simulation.run_until(lambda: injector.is_finished, FAULT_PHASE_ROUNDS * round_seconds)
-            injector.end_faults(simulation.time)
-            result.faults_end_time = simulation.time
-            is_live = liveness.run_until_live(LIVENESS_PHASE_ROUNDS * round_seconds)
+            is_live = run_phases()
+            if is_live and start_backup_phase(simulation):
+                is_live = run_phases()
             result.recovery_seconds = simulation.time - result.faults_end_time
             states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
     except Exception:

@@ -3,7 +3,9 @@
 from msgspec import Struct
 
 from meshfl.faults.actions import StartNode
+from meshfl.faults.schedule import SNAPSHOT_DISKS
 from meshfl.host.archive import ARCHIVE_PREFIXES
+from meshfl.host.backups import mark_backup
 from meshfl.simulator.store import MemoryStore
 
 
@@ -32,7 +34,7 @@ class Disk:
         self.store.is_full = False
         if start.disk == "same":
             return
-        rows = self._snapshots[start.snapshot_id] if start.disk == "old" else {}
+        rows = self._snapshots[start.snapshot_id] if start.disk in SNAPSHOT_DISKS else {}
         if start.disk == "corrupt":
             # As on a real node: checksums reveal the damage, and only the archive is salvaged.
             rows = dict(
@@ -40,3 +42,5 @@ class Disk:
             )
         self._replaced_images = self.list_images()
         self.store, self._installed_time = MemoryStore(rows), time
+        if start.disk == "backup":
+            mark_backup(self.store)

@@ -23,8 +23,9 @@ def add_enrollments(simulation: Simulation) -> None:
                 simulation.enroll_device(random.randrange(site_count))
 
     # A schedule budgets its lost disks and devices for each node's initial share of the roster.
+    # A backup has twice the budget that it needs, so it may name an earlier roster.
     has_losses = any(
-        (isinstance(fault, Outage) and fault.disk != "same")
+        (isinstance(fault, Outage) and fault.disk not in ("same", "backup"))
         or (isinstance(fault, DeviceChurn) and fault.permanent)
         for fault in options.faults.faults
     )

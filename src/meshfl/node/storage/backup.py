@@ -14,6 +14,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from meshfl.errors import InputError, StorageError
+from meshfl.host.backups import mark_backup
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
 from meshfl.node.storage.store import SqliteStore
@@ -43,6 +44,8 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
                 store.verify_content()
                 if (owner := read_identity(store)) and owner.node != node_name:
                     raise InputError(f"{data_directory} belongs to {owner.node}, not {node_name}")
+                if name == STATE_FILE:
+                    mark_backup(store)
         sync_trees([staging_directory])
         # STATE_FILE is moved last, and marks the backup as complete.
         for path in sorted(staging_directory.iterdir(), key=lambda path: path.name == STATE_FILE):
