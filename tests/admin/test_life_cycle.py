@@ -111,8 +111,8 @@ def test_expired_certificate_is_reported_with_the_fix(create_fleet):
     fleet = create_fleet(3, 1)
     with open_operator_state(fleet.state) as state:
         renew_certificates(state, [], validity_days=-1)
-    with pytest.raises(InputError, match=r"has expired.*meshfl device renew"):
-        Credentials(fleet.get_directory(0))
+    warning = Credentials(fleet.get_directory(0)).certificate.describe_expiry()
+    assert "certificate expired on" in warning and "meshfl device renew" in warning
 
 
 def test_invalid_changes_leave_the_registry_unchanged(create_fleet):

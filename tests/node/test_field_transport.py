@@ -15,11 +15,12 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
 from meshfl.node.storage.change_store import read_provisioned_changes
-from meshfl.node.transport import change_exchange, dtls_carrier, field
+from meshfl.node.transport import change_exchange, dtls_carrier, field, tls_carrier
 from meshfl.node.transport.carrier import MAX_ACCEPTED_HANDSHAKE_COUNT
 from meshfl.node.transport.dtls_carrier import HEADER, DatagramKind, DtlsSession
 from meshfl.node.transport.selection import create_transport, open_mesh_listener
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, WIRE_FORMAT_VERSION
+from tests.support.network import advance_wall_clock, mock_resolution, renew_certificate
 from tests.support.waiting import TIMEOUT_SECONDS, await_condition
 
 with_both_carriers = pytest.mark.parametrize("carrier", ["dtls", "tls"])
@@ -185,6 +186,61 @@ def test_simultaneous_dials_and_restarts_of_either_end(fleet, carrier):
             ends[1 - node].frames.clear()
             await ends[1 - node].deliver_frame(ends[node], b"request")
             await ends[node].deliver_frame(ends[1 - node], b"reply")
+
+    uvloop.run(run_scenario())
+
+
+@with_both_carriers
+def test_silent_addresses_of_a_name_are_skipped(fleet, monkeypatch, carrier):
+    monkeypatch.setattr(field, "DIAL_DEMAND_SECONDS", 0)
+    monkeypatch.setattr(tls_carrier, "NEXT_ADDRESS_SECONDS", 0.05)
+    mock_resolution(monkeypatch, ["127.0.0.2"] * 3 + ["127.0.0.1"])
+
+    async def run_scenario():
+        receiver = Endpoint(fleet, 1, carrier)
+        port = receiver.address[1]
+        sender = Endpoint(fleet, 0, carrier, peers={"node-1": f"sensor.test:{port}"})
+        with open_mesh_listener(replace(receiver.config, mesh_listen=f"127.0.0.2:{port}")):
+            sender.transport.send_frame("node-1", b"frame")
+            await await_condition(lambda: receiver.frames)
+
+    uvloop.run(run_scenario())
+
+
+def test_unanswered_session_is_resolved_and_dialed_again(fleet, monkeypatch):
+    monkeypatch.setattr(field, "UNANSWERED_SECONDS", 0.1)
+    mock_resolution(monkeypatch, hosts := ["127.0.0.1"])
+
+    async def run_scenario():
+        receiver = Endpoint(fleet, 1)
+        port = receiver.address[1]
+        sender = Endpoint(fleet, 0, peers={"node-1": f"sensor.test:{port}"})
+        await sender.deliver_frame(receiver, b"before")
+        await receiver.stop()
+        hosts[0] = "127.0.0.2"
+        await sender.deliver_frame(Endpoint(fleet, 1, mesh_listen=f"127.0.0.2:{port}"), b"after")
+
+    uvloop.run(run_scenario())
+
+
+@with_both_carriers
+def test_session_ends_when_a_certificate_expires_and_resumes_after_a_renewal(
+    fleet, monkeypatch, caplog, carrier
+):
+    monkeypatch.setattr(field, "REFUSAL_BACKOFF_SECONDS", 0.05)
+    renew_certificate(fleet, 1, validity_days=1)
+
+    async def run_scenario():
+        receiver, sender = Endpoint(fleet, 0, carrier), Endpoint(fleet, 1, carrier)
+        await sender.deliver_frame(receiver, b"valid")
+        advance_wall_clock(monkeypatch, day_count=2)
+        await await_condition(lambda: not receiver.transport.get_link_states()["node-1"])
+        delivery = asyncio.create_task(sender.deliver_frame(receiver, b"later"))
+        await await_condition(lambda: "certificate of node-1 has expired" in caplog.text)
+        assert ("node-1", b"later") not in receiver.frames
+        renew_certificate(fleet, 1, validity_days=10)
+        sender.credentials.reload_certificate()
+        await delivery
 
     uvloop.run(run_scenario())
 

@@ -19,6 +19,7 @@ from meshfl.node.credentials import Credentials
 from meshfl.node.transport.connection import FRAMING_VERSION, HEADER, FrameKind, encode_frame
 from meshfl.node.transport.stream import Greeting, StreamTransport
 from meshfl.protocol.frames import MAX_FRAME_BYTES, WIRE_FORMAT_VERSION
+from tests.support.network import advance_wall_clock, mock_resolution, renew_certificate
 from tests.support.waiting import TIMEOUT_SECONDS, await_condition
 
 
@@ -53,6 +54,8 @@ class Proxy:
 
     def __init__(self, target):
         self.target, self.blocked_directions = parse_address(target), set()
+        # A longer read is lost with all that follows it, as behind an MTU black hole.
+        self.max_read_bytes = 1 << 16
 
     async def forward_connection(self, reader, writer):
         with suppress(OSError, asyncio.CancelledError):
@@ -64,8 +67,10 @@ class Proxy:
         writer.close()
 
     async def copy_bytes(self, reader, writer, direction):
+        is_stuck = False
         while (data := await reader.read(1 << 16)) and not writer.is_closing():
-            if direction not in self.blocked_directions:
+            is_stuck |= len(data) > self.max_read_bytes
+            if direction not in self.blocked_directions and not is_stuck:
                 writer.write(data)
         writer.close()
 
@@ -100,6 +105,57 @@ def test_link_follows_a_proxy_in_either_entry(create_fleet, proxied_node, direct
             sender.transport.send_frame(target.name, frame)
         await await_condition(lambda: len(receiver.frames) == len(frames))
         assert receiver.frames == frames
+
+    uvloop.run(run_scenario())
+
+
+def test_link_that_drops_large_packets_stays_down_and_is_logged(create_fleet, caplog):
+    fleet = create_fleet(4, 2)
+
+    async def run_scenario():
+        proxy = Proxy(fleet.get_entry(1).mesh_address)
+        proxy.max_read_bytes = 8000
+        server = await asyncio.start_server(proxy.forward_connection, "127.0.0.1", 0)
+        peers = {"node-1": f"127.0.0.1:{server.sockets[0].getsockname()[1]}"}
+        ends = Endpoint(fleet, 0, peers=peers), Endpoint(fleet, 1, peer_timeout_seconds=1)
+        await await_condition(lambda: "check the MTU" in caplog.text)
+        assert not any(end.peers or end.transport.link_failure_count for end in ends)
+        proxy.max_read_bytes = 1 << 16
+        await await_condition(lambda: all(end.peers for end in ends))
+
+    uvloop.run(run_scenario())
+
+
+def test_silent_addresses_of_a_name_are_skipped(create_fleet, monkeypatch):
+    fleet = create_fleet(4, 2)
+    address = parse_address(fleet.get_entry(1).mesh_address)
+    mock_resolution(monkeypatch, ["127.0.0.2"] * 3 + [address.host])
+
+    async def run_scenario():
+        Endpoint(fleet, 1, peer_timeout_seconds=2 * TIMEOUT_SECONDS)
+        peers = {"node-1": f"sensor.test:{address.port}"}
+        dialer = Endpoint(fleet, 0, peers=peers, peer_timeout_seconds=2 * TIMEOUT_SECONDS)
+        await await_condition(lambda: dialer.peers)
+
+    with open_listener(address._replace(host="127.0.0.2")):
+        uvloop.run(run_scenario())
+
+
+def test_link_ends_when_a_certificate_expires_and_resumes_after_a_renewal(
+    create_fleet, monkeypatch, caplog
+):
+    fleet = create_fleet(4, 2)
+    renew_certificate(fleet, 1, validity_days=1)
+
+    async def run_scenario():
+        first, second = Endpoint(fleet, 0), Endpoint(fleet, 1)
+        await await_condition(lambda: first.peers and second.peers)
+        advance_wall_clock(monkeypatch, day_count=2)
+        await await_condition(lambda: "certificate of node-1 has expired" in caplog.text)
+        await await_condition(lambda: not first.peers and not second.peers)
+        renew_certificate(fleet, 1, validity_days=10)
+        second.credentials.reload_certificate()
+        await await_condition(lambda: first.peers and second.peers)
 
     uvloop.run(run_scenario())
 

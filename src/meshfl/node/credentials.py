@@ -3,6 +3,7 @@
 import logging
 import re
 import ssl
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,6 +13,10 @@ from meshfl.errors import InputError, ProtocolError
 from meshfl.node.config import CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE
 
 DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
+# deploy/forecast_alerts.yml uses the same period.
+EXPIRY_WARNING_SECONDS = 30 * 86400
+# OpenSSL's X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name.
+VERIFY_NO_CHECK_TIME = ssl.VerifyFlags(0x200000)
 
 logger = logging.getLogger(__name__)
 
@@ -23,6 +28,23 @@ class NodeCertificate:
     # Indexes that `init` placed on the node. Signed changes add and remove others.
     devices: range
     expiry_unix_seconds: float
+
+    @property
+    def is_expired(self) -> bool:
+        return time.time() > self.expiry_unix_seconds
+
+    def describe_expiry(self) -> str | None:
+        """Return a warning, from EXPIRY_WARNING_SECONDS before the expiry."""
+        if time.time() < self.expiry_unix_seconds - EXPIRY_WARNING_SECONDS:
+            return None
+        date = time.strftime("%Y-%m-%d", time.gmtime(self.expiry_unix_seconds))
+        event = (
+            f"expired on {date}, so peers refuse it" if self.is_expired else f"expires on {date}"
+        )
+        return (
+            f"the node's certificate {event}; "
+            f"run `meshfl device renew` and install the new {CERTIFICATE_FILE}"
+        )
 
 
 def format_device_grant(devices: range) -> str:
@@ -52,6 +74,7 @@ class Credentials:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.renewal_callbacks: list[Callable[[], None]] = []
+        self._logged_warning: str | None = None
         try:
             self._authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
             self._certificate_pem = (directory / CERTIFICATE_FILE).read_bytes()
@@ -64,8 +87,14 @@ class Credentials:
         except (OSError, ValueError) as error:
             raise InputError(
                 f"cannot use {CERTIFICATE_FILE}, {KEY_FILE} and {CA_CERTIFICATE_FILE} in "
-                f"{directory}: {error}; restore them, or run `meshfl device renew` if expired"
+                f"{directory}: {error}; restore them"
             ) from None
+
+    def log_expiry(self) -> None:
+        """Log each new warning about the certificate's expiry once."""
+        previous, self._logged_warning = self._logged_warning, self.certificate.describe_expiry()
+        if self._logged_warning not in (None, previous):
+            logger.warning("%s", self._logged_warning)
 
     def reload_certificate(self) -> None:
         """Use a renewed certificate file for new connections. Ignore an unusable one."""
@@ -80,6 +109,8 @@ class Credentials:
             renewed = Credentials(self.directory).certificate
             if renewed.name != self.certificate.name:
                 raise InputError(f"it is the certificate of {renewed.name}")
+            if renewed.is_expired and not self.certificate.is_expired:
+                raise InputError("it has expired")
         except InputError as error:
             logger.error("ignoring the changed %s: %s", CERTIFICATE_FILE, error)
             return
@@ -118,10 +149,19 @@ class Credentials:
         return context
 
     def _verify_own_certificate(self) -> NodeCertificate:
-        """Run a handshake in memory, so that the node checks its certificate as its peers will."""
+        """Run a handshake in memory, so that the node checks its certificate as its peers will.
+
+        An expired certificate passes, since the node must still take readings and forecast.
+        """
+        contexts = self.dial_context, self.accept_context
+        for context in contexts:
+            context.verify_flags |= VERIFY_NO_CHECK_TIME
         to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
         client = self.dial_context.wrap_bio(to_client, to_server)
         server = self.accept_context.wrap_bio(to_server, to_client, server_side=True)
+        # `client` and `server` have copied the flags.
+        for context in contexts:
+            context.verify_flags ^= VERIFY_NO_CHECK_TIME
         for side in (client, server, client):
             try:
                 side.do_handshake()

@@ -13,7 +13,7 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 
-MAX_LOGGED_REFUSALS = 100
+MAX_WARNING_COUNT = 100
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +50,8 @@ class Transport(ABC):
         self.loop_lag_seconds = 0.0
         self._config, self._credentials = config, credentials
         self._changes, self._listener = changes, listener
-        self._logged_refusals: set[str] = set()
+        self._logged_warnings: set[str] = set()
+        self._unreachable_names: set[str] = set()
         self._send_blocked: Collection[str] = ()
         self._receive_blocked: Collection[str] = ()
 
@@ -81,9 +82,21 @@ class Transport(ABC):
 
     def record_refusal(self, reason: str) -> None:
         self.refusal_count += 1
-        if reason not in self._logged_refusals and len(self._logged_refusals) < MAX_LOGGED_REFUSALS:
-            self._logged_refusals.add(reason)
-            logger.warning("refused a connection: %s", reason)
+        self._warn_once(f"refused a connection: {reason}")
+
+    def _warn_once(self, warning: str) -> None:
+        if warning not in self._logged_warnings and len(self._logged_warnings) < MAX_WARNING_COUNT:
+            self._logged_warnings.add(warning)
+            logger.warning("%s", warning)
+
+    def _record_dial_failure(self, name: str, address: str, error: OSError) -> None:
+        """Log the first failure since `name` was last reached."""
+        level = logging.DEBUG if name in self._unreachable_names else logging.INFO
+        self._unreachable_names.add(name)
+        if isinstance(error, socket.gaierror):
+            self.record_refusal(f"cannot resolve {address} of {name}: {error.strerror}")
+        else:
+            logger.log(level, "cannot reach %s at %s: %s", name, address, str(error) or "no answer")
 
     def _check_identity(self, certificate: NodeCertificate, dialed_name: str | None) -> None:
         if dialed_name not in (None, certificate.name):
@@ -92,6 +105,8 @@ class Transport(ABC):
             raise ProtocolError("the peer has this node's own name")
         if self._changes.is_revoked(certificate):
             raise ProtocolError(f"the certificate of {certificate.name} is revoked")
+        if certificate.is_expired:
+            raise ProtocolError(f"the certificate of {certificate.name} has expired")
 
     async def _measure_loop_lag(self, sleep_seconds: float) -> None:
         loop = asyncio.get_running_loop()

@@ -7,6 +7,7 @@ from typing import ClassVar, Protocol
 
 from meshfl.node.addresses import Address
 from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.transport.dialing import Resolver
 from meshfl.node.transport.secure_channel import SecureChannel, build_context
 
 # As long as the link layer's attempts last; an answer may wait for seconds in a radio's queue.
@@ -67,6 +68,7 @@ class Carrier(ABC):
         self, credentials: Credentials, protocol_name: bytes, listener: SessionListener
     ) -> None:
         self.listener = listener
+        self._resolver = Resolver()
         self._directory, self._protocol_name = credentials.directory, protocol_name
         self._load_context()
         credentials.renewal_callbacks.append(self._load_context)
@@ -86,5 +88,6 @@ class Carrier(ABC):
     async def dial_peer(self, name: str, address: Address, is_needed: Callable[[], bool]) -> None:
         """Run one handshake. While not `is_needed()`, a silent peer may be sent nothing more.
 
-        The caller applies HANDSHAKE_TIMEOUT_SECONDS, and handles OSError.
+        It tries every IP address of `address`. The caller applies HANDSHAKE_TIMEOUT_SECONDS, and
+        handles OSError.
         """

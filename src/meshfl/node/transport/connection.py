@@ -1,6 +1,7 @@
 """Length-prefixed frames on one mutually authenticated TLS connection."""
 
 import asyncio
+import socket
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
@@ -109,6 +110,13 @@ class Connection(asyncio.Protocol):
             self._transport.write(encode_frame(kind, payload))
             if self._transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
                 self.abort(f"the send buffer exceeded {MAX_SEND_BUFFER_BYTES} bytes")
+
+    def send_mtu_probe(self) -> None:
+        """Fill one TCP segment. No later frame arrives if the path drops packets of that size."""
+        if self._is_open and not self._transport.is_closing():
+            connected_socket = self._transport.get_extra_info("socket")
+            segment_bytes = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+            self.send_frame(FrameKind.KEEPALIVE, bytes(segment_bytes))
 
     def refuse_peer(self, reason: str) -> None:
         """Ignore further input, and close the connection once queued frames are sent."""

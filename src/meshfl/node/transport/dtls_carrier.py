@@ -23,7 +23,6 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from enum import IntEnum
-from itertools import cycle
 from typing import Any
 
 from meshfl.errors import ProtocolError
@@ -202,10 +201,10 @@ class DtlsCarrier(Carrier):
             session.close()
 
     async def dial_peer(self, name: str, address: Address, is_needed: Callable[[], bool]) -> None:
-        addresses = cycle(await self._resolve_address(address))
+        first_address, *untried = await self._resolve_address(address)
         while (key := (None, secrets.randbits(16))) in self._sessions:
             continue
-        session = self._sessions[key] = DtlsSession(self, key, next(addresses), name)
+        session = self._sessions[key] = DtlsSession(self, key, first_address, name)
         session.receive_handshake(b"", session.address)
         retry_seconds = INITIAL_RETRY_SECONDS
         try:
@@ -216,10 +215,13 @@ class DtlsCarrier(Carrier):
                         await session.progress.wait()
                         continue
                 if session.flight_count == 1:
-                    if not is_needed():
+                    if not (untried or is_needed()):
                         retry_seconds = INITIAL_RETRY_SECONDS
                         continue
-                    session.address = next(addresses)
+                    untried = untried or await self._resolve_address(address)
+                    if session.progress.is_set():
+                        continue
+                    session.address, *untried = untried
                 session.send_flight()
                 retry_seconds = min(RETRY_GROWTH * retry_seconds, MAX_RETRY_SECONDS)
         finally:
@@ -260,11 +262,14 @@ class DtlsCarrier(Carrier):
             timeout.cancel()
 
     async def _resolve_address(self, address: Address) -> list[SocketAddress]:
-        family, flags = self._socket.family, socket.AI_V4MAPPED | socket.AI_ALL
-        results = await asyncio.to_thread(
-            socket.getaddrinfo, address.host, address.port, family, socket.SOCK_DGRAM, 0, flags
-        )
-        return [result[4] for result in results]
+        family, flags = self._socket.family, socket.AI_NUMERICHOST | socket.AI_V4MAPPED
+        addresses = await self._resolver.resolve_address(address)
+        usable = [entry for entry in addresses if family == socket.AF_INET6 or not entry.is_ipv6]
+        # Without a usable address, getaddrinfo raises the error.
+        return [
+            socket.getaddrinfo(*entry, family, socket.SOCK_DGRAM, 0, flags)[0][4]
+            for entry in usable or addresses
+        ]
 
     def _read_datagram(self) -> None:
         try:

@@ -2,7 +2,8 @@
 
 The host's link layer acknowledges, retransmits and detects failures. This transport dials a peer
 when the first datagram for it arrives, and sends nothing on an idle link. It sends on a peer's
-newest session, and only a newer authenticated session displaces one.
+newest session, and only a newer authenticated session displaces one. While a peer does not answer,
+its address is resolved and dialed again, because either node may have moved.
 
 The ALPN protocol name is a digest of the wire format and the shared settings, so compatible nodes
 exchange no greeting. Incompatible nodes complete the handshake and send each other their values,
@@ -55,6 +56,12 @@ RETRANSMISSION_GAP_SECONDS = 2.0
 # A silent peer is dialed for this long after the newest datagram for it, which gives a lone probe
 # of a dead neighbor two attempts.
 DIAL_DEMAND_SECONDS = 3.0
+# A datagram within this time of the peer's last record may be an acknowledgment, which gets no
+# answer. Any later one does.
+ACKNOWLEDGMENT_SECONDS = 1.0
+# A peer that owes an answer for this long is dialed again, before the link layer gives up after
+# about 10 s. Less would add handshakes on a radio whose queue is merely long.
+UNANSWERED_SECONDS = 5.0
 # A peer that sent no valid record after this many handshakes probably refuses this node. Further
 # dials wait, since each refusal would otherwise cause the next handshake at once.
 MAX_FAILED_DIAL_COUNT = 2
@@ -76,6 +83,19 @@ class Peer:
     # Answered dials since the peer's last valid record.
     dial_count: int = 0
     dialer: asyncio.Task[None] | None = None
+    receive_time: float = -math.inf
+    # When the oldest datagram that awaits an answer was sent.
+    request_time: float = math.inf
+
+    def record_answer(self) -> None:
+        self.receive_time, self.request_time = time.monotonic(), math.inf
+
+    def record_request(self) -> None:
+        if (now := time.monotonic()) - self.receive_time > ACKNOWLEDGMENT_SECONDS:
+            self.request_time = min(self.request_time, now)
+
+    def is_unanswered(self) -> bool:
+        return time.monotonic() - self.request_time > UNANSWERED_SECONDS
 
     def needs_session(self) -> bool:
         return bool(self.held_records) and time.monotonic() - self.held_time < DIAL_DEMAND_SECONDS
@@ -128,6 +148,7 @@ class FieldTransport(Transport):
         try:
             while True:
                 await self._measure_loop_lag(LAG_INTERVAL_SECONDS)
+                self._close_expired_sessions()
         finally:
             await self._pass_on_own_revocation()
             for peer in list(self._peers.values()):
@@ -145,7 +166,11 @@ class FieldTransport(Transport):
         record = encode_record(RecordKind.HOST, len(self._changes.signed_changes), frame)
         peer = self._get_peer(name)
         if peer.sessions:
-            peer.sessions[-1].send_record(record)
+            session = peer.sessions[-1]
+            session.send_record(record)
+            peer.record_request()
+            if peer.is_unanswered():
+                self.redial_peer(session, record)
         else:
             self._hold_record(peer, record)
 
@@ -180,6 +205,8 @@ class FieldTransport(Transport):
         peer = self._get_peer(session.certificate.name)
         logger.info("opened a session with %s", peer.name)
         peer.sessions.append(session)
+        peer.record_answer()
+        self._unreachable_names.discard(peer.name)
         self._exchange.add_session(session)
         while peer.held_records:
             session.send_record(peer.held_records.popleft())
@@ -235,6 +262,14 @@ class FieldTransport(Transport):
             session.close()
         del self._peers[peer.name]
 
+    def _close_expired_sessions(self) -> None:
+        """The next datagram starts a handshake, which succeeds if the peer has renewed."""
+        for session in [session for peer in self._peers.values() for session in peer.sessions]:
+            if session.certificate.is_expired:
+                name = session.certificate.name
+                logger.info("closing a session with %s: its certificate has expired", name)
+                session.close()
+
     def _hold_record(self, peer: Peer, record: bytes) -> None:
         if time.monotonic() - peer.held_time > RETRANSMISSION_GAP_SECONDS:
             self._discard_held_records(peer)
@@ -252,10 +287,8 @@ class FieldTransport(Transport):
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 await self._carrier.dial_peer(peer.name, parse_address(address), peer.needs_session)
             peer.dial_count += 1
-        except socket.gaierror as error:
-            self.record_refusal(f"cannot resolve {address} of {peer.name}: {error.strerror}")
         except OSError as error:
-            logger.debug("cannot reach %s at %s: %r", peer.name, address, error)
+            self._record_dial_failure(peer.name, address, error)
         self._discard_held_records(peer)
 
     def _discard_held_records(self, peer: Peer) -> None:
@@ -271,7 +304,9 @@ class FieldTransport(Transport):
     def _receive_frame(self, session: Session, change_count: int, frame: bytes) -> None:
         name = session.certificate.name
         if name in self._addresses and not self._changes.is_revoked(session.certificate):
-            self._get_peer(name).dial_count = 0
+            peer = self._get_peer(name)
+            peer.dial_count = 0
+            peer.record_answer()
             try:
                 self._listener.receive_frame(name, frame)
             except ProtocolError:

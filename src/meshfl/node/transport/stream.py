@@ -8,6 +8,9 @@ of connections, so it is up only while the `[peers]` entries of both nodes work.
 2. A node that has both connections echoes the inbound one's identifier in an OPEN frame.
 3. The link is up when the node receives the identifier of its present outbound connection.
 
+A full-size packet precedes the dialer's GREETING. A link that passes only short packets thus stays
+down, instead of carrying an election and then stalling each round.
+
 Losing or replacing either connection takes the link down on both nodes and repeats step 2. Frames
 are thus delivered in order and without loss for as long as a link is up.
 """
@@ -26,7 +29,7 @@ from typing import Annotated, Any
 from msgspec import Meta, MsgspecError, Struct, msgpack
 
 from meshfl.errors import ProtocolError
-from meshfl.node.addresses import parse_address
+from meshfl.node.addresses import Address, parse_address
 from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
@@ -34,6 +37,7 @@ from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.base import LinkListener, Transport
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
+from meshfl.node.transport.dialing import Resolver, dial_any_address
 from meshfl.protocol.frames import WIRE_FORMAT_VERSION
 
 # Silence is counted in ticks of the event loop, which reads all sockets between two ticks. A node
@@ -48,6 +52,8 @@ MAX_TIMEOUT_TICKS = 5 * TICKS_PER_TIMEOUT
 MIN_REDIAL_SECONDS = 0.05
 MAX_REDIAL_SECONDS = 1.0
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
+# The delay between the dials of a name's IP addresses that RFC 8305 recommends.
+NEXT_ADDRESS_SECONDS = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -83,6 +89,7 @@ class StreamTransport(Transport):
         self._links: dict[str, Link] = {}
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._connections: set[Connection] = set()
+        self._resolver = Resolver()
         self._timeout_ticks = float(TICKS_PER_TIMEOUT)
 
     async def run(self, listening_socket: socket.socket) -> None:
@@ -152,6 +159,7 @@ class StreamTransport(Transport):
         elif kind == FrameKind.OPEN and connection is link.inbound:
             if link.outbound and payload == link.outbound.connection_id and not link.is_up:
                 link.is_up = True
+                self._unreachable_names.discard(link.name)
                 logger.info("link to %s is up", link.name)
                 self._connect_peer(connection.certificate)
         elif kind == FrameKind.CHANGE:
@@ -218,6 +226,7 @@ class StreamTransport(Transport):
         else:
             replaced, link.outbound = link.outbound, connection
             connection.connection_id = secrets.token_bytes(8)
+            connection.send_mtu_probe()
             self._send_greeting(connection)
             signed_changes = self._changes.signed_changes
             for sequence in range(len(signed_changes))[greeting.change_count :]:
@@ -253,20 +262,30 @@ class StreamTransport(Transport):
             delay_seconds = min(2 * delay_seconds, MAX_REDIAL_SECONDS)
 
     async def _dial_peer(self, name: str, address: str) -> Connection | None:
-        lag_factor = self._timeout_ticks / TICKS_PER_TIMEOUT
-        try:
+        async def dial_address(ip_address: Address) -> Connection:
+            lag_factor = self._timeout_ticks / TICKS_PER_TIMEOUT
             async with asyncio.timeout(self._config.peer_timeout_seconds * lag_factor):
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self, name),
-                    *parse_address(address),
-                    ssl=self._credentials.dial_context,
+                    lambda: Connection(self, name), *ip_address, ssl=self._credentials.dial_context
                 )
-                return connection
+            return connection
+
+        try:
+            addresses = await self._resolver.resolve_address(parse_address(address))
+            return await dial_any_address(addresses, dial_address, NEXT_ADDRESS_SECONDS)
         except ssl.SSLCertVerificationError as error:
             self.record_refusal(f"{name} at {address}: {error.verify_message}")
         except OSError as error:
-            logger.debug("cannot reach %s at %s: %r", name, address, error)
+            self._record_dial_failure(name, address, error)
         return None
+
+    def _abort_silent_connection(self, connection: Connection) -> None:
+        if not (connection.dialed_name or connection.connection_id or connection.drops_input):
+            self._warn_once(
+                f"{connection.certificate.name} completed the handshake, but its first full-size "
+                "packet did not arrive; if the link stays down, check the MTU of the path"
+            )
+        connection.abort("the peer is silent")
 
     async def _monitor_connections(self) -> None:
         tick_seconds = self._config.peer_timeout_seconds / TICKS_PER_TIMEOUT
@@ -279,6 +298,8 @@ class StreamTransport(Transport):
             for connection in list(self._connections):
                 connection.silent_ticks += 1
                 if connection.silent_ticks > self._timeout_ticks:
-                    connection.abort("the peer is silent")
+                    self._abort_silent_connection(connection)
+                elif connection.certificate.is_expired:
+                    connection.abort("the certificate of its handshake has expired")
                 elif tick % TICKS_PER_KEEPALIVE == 0:
                     connection.send_frame(FrameKind.KEEPALIVE)

@@ -13,12 +13,15 @@ from meshfl.node.transport.carrier import (
     Carrier,
     Session,
 )
+from meshfl.node.transport.dialing import dial_any_address
 from meshfl.node.transport.secure_channel import RECORD_OVERHEAD_BYTES, SecureChannel
 
 # With the timestamp option.
 TCP_HEADER_BYTES = 32
 # The link layer has given up by then. Linux would retransmit for 15 minutes, at up to 2 min apart.
 UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 30_000
+# The delay between the dials of a name's IP addresses. It covers a handshake on an idle radio.
+NEXT_ADDRESS_SECONDS = 1.5
 
 
 class TlsSession(Session, asyncio.Protocol):
@@ -101,6 +104,10 @@ class TlsCarrier(Carrier):
         self._server.close()
 
     async def dial_peer(self, name: str, address: Address, is_needed: Callable[[], bool]) -> None:
-        loop = asyncio.get_running_loop()
-        _, session = await loop.create_connection(lambda: TlsSession(self, name), *address)
-        await session.handshake_ended.wait()
+        async def dial_address(ip_address: Address) -> None:
+            loop = asyncio.get_running_loop()
+            _, session = await loop.create_connection(lambda: TlsSession(self, name), *ip_address)
+            await session.handshake_ended.wait()
+
+        addresses = await self._resolver.resolve_address(address)
+        await dial_any_address(addresses, dial_address, NEXT_ADDRESS_SECONDS)

@@ -1,0 +1,51 @@
+"""Resolves a peer's address for each dial, and tries every IP address that it has."""
+
+import asyncio
+import socket
+from asyncio.staggered import staggered_race
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeVar
+
+from meshfl.node.addresses import Address, parse_ip_address
+
+T = TypeVar("T")
+
+
+class Resolver:
+    def __init__(self) -> None:
+        self._resolution_counts: Counter[Address] = Counter()
+
+    async def resolve_address(self, address: Address) -> list[Address]:
+        """Return the numeric addresses, or raise socket.gaierror.
+
+        Successive calls rotate the list, since an address can answer a dial and still be unusable.
+        """
+        if parse_ip_address(address.host):
+            return [address]
+        results = await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM)
+        # getnameinfo keeps the zone of a link-local address.
+        flags = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
+        hosts = [socket.getnameinfo(result[4], flags)[0] for result in results]
+        offset = self._resolution_counts[address] % len(hosts)
+        self._resolution_counts[address] += 1
+        return [Address(host, address.port) for host in hosts[offset:] + hosts[:offset]]
+
+
+async def dial_any_address(
+    addresses: Sequence[Address],
+    dial_address: Callable[[Address], Awaitable[T]],
+    delay_seconds: float,
+) -> T:
+    """Return the first result of `dial_address`, or raise its error for the last address.
+
+    As in RFC 8305, each attempt starts when the previous one fails or has run for `delay_seconds`.
+    """
+    attempts = [partial(dial_address, address) for address in addresses]
+    result: T
+    result, index, errors = await staggered_race(attempts, delay_seconds)
+    if index is None:
+        assert errors[-1] is not None
+        raise errors[-1]
+    return result
