@@ -20,6 +20,7 @@ import numpy as np
 from msgspec import json
 from threadpoolctl import threadpool_limits
 
+from meshfl.device import epoch_builder
 from meshfl.faults.schedule import Outage, get_target_groups
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
@@ -132,10 +133,15 @@ def main():
     parser.add_argument(
         "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
     )
+    parser.add_argument(
+        "--no-member-table", action="store_true", help="as in a large fleet on field links"
+    )
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")
     arguments = parser.parse_args()
     threadpool_limits(1)
+    if arguments.no_member_table:
+        epoch_builder.MAX_DEVICE_COUNT = epoch_builder.MAX_FIELD_TABLE_LENGTH = 0
     passed = run_campaign(arguments) if arguments.seed is None else explain_seed(arguments)
     sys.exit(0 if passed else 1)
 

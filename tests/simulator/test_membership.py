@@ -1,5 +1,7 @@
 """The roster and the member counts fall only against evidence."""
 
+import pytest
+
 from meshfl.clustering.member_counts import MemberCounter
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
@@ -18,6 +20,14 @@ from tests.support.simulated_fleet import (
 )
 
 HOUR = 3600
+without_table = pytest.mark.parametrize("has_member_table", [False], indirect=True)
+
+
+@pytest.fixture(autouse=True, params=[True, False])
+def has_member_table(request, monkeypatch):
+    """A large fleet on field links has no member table."""
+    if not request.param:
+        monkeypatch.setattr(epoch_builder, "MAX_DEVICE_COUNT", 0)
 
 
 def test_an_absent_cluster_survives_a_repartition():
@@ -151,6 +161,7 @@ def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
     assert check.violations.keys() == {"fleet_minority", "cluster_minority", "deleted_cluster"}
 
 
+@without_table
 def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monkeypatch):
     def count_answers(counter, head, attendance):
         return [attendance.answered_counts[index] for index in range(len(head.record.clusters))]
@@ -174,6 +185,7 @@ def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monke
     assert check.violations.keys() == {"cluster_minority"}
 
 
+@without_table
 def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member():
     with start_simulation(LightFleet(200, 20, 2, drift_epoch=8)) as simulation:
         simulation.run_for(2.5)

@@ -19,7 +19,7 @@ from meshfl.clustering.partition import (
     decode_record,
     plan_partition,
 )
-from meshfl.clustering.summary import decode_summary, filter_summary
+from meshfl.clustering.summary import filter_summary
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
@@ -62,14 +62,6 @@ def plan_repartition(
         or len(combined.labels) > MAX_LANDMARK_COUNT
     )
     return None if is_too_large else msgpack.encode(combined)
-
-
-def count_surveyed_members(summary: bytes, partition: bytes) -> list[int]:
-    """Return, by cluster index, the devices whose exact signature in `summary` selects it."""
-    rule, (sample, others) = decode_partition(partition), decode_summary(summary)
-    nodes = sample.append_rows(others)
-    labels = rule.group_supernodes(nodes).labels[nodes.counts == 1]
-    return [int(count) for count in np.bincount(labels, minlength=len(rule.cluster_ids))]
 
 
 def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:

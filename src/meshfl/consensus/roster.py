@@ -8,11 +8,19 @@ a quorum to a minority of the devices that were admitted and not revoked.
 from pyroaring import AbstractBitMap
 
 
-def plan_roster(
-    roster: AbstractBitMap, confirmed: AbstractBitMap, revoked: AbstractBitMap
+def select_admitted(
+    roster: AbstractBitMap, present: AbstractBitMap, confirmed: AbstractBitMap
 ) -> AbstractBitMap:
-    """Return the successor of `roster`, which is never empty.
+    """Return the `present` devices that may be voters of the next epoch.
 
-    Only `confirmed` devices are admitted: a roster of mostly blank disks would have no quorum.
+    A roster of mostly blank disks would have no quorum. So unconfirmed devices are admitted only if
+    the `confirmed` ones then still exceed three quarters of the roster.
     """
-    return (roster | confirmed) - revoked or roster
+    return present if 4 * len(confirmed) > 3 * roster.union_cardinality(present) else confirmed
+
+
+def plan_roster(
+    roster: AbstractBitMap, admitted: AbstractBitMap, revoked: AbstractBitMap
+) -> AbstractBitMap:
+    """Return the successor of `roster`, which is never empty."""
+    return (roster | admitted) - revoked or roster

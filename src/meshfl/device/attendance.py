@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from meshfl.clustering.membership import Membership
 from meshfl.consensus.quorum import VoterStatus, encode_vote
+from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.votes import EpochOptions, Votes
 
@@ -13,7 +14,6 @@ def add_attendance(
     membership: Membership,
     *,
     index: int,
-    status: VoterStatus,
     head: Epoch,
     options: EpochOptions,
     wave_id: int,
@@ -23,13 +23,16 @@ def add_attendance(
 
     `is_member` means that the boot is confirmed and a cluster counts the device.
     """
-    is_voter = status is VoterStatus.CONFIRMED or index in head.roster
-    if not (is_voter and membership.is_signature_known):
+    if not membership.is_signature_known:
         return vote
     # A disk may be old, so an unconfirmed member could not report leaving its cluster.
     target = membership.choose_target(head) if is_member or not membership.is_counted else None
     former_index = membership.former_cluster_index
-    is_called = is_member and options.roll_call_mask & membership.cluster_mask
+    start, stop = options.roll_call_range or (0, 0)
+    is_called = is_member and (
+        options.roll_call_mask & membership.cluster_mask
+        or (start <= index < stop and head.get_label(index) == UNKNOWN)
+    )
     if is_called or target or former_index is not None:
         device = encode_vote(index, VoterStatus.CONFIRMED)
         vote = replace(

@@ -1,0 +1,63 @@
+"""Turns the attendance of a collect wave into the next epoch's member table, joiners and counts."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+from pyroaring import AbstractBitMap, BitMap
+
+from meshfl.clustering.member_counts import Attendance, MemberCounter
+from meshfl.clustering.table_updates import group_by_label, update_table
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
+
+
+def plan_members(
+    head: Epoch, attendance: Attendance, counter: MemberCounter, has_table: bool
+) -> tuple[tuple[ClusterEntry, ...], bytes]:
+    """Return the cluster entries and the member table of the epoch after `head`."""
+    roster, clusters = attendance.devices, range(len(head.record.clusters))
+    listed = [decode_indexes(entry.joiners) for entry in head.record.clusters]
+    table = b""
+    if has_table:
+        heard = {
+            i: listed[i] & attendance.heard | _get_set(attendance.roll_calls, i) for i in clusters
+        }
+        table = update_table(head, roster, heard)
+    old_groups, groups = group_by_label(head.member_table), group_by_label(table)
+    leavers = {}
+    for index in clusters:
+        leavers[index] = _get_set(attendance.leavers, index) | (listed[index] - roster)
+        if has_table:
+            # A labeled device leaves with its label, which may change later than its report.
+            labeled = _get_set(old_groups, index)
+            leavers[index] = (leavers[index] | labeled) - _get_set(groups, index)
+    member_counts = counter.count_members(head, attendance._replace(leavers=leavers))
+    # A device is a joiner of one cluster only, until it has voted as a confirmed member.
+    waiting = [(joiners - attendance.heard) & roster for joiners in listed]
+    all_joiners = BitMap().union(*waiting)
+    entries = []
+    for index, entry in enumerate(head.record.clusters):
+        member_count, answered_count = (
+            member_counts[index],
+            attendance.answered_counts.get(index, 0),
+        )
+        if has_table:
+            known_count = len(_get_set(groups, index) | waiting[index])
+            upper_bound = min(member_count, known_count + len(_get_set(groups, UNKNOWN)))
+            member_count = max(known_count, answered_count, upper_bound)
+        asking = (_get_set(attendance.joiners, index) & roster) - all_joiners
+        all_joiners |= asking
+        entries.append(
+            replace(
+                entry,
+                member_count=member_count,
+                answered_count=answered_count,
+                joining_count=len(asking),
+                joiners=encode_indexes(waiting[index] | asking),
+            )
+        )
+    return tuple(entries), table
+
+
+def _get_set(sets: Mapping[int, AbstractBitMap], key: int) -> AbstractBitMap:
+    return sets.get(key, BitMap())

@@ -1,0 +1,36 @@
+"""Bounds on the surveyed devices that choose each cluster of a new partition.
+
+The partition's own counts give each supernode wholly to the cluster of its centroid. Near a
+boundary, its devices choose different clusters, so those counts can be far too low.
+"""
+
+import numpy as np
+
+from meshfl.clustering.coarsening import compute_squared_distances
+from meshfl.clustering.partition import decode_partition
+from meshfl.clustering.summary import decode_summary
+
+# A supernode may have devices beyond a boundary within this many of its root-mean-square radii.
+# See journal/member-counts.md for the measurements.
+REACH_RADIUS_COUNT = 1.0
+
+
+def bound_surveyed_members(summary: bytes, partition: bytes) -> list[tuple[int, int]]:
+    """Return, by cluster index, the least and the most devices of `summary` that select it."""
+    rule, (sample, others) = decode_partition(partition), decode_summary(summary)
+    nodes = sample.append_rows(others)
+    scores = rule.score_landmarks(nodes.centroids)
+    nearest = scores.argmin(axis=1)
+    landmarks = rule.weights.T / -2
+    separations = np.sqrt(compute_squared_distances(landmarks, landmarks))[nearest]
+    reaches = REACH_RADIUS_COUNT * np.sqrt(nodes.spreads.sum(axis=1, keepdims=True))
+    # The difference of two scores, over twice the separation, is the distance to the bisector.
+    is_reached = scores - scores.min(axis=1, keepdims=True) < 2 * separations * reaches
+    bounds = []
+    for label in range(len(rule.cluster_ids)):
+        is_inside = rule.labels[nearest] == label
+        is_possible = is_inside | is_reached[:, rule.labels == label].any(axis=1)
+        bounds.append(
+            (int(np.sum(is_inside & (nodes.counts == 1))), int(nodes.counts @ is_possible))
+        )
+    return bounds

@@ -1,0 +1,103 @@
+"""A device counts once, in one cluster, whatever happens to its disk."""
+
+import pytest
+
+from meshfl.device import epoch_builder
+from meshfl.faults.actions import SetDeviceRunning
+from meshfl.protocol.history import Decide, Serve
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.simulator.campaign import run_seed
+from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.minorities import MinorityCheck
+from tests.support.simulated_fleet import (
+    check_promises,
+    find_smallest_cluster,
+    get_cluster_entry,
+    get_newest_epoch,
+    group_members,
+    set_running,
+    start_simulation,
+)
+
+
+def get_member_counts(simulation):
+    entries = get_newest_epoch(simulation).record.clusters
+    return {entry.head.cluster_id: entry.member_count + entry.joining_count for entry in entries}
+
+
+def count_running_members(simulation):
+    return {cluster_id: len(members) for cluster_id, members in group_members(simulation).items()}
+
+
+def replace_disks(simulation, indexes):
+    set_running(simulation, indexes, False)
+    simulation.run_for(3)
+    for index, node in zip(indexes, simulation.plan.placement.get_nodes(indexes), strict=True):
+        simulation.apply_action(SetDeviceRunning(int(node), index, True, True))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_blank_disks_count_once_while_another_node_is_down(seed):
+    with start_simulation(LightFleet(200, 10, 5), seed=seed) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(4)
+        expected = count_running_members(simulation)
+        set_running(simulation, list(range(180, 200)), False)
+        for first_index in range(0, 180, 20):
+            replace_disks(simulation, list(range(first_index, first_index + 20)))
+            simulation.run_for(4)
+            assert get_member_counts(simulation) == expected
+    assert not check.violations
+    check_promises(simulation)
+
+
+def test_a_revocation_lowers_the_count_at_once_while_other_devices_are_silent():
+    with start_simulation(LightFleet(200, 10, 5)) as simulation:
+        simulation.run_for(4)
+        cluster_id, members = find_smallest_cluster(simulation)
+        set_running(simulation, list(range(160, 200)), False)
+        for index in members[:5]:
+            simulation.revoke_device(index)
+        simulation.run_for(4)
+        assert get_cluster_entry(simulation, cluster_id).member_count == len(members) - 5
+
+
+def test_the_table_names_each_devices_cluster_after_moves_and_a_repartition(monkeypatch):
+    monkeypatch.setattr("meshfl.clustering.table_updates.MIN_ROLL_CALL_COUNT", 50)
+    with start_simulation(LightFleet(200, 4, 5, drift_epoch=8)) as simulation:
+        simulation.run_for(2)
+        first_partition = get_newest_epoch(simulation).partition
+        simulation.run_for(25)
+        epoch = get_newest_epoch(simulation)
+        assert epoch.partition != first_partition and UNKNOWN not in epoch.member_table
+        labels = [epoch.cluster_indexes[s.cluster_id] for s in simulation.get_statuses().values()]
+        assert list(epoch.member_table) == labels
+
+
+def test_silent_devices_do_not_block_the_roll_call_of_higher_indexes(monkeypatch):
+    monkeypatch.setattr("meshfl.clustering.table_updates.MIN_ROLL_CALL_COUNT", 20)
+    with start_simulation(LightFleet(200, 4, 1)) as simulation:
+        simulation.run_for(0.001)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).partition, 60)
+        set_running(simulation, list(range(40)), False)
+        simulation.run_for(30)
+        assert UNKNOWN not in get_newest_epoch(simulation).member_table[40:]
+
+
+@pytest.mark.parametrize("seed", range(1, 25))
+def test_fault_schedules_pass_without_a_table_as_on_large_radio_fleets(seed, monkeypatch):
+    monkeypatch.setattr(epoch_builder, "MAX_DEVICE_COUNT", 0)
+    assert run_seed(seed).failures == []
+
+
+def test_a_new_device_serves_the_version_of_its_first_epoch():
+    with start_simulation(LightFleet(100, 4, 2, round_interval_seconds=10)) as simulation:
+        simulation.run_for(15)
+        start = len(simulation.entries)
+        index = simulation.enroll_device(0)
+        simulation.run_for(30)
+        entries = simulation.entries[start:]
+    first_epoch = next(e.event.epoch for e in entries if isinstance(e.event, Decide))
+    served = [e.event.version for e in entries if isinstance(e.event, Serve) and index in e.devices]
+    assert served[0] == first_epoch
+    check_promises(simulation)
