@@ -1,0 +1,117 @@
+"""Accepts the API's connections up to a limit, which leaves descriptors for the mesh and the disk.
+
+At the limit, a new connection waits until it can replace the one that has been idle for longest.
+"""
+
+import asyncio
+import logging
+import math
+import resource
+import socket
+import ssl
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+# The limit is this, or half of the process's descriptors if that is less.
+MAX_CONNECTION_COUNT = 4096
+# A connection is not replaced for this long after its accept or a response, which leaves it time
+# to send a request.
+IDLE_GRACE_SECONDS = 1.0
+# The same after the start of a request. It exceeds the time that a body has to arrive.
+REQUEST_GRACE_SECONDS = 60.0
+RETRY_SECONDS = 0.01
+LOG_INTERVAL_SECONDS = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class ApiConnection:
+    task: asyncio.Task[None]
+    grace_end_time: float
+    closed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class ConnectionLimiter:
+    def __init__(self) -> None:
+        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._max_count = min(MAX_CONNECTION_COUNT, descriptor_count // 2)
+        self._connections: dict[web.RequestHandler, ApiConnection] = {}
+        self._log_time = -math.inf
+
+    async def accept_connections(
+        self,
+        listening_socket: socket.socket,
+        create_handler: Callable[[], web.RequestHandler],
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        """Run until cancelled. Each handler must call `remove_connection` when it is closed."""
+        loop = asyncio.get_running_loop()
+        listening_socket.setblocking(False)
+
+        async def serve_connection(handler: web.RequestHandler, accepted: socket.socket) -> None:
+            closed = self._connections[handler].closed
+            with suppress(OSError):
+                transport, _ = await loop.connect_accepted_socket(
+                    lambda: handler, accepted, ssl=tls_context
+                )
+                try:
+                    await closed.wait()
+                finally:
+                    transport.abort()
+            self.remove_connection(handler)
+
+        while True:
+            try:
+                accepted, _ = await loop.sock_accept(listening_socket)
+            except OSError as error:
+                self._log_warning(f"the API cannot accept a connection: {error.strerror}")
+                await asyncio.sleep(RETRY_SECONDS)
+                continue
+            await self._wait_for_capacity()
+            handler = create_handler()
+            self._connections[handler] = ApiConnection(
+                asyncio.create_task(serve_connection(handler, accepted)),
+                time.monotonic() + IDLE_GRACE_SECONDS,
+            )
+
+    def remove_connection(self, handler: web.RequestHandler) -> None:
+        if connection := self._connections.pop(handler, None):
+            connection.closed.set()
+
+    @web.middleware
+    async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        self._set_grace(request.protocol, REQUEST_GRACE_SECONDS)
+        response = await handler(request)
+        self._set_grace(request.protocol, IDLE_GRACE_SECONDS)
+        if len(self._connections) >= self._max_count:
+            # Clients that are never idle would otherwise exclude all others.
+            response.force_close()
+        return response
+
+    def _set_grace(self, handler: web.RequestHandler, grace_seconds: float) -> None:
+        if connection := self._connections.get(handler):
+            connection.grace_end_time = time.monotonic() + grace_seconds
+
+    async def _wait_for_capacity(self) -> None:
+        connections = self._connections
+        while len(connections) >= self._max_count:
+            self._log_warning(
+                f"the API has reached its limit of {self._max_count} connections, "
+                "and closes idle ones for new ones"
+            )
+            handler = min(connections, key=lambda handler: connections[handler].grace_end_time)
+            if connections[handler].grace_end_time <= time.monotonic():
+                connections.pop(handler).task.cancel()
+            else:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    def _log_warning(self, warning: str) -> None:
+        if time.monotonic() - self._log_time >= LOG_INTERVAL_SECONDS:
+            self._log_time = time.monotonic()
+            logger.warning("%s", warning)
