@@ -1,4 +1,4 @@
-# Prometheus alerting rules for stale forecasts. Add this file to `rule_files`.
+# Prometheus alerting rules for a fleet. Add this file to `rule_files`.
 groups:
   - name: meshfl-forecasts
     rules:
@@ -8,3 +8,33 @@ groups:
         for: 30m
         annotations:
           summary: "{{ $value }} devices of {{ $labels.instance }} are stale: {{ $labels.cause }}"
+  - name: meshfl-nodes
+    rules:
+      - alert: MeshflNodeDown
+        # A target is a node if its job is named after meshfl, or if it has exported a node's metrics.
+        expr: >-
+          up{job=~".*meshfl.*"} == 0
+          or (up == 0 and on (job, instance) last_over_time(meshfl_epoch[30d]))
+        for: 5m
+        annotations:
+          summary: "The node at {{ $labels.instance }} does not answer"
+      # Covers the nodes that Prometheus does not scrape.
+      - alert: MeshflDevicesAbsent
+        # Churn of 5% an hour keeps about 1% of the devices out of each round.
+        expr: >-
+          max by (job) (meshfl_fleet_devices{state="absent"})
+          > 0.05 * max by (job) (meshfl_roster_size)
+        for: 30m
+        annotations:
+          summary: "{{ $value }} devices missed the last round"
+      - alert: MeshflCertificateExpiring
+        expr: meshfl_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        annotations:
+          summary: >-
+            The certificate of {{ $labels.instance }} expires within 30 days, or has expired;
+            run `meshfl device renew`
+      - alert: MeshflFleetCertificatesExpiring
+        expr: max by (job) (meshfl_fleet_problem_devices{problem="expiring_certificate"}) > 0
+        annotations:
+          summary: >-
+            The certificates of {{ $value }} devices expire within 30 days; run `meshfl device renew`

@@ -27,7 +27,7 @@ from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
-from meshfl.node.http.staleness import find_stale_causes
+from meshfl.node.http.staleness import CURRENT_STATES, find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.change_store import ChangeStore
@@ -102,6 +102,7 @@ class Node:
 
     async def run_maintenance(self) -> None:
         while True:
+            self.credentials.log_expiry()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
             self.credentials.reload_certificate()
             for store in self._stores:
@@ -117,11 +118,19 @@ class Node:
             self.driver.schedule_slice()
 
     def get_status(self, spec: DeviceSpec) -> DeviceStatus:
-        """Return the host's status of a device, with any problem of its readings as a reason."""
+        """Return the host's status of a device, with problems of its readings or certificate."""
         status = self.host.get_status(spec.index)
         if status is None:
             return STOPPED_STATUS
-        if self.forecasting and (problems := self.forecasting.list_problems(spec)):
+        problems = [*self.forecasting.list_problems(spec)] if self.forecasting else []
+        certificate = self.credentials.certificate
+        if warning := certificate.describe_expiry():
+            if certificate.is_expired and status.state not in CURRENT_STATES:
+                # The host's reason, such as a missing quorum, is only a consequence.
+                status = replace(status, reason=warning, stale_reason=warning)
+            else:
+                problems.append(warning)
+        if problems:
             reasons = status.reason, *problems
             return replace(status, reason="; ".join(filter(None, reasons)))
         return status
