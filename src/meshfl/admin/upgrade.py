@@ -3,12 +3,14 @@
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.registry import open_operator_state
 from meshfl.admin.tokens import ensure_token
 from meshfl.node import config as files
-from meshfl.node.files import sync_directory
+from meshfl.node.config import NodeConfig, TransportName
+from meshfl.node.files import sync_directory, write_file
 
 
 class UpgradeResult(NamedTuple):
@@ -16,22 +18,37 @@ class UpgradeResult(NamedTuple):
     metrics_token_sha256: str
 
 
-def upgrade_state(state_directory: Path) -> UpgradeResult:
-    """Create the missing tokens. It replaces none, so it can be repeated, also while nodes run."""
+def upgrade_state(state_directory: Path, transport: TransportName | None = None) -> UpgradeResult:
+    """Create the missing files, and set `transport` on present and future nodes.
+
+    It replaces no token, so it can be repeated, also while nodes run.
+    """
     new_token_count = 0
     with open_operator_state(state_directory) as state:
         digest = ensure_token(state_directory / files.METRICS_TOKEN_FILE)
+
+        def upgrade_config(config: NodeConfig) -> NodeConfig:
+            return replace(
+                config, metrics_token_sha256=digest, transport=transport or config.transport
+            )
+
         for record in state.registry.nodes:
-            record.config = replace(record.config, metrics_token_sha256=digest)
+            record.config = upgrade_config(record.config)
         state.save_registry()
-        for config_path in (Path(entry.config) for entry in state.entries):
+        change_log = state.registry.build_change_log()
+        for record in (record for record in state.registry.nodes if record.entry.device_count):
+            config_path = Path(record.entry.config)
             token_path = config_path.with_name(files.WRITE_TOKEN_FILE)
             new_token_count += not token_path.exists()
             # The operator may have moved the directory to its node.
             config_path.parent.mkdir(exist_ok=True)
             ensure_token(token_path)
+            peers = change_log.get_peers(record.config.name, record.config.peers)
+            # A node that lacks the newest changes still uses its configured peers.
+            peer_devices = state.registry.get_initial_devices(record.config.peers | peers)
+            write_file(config_path.with_name(files.PEER_DEVICES_FILE), msgpack.encode(peer_devices))
             config = files.read_config(config_path) if config_path.exists() else None
-            if config and config.metrics_token_sha256 != digest:
-                files.write_config(config_path, replace(config, metrics_token_sha256=digest))
+            if config and upgrade_config(config) != config:
+                files.write_config(config_path, upgrade_config(config))
             sync_directory(config_path.parent)
     return UpgradeResult(new_token_count, digest)

@@ -1,15 +1,35 @@
 """`meshfl upgrade`."""
 
+from typing import Annotated
+
+import typer
+
 from meshfl.cli.operator_options import StateOption
-from meshfl.node.config import CONFIG_FILE, METRICS_TOKEN_FILE, WRITE_TOKEN_FILE
+from meshfl.node.config import (
+    CONFIG_FILE,
+    METRICS_TOKEN_FILE,
+    PEER_DEVICES_FILE,
+    WRITE_TOKEN_FILE,
+    TransportName,
+)
 
 
-def run_upgrade(state: StateOption) -> None:
-    """Add the write and metrics tokens to a state directory of release 0.1. Safe to repeat."""
+def run_upgrade(
+    state: StateOption,
+    transport: Annotated[
+        TransportName | None,
+        typer.Option(help="Switch all nodes to this transport at their next start."),
+    ] = None,
+) -> None:
+    """Add the files that a state directory of release 0.1 lacks. Safe to repeat."""
     from meshfl.admin.upgrade import upgrade_state
 
-    result = upgrade_state(state)
+    result = upgrade_state(state, transport)
     print(f"Created {result.new_token_count:,} write tokens. For a node that runs elsewhere:")
-    print(f"- Copy its {state / 'node-<i>' / WRITE_TOKEN_FILE} beside its {CONFIG_FILE}.")
+    for name in (WRITE_TOKEN_FILE, PEER_DEVICES_FILE):
+        print(f"- Copy its {state / 'node-<i>' / name} beside its {CONFIG_FILE}.")
     print(f"- To accept {state / METRICS_TOKEN_FILE}, make this the first line of {CONFIG_FILE}:")
     print(f'  metrics_token_sha256 = "{result.metrics_token_sha256}"')
+    if transport:
+        print(f'- Set transport = "{transport}" above [settings] in its {CONFIG_FILE}.')
+        print("Then restart all nodes: nodes with different transports cannot connect.")

@@ -28,6 +28,8 @@ CONFIG_FILE = "node.toml"
 PROVISIONING_FILE = "devices.msgpack"
 # The signed changes before the node's provisioning. An enrollment's nodes share it by hard links.
 CHANGES_FILE = "changes.msgpack"
+# Written by `meshfl upgrade`: the ProvisioningHeader.peer_devices that release 0.1 lacks.
+PEER_DEVICES_FILE = "peers.msgpack"
 CERTIFICATE_FILE = "node.crt"
 KEY_FILE = "node.key"
 WRITE_TOKEN_FILE = "write.token"
@@ -167,6 +169,10 @@ def read_provisioning(config_path: Path | str) -> Provisioning:
 def read_provisioning_header(config_path: Path) -> ProvisioningHeader:
     path = config_path.with_name(PROVISIONING_FILE)
     return decode_file(path, msgspec.msgpack.Decoder(ProvisioningHeader).decode)
+
+
+def read_peer_devices(path: Path) -> dict[str, tuple[int, int]]:
+    return decode_file(path, msgspec.msgpack.Decoder(dict[str, tuple[int, int]]).decode)
 
 
 def is_provisioned(state_directory: Path) -> bool:

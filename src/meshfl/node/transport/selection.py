@@ -5,7 +5,13 @@ import socket
 from meshfl.errors import InputError
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.change_log import ChangeLog
-from meshfl.node.config import NodeConfig, ProvisioningHeader, TransportName
+from meshfl.node.config import (
+    PEER_DEVICES_FILE,
+    NodeConfig,
+    ProvisioningHeader,
+    TransportName,
+    read_peer_devices,
+)
 from meshfl.node.credentials import Credentials
 from meshfl.node.transport.base import LinkListener, Transport
 from meshfl.node.transport.stream import StreamTransport
@@ -25,12 +31,15 @@ def create_transport(
 ) -> Transport:
     if config.transport is TransportName.STREAM:
         return StreamTransport(config, credentials, changes, listener)
-    if provisioning.peer_devices is None:
-        raise InputError(
-            f'transport = "{config.transport}" needs a node directory of release 0.2.0 or later; '
-            'keep "stream", or create a new fleet with `meshfl init`'
-        )
+    peer_devices = provisioning.peer_devices
+    if peer_devices is None:
+        if not (path := credentials.directory / PEER_DEVICES_FILE).exists():
+            raise InputError(
+                f'transport = "{config.transport}" needs {path} in a node directory of release '
+                "0.1.0; run `meshfl upgrade`, which creates that file"
+            )
+        peer_devices = read_peer_devices(path)
     # Imported here because pyOpenSSL takes 11 MB.
     from meshfl.node.transport.field import FieldTransport
 
-    return FieldTransport(config, credentials, changes, listener, provisioning.peer_devices)
+    return FieldTransport(config, credentials, changes, listener, peer_devices)
