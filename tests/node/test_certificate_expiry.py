@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.commands import run_command
 from tests.support.network import renew_certificate
-from tests.support.running_fleet import post_next_reading
+from tests.support.running_fleet import get_metric, post_next_reading
 from tests.support.waiting import wait_until
 
 
@@ -37,3 +37,6 @@ def test_warnings_start_30_days_before_the_expiry(create_fleet):
         device = fleet.get_client(node).list_devices()[0]
         assert ("certificate expires on" in (device.reason or "")) == has_warning
         assert fleet.read_log(node).count("certificate expires on") == has_warning
+    client, labels = fleet.get_client(0), {"problem": "expiring_certificate"}
+    wait_until(lambda: get_metric(client, "meshfl_fleet_problem_devices", **labels) == 2)
+    assert "certificates of 2 devices expire" in run_command("status", "--url", client.url).stdout

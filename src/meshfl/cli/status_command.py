@@ -5,7 +5,12 @@ from collections.abc import Mapping, Sequence
 from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import FleetHealth, FleetInfo
-from meshfl.client.status import FleetStatus, NodeStatus, format_names
+from meshfl.client.status import (
+    FleetStatus,
+    NodeStatus,
+    describe_expiring_certificates,
+    format_names,
+)
 from meshfl.errors import MeshflError
 
 MAX_ROW_COUNT = 16
@@ -118,6 +123,8 @@ def print_health(health: FleetHealth) -> None:
         f"Problems: {health.lagging_count:,} lagging, {health.stale_count:,} stale, "
         f"{health.failing_disk_count:,} with a failing disk"
     )
+    if warning := describe_expiring_certificates(health):
+        print(f"Warning: {warning}")
     options.print_table(
         ("Worst device", "State", "Rounds behind", "Stale", "Disk"),
         [

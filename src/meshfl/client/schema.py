@@ -142,6 +142,8 @@ class FleetHealth(Struct, frozen=True):
     failing_disk_count: int
     worst_devices: list[ProblemDevice]
     busiest_relays: list[Relay]
+    # Devices whose node's certificate expires within 30 days.
+    expiring_certificate_count: int = 0
 
 
 class FleetInfo(Struct, frozen=True):

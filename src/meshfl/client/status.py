@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec import Struct
 
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import DeviceGroup, FleetInfo, NodeSummary
+from meshfl.client.schema import DeviceGroup, FleetHealth, FleetInfo, NodeSummary
 
 MAX_NAME_COUNT = 3
 # Churn of 5% an hour keeps about 1% of the devices out of each round.
@@ -112,7 +112,18 @@ def list_alarms(status: FleetStatus) -> list[str]:
             )
         if health.absent_count > ABSENT_ALARM_FRACTION * status.fleet.roster_size:
             alarms.append(f"whole fleet: {health.absent_count:,} devices missed the last round")
+        if warning := describe_expiring_certificates(health):
+            alarms.append(f"whole fleet: {warning}")
     return alarms
+
+
+def describe_expiring_certificates(health: FleetHealth) -> str | None:
+    if not health.expiring_certificate_count:
+        return None
+    return (
+        f"the certificates of {health.expiring_certificate_count:,} devices expire within 30 days; "
+        "run `meshfl device renew`"
+    )
 
 
 def format_names(names: Sequence[str]) -> str:

@@ -22,6 +22,7 @@ class HostHealth:
         self.is_stale: Callable[[int, DeviceStatus], bool] = lambda _, status: bool(
             status.stale_reason
         )
+        self.is_certificate_expiring: Callable[[], bool] = lambda: False
         self._get_status = get_status
         # By device, the count of epochs and of sent bytes at its previous assessment.
         self._traffic_marks: dict[int, tuple[int, int]] = {}
@@ -37,6 +38,7 @@ class HostHealth:
             lag_rounds = max(entry.head.round - serving.round, 0)
         is_idle, is_stale = status.state != "training", self.is_stale(spec.index, status)
         counts = [0] * len(STATES) + [int(lag_rounds > 0), int(is_stale), int(has_failing_disk)]
+        counts.append(int(self.is_certificate_expiring()))
         counts[state_index := STATES.index(status.state)] = 1
         severity = has_failing_disk, lag_rounds, is_idle, is_stale
         epoch_count = head.record.ancestor_count

@@ -81,6 +81,9 @@ class Node:
             workload = self.forecasting.workload
         self.host = self._create_host(options, specs, workload)
         self.host.disk_health.has_other_write_failure = self._has_write_failure
+        self.host.health.is_certificate_expiring = lambda: bool(
+            self.credentials.certificate.describe_expiry()
+        )
         flush_functions = [recorder.flush for recorder in self._recorders]
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
         if forecasting := self.forecasting:

@@ -126,6 +126,7 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
             )
             for p in health.worst
         ],
+        expiring_certificate_count=counts["expiring_certificate"],
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 
