@@ -50,7 +50,7 @@ def report_product(fleet, options, round_count):
         simulation.run_rounds(round_count, lambda: display.refresh(simulation.time))
     byte_counts = simulation.observer.get_byte_counts()
     rounds, bridges = simulation.observer.rounds, find_bridges(simulation.plan.placement.rows)
-    durations = (f"{done.elapsed_seconds - done.start_seconds:.0f} s" for done in rounds)
+    durations = (f"{done.duration_seconds:.0f} s" for done in rounds)
     queue_seconds = simulation.get_report_fields()["longest_radio_queue_seconds"]
     verdict = verify_entries(simulation.entries, assume_complete=True)
     print("meshfl (simulated), rounds back to back")

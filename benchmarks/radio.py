@@ -32,7 +32,7 @@ from meshfl.protocol import history
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.topology import write_topology
-from meshfl.report.summary import build_summary
+from meshfl.report.summary import build_summary, describe_delays
 from meshfl.report.time_to_model import measure_time_to_model
 from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
 from meshfl.simulator.plan import SimulationOptions
@@ -278,7 +278,10 @@ def run_benchmark(arguments, fleet):
             print(
                 f"{seconds:8.1f} s  {wave.kind} {wave.reply_count} in {wave.duration_seconds:.1f} s"
             )
-    fields, summary = simulation.get_report_fields(), build_summary(observer, fleet)
+    fields = simulation.get_report_fields()
+    summary = build_summary(observer, fleet, simulation.plan.settings)
+    for line in describe_delays(summary):
+        print(line)
     print(f"{len(observer.heads)} clusters, adjusted Rand index {summary['adjusted_rand_index']}")
     print(
         f"Sessions opened per device: {2 * fields['handshake_count'] / observer.device_count:.2f}"

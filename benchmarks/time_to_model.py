@@ -3,7 +3,7 @@
 The time runs from the first node's start until 99% of connected devices serve a saved model whose
 held-out error, without local correction, is within 3% of the central per-group reference for the
 fleet and within 10% for every true group. Accuracy is evaluated after the run.
-Exits 1 if that accuracy is not reached, or if the histories do not prove the promises.
+Exits 1 if that accuracy is not reached, the run stalls, or the histories do not prove the promises.
 """
 
 import argparse
@@ -147,7 +147,7 @@ def format_timeline(observer: RunObserver) -> str:
         for seconds, wave in observer.waves
         if 2 * wave.reply_count > observer.device_count
     )
-    rounds = ", ".join(f"{r.elapsed_seconds - r.start_seconds:.2f}" for r in observer.rounds)
+    rounds = ", ".join(f"{r.duration_seconds:.2f}" for r in observer.rounds)
     return f"Timeline (s): {waves}\nRounds (s): {rounds}"
 
 
@@ -155,7 +155,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     local_fleet, measurements = run_nodes(arguments, directory)
     check_outcome(local_fleet)
     observer, fleet = local_fleet.observer, local_fleet.fleet
-    summary = build_summary(observer, fleet) | measurements
+    summary = build_summary(observer, fleet, local_fleet.settings) | measurements
     print(format_summary(summary), format_measurements(summary), sep="\n", flush=True)
     print(format_timeline(observer), flush=True)
     verdict = verify_histories(local_fleet.history_paths)
@@ -171,7 +171,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     summary |= {"verdict": verdict, "time_to_model": result}
     write_json_report(directory / "report.json", summary)
     print(result.format_text())
-    return 0 if verdict.passed and result.seconds is not None else 1
+    is_stalled = summary["unfinished_round_count"] > 0
+    return 0 if verdict.passed and result.seconds is not None and not is_stalled else 1
 
 
 def main() -> None:

@@ -35,10 +35,10 @@ class ScriptedRun:
         self.add_event(devices, history.Provision(tuple(f"d{index}" for index in devices)), node)
         self.add_event(devices, history.Start(epoch), node)
 
-    def decide_round(self, round_number):
+    def decide_round(self, round_number, **fields):
         epoch, roster = round_number + 1, ((0, DEVICE_COUNT),)
         head = history.HeadSummary("c1", DEVICE_COUNT, epoch, round_number, "", "", "")
-        self.add_event([7], history.Propose(epoch, f"e{epoch}", "", roster, "", (head,)))
+        self.add_event([7], history.Propose(epoch, f"e{epoch}", "", roster, "", (head,), **fields))
         return self.add_event([7], history.Decide(epoch, f"e{epoch}", roster))
 
     def serve_round(self, round_number, devices=ALL):
@@ -135,6 +135,38 @@ def test_enrolled_device_is_tracked(run):
     run.add_event([200], history.Traffic((5,)))
     assert run.observer.rounds[0].connected_count == 201
     assert run.observer.get_byte_counts()[[3, 200]].tolist() == [10, 25]
+
+
+def train_round(run, round_number, devices=ALL, **fields):
+    run.add_event(devices, history.Train(round_number, "c1"))
+    run.decide_round(round_number, **{"round_interval_seconds": 10} | fields)
+    run.serve_round(round_number, devices)
+
+
+@pytest.mark.parametrize(
+    ("idle_seconds", "frozen_ids", "expected"),
+    [(10, (), []), (47, (), [41, 31, 21, 11]), (47, ("c1",), [])],
+)
+def test_rounds_that_never_complete_are_counted(run, idle_seconds, frozen_ids, expected):
+    train_round(run, 1, frozen_ids=frozen_ids)
+    run.time += idle_seconds
+    run.add_event(ALL, history.Stop())
+    assert run.observer.list_unfinished_rounds(900) == expected
+
+
+def test_round_that_starts_late_counts_from_its_due_time(run):
+    train_round(run, 1)
+    run.time += 57
+    train_round(run, 2)
+    assert [completed.duration_seconds for completed in run.observer.rounds] == [3, 54]
+
+
+def test_restarts_that_never_serve_count_in_the_percentiles(run):
+    run.add_event([0, 1, 2], history.Start(1))
+    for round_number in range(1, 6):
+        train_round(run, round_number, range(1, DEVICE_COUNT))
+    expected = {"p50": 1, "p99": 5, "max": 5, "count": 3, "unserved_count": 1}
+    assert run.observer.restarts.summarize_waits() == expected
 
 
 def test_progress_without_a_terminal_is_one_plain_line_per_event(run):

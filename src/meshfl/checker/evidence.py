@@ -60,6 +60,12 @@ class Evidence:
         self.voters: dict[tuple[str, Ballot, str], BitMap] = defaultdict(BitMap)
         # Keyed by the record's hash and the hashes in the voters' seal.
         self.vouched_votes: dict[tuple[str, tuple[str, ...]], Entry] = {}
+        # By epoch hash, the devices that committed it before the first Serve since their start.
+        self.unserved_commits: dict[str, BitMap] = defaultdict(BitMap)
+        # Those of them that had just started, and may still have been computing a signature.
+        self.starting_commits: dict[str, BitMap] = defaultdict(BitMap)
+        # By epoch number, the devices that restarted while it was their newest.
+        self.restarts: dict[int, BitMap] = defaultdict(BitMap)
         # The devices on which each model hash has been durable.
         self.model_holders: dict[str, BitMap] = defaultdict(BitMap)
 

@@ -1,7 +1,7 @@
 """Finds input files and reads histories."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from fnmatch import fnmatchcase
 from io import BytesIO
@@ -72,32 +72,56 @@ def read_history(path: Path) -> Iterator[Entry]:
             yield entry
 
 
-def order_histories(paths: Iterable[Path]) -> list[Path]:
-    """Drop earlier copies of a file, and order the files of one node by epoch, not by clock."""
-    longest: dict[tuple[str, float], Path] = {}
+def read_histories(paths: Iterable[Path]) -> Iterator[Entry]:
+    """Skip earlier copies of a file, and order the files of one node by epoch, not by clock.
+
+    A copy that a clone of the node has continued is read as the history of another node.
+    """
+    branches: dict[tuple[str, int], list[Path]] = defaultdict(list)
     for path in paths:
         if first_entry := next(read_history(path), None):
-            # Result archives round times to milliseconds.
-            key = first_entry.node, round(first_entry.time * 1000)
-            longest[key] = choose_longer_copy(longest[key], path) if key in longest else path
-    file_counts = Counter(node for node, _ in longest)
+            add_branch(branches[first_entry.node, get_milliseconds(first_entry)], path)
+    file_counts = Counter(node for node, _ in branches)
     sort_keys = {
-        path: (node, find_first_confirmation(path) if file_counts[node] > 1 else 0)
-        for (node, _), path in longest.items()
+        key: (key[0], find_first_confirmation(files[0]) if file_counts[key[0]] > 1 else 0)
+        for key, files in branches.items()
     }
-    return sorted(sort_keys, key=sort_keys.__getitem__)
+    for key in sorted(sort_keys, key=sort_keys.__getitem__):
+        original, *clones = branches[key]
+        yield from read_history(original)
+        for number, path in enumerate(clones, 2):
+            name = f"{key[0]} (copy {number})"
+            yield from (msgspec.structs.replace(entry, node=name) for entry in read_history(path))
 
 
-def choose_longer_copy(first: Path, second: Path) -> Path:
-    for first_entry, second_entry in zip_longest(read_history(first), read_history(second)):
-        if first_entry is None or second_entry is None:
-            return second if first_entry is None else first
-        if first_entry.event != second_entry.event:
-            raise InputError(f"{first} and {second} are of different runs; verify one at a time")
-    return first
+def get_milliseconds(entry: Entry) -> int:
+    """Result archives round times to milliseconds."""
+    return round(entry.time * 1000)
+
+
+def add_branch(branches: list[Path], path: Path) -> None:
+    """Add `path` to `branches`, which start with the same entry, and keep none that is a prefix."""
+    for index, other_path in enumerate(branches):
+        for entry, other in zip_longest(read_history(path), read_history(other_path)):
+            if entry is None or other is None:
+                branches[index] = other_path if entry is None else path
+                return
+            is_boot = isinstance(entry.event, Boot) or isinstance(other.event, Boot)
+            is_other_boot = is_boot and get_milliseconds(entry) != get_milliseconds(other)
+            if is_other_boot or entry.event != other.event:
+                break
+        else:
+            return
+        if not is_boot or find_first_commit(path) != find_first_commit(other_path):
+            raise InputError(f"{other_path} and {path} are of different runs; verify one at a time")
+    branches.append(path)
+
+
+def find_first_commit(path: Path) -> Commit | None:
+    """Return the first commit of a member. Its record holds a nonce, and so identifies the run."""
+    events = (entry.event for entry in read_history(path))
+    return next((event for event in events if isinstance(event, Commit) and event.cluster_id), None)
 
 
 def find_first_confirmation(path: Path) -> float:
-    events = (entry.event for entry in read_history(path))
-    epochs = (event.epoch for event in events if isinstance(event, Commit) and event.cluster_id)
-    return next(epochs, math.inf)
+    return commit.epoch if (commit := find_first_commit(path)) else math.inf

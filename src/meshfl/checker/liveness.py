@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import pairwise
 
 from pyroaring import BitMap
 
@@ -40,6 +41,40 @@ def check_connected_lag(evidence: Evidence, log: EpochLog, findings: Findings) -
                 )
                 entry = evidence.commits.get_entry(commit, evidence.get_node(device))
                 findings.add_violation("P4", "connected_lag", message, entry, device=device)
+
+
+def check_unserved_devices(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
+    """Once it has caught up, a device may commit at most MAX_LAG_ROUNDS rounds without a version.
+
+    Until the device is a member, a round of any cluster counts.
+    """
+    # At index n, the devices that have waited for at least n rounds.
+    waiting = [BitMap() for _ in range(MAX_LAG_ROUNDS + 2)]
+    commits, previous = evidence.commits, None
+    for number, record in log.records.items():
+        unserved, continuing = evidence.unserved_commits[record.epoch_hash], BitMap()
+        if previous is not None and record.parent_hash == previous.epoch_hash:
+            continuing = unserved - evidence.restarts[previous.epoch]
+        advancing = continuing if any(h.version == number for h in record.heads) else BitMap()
+        for head in record.heads:
+            if head.version != number:
+                commit = Commit(number, record.epoch_hash, head.cluster_id)
+                advancing = advancing - commits.devices.get(commit, BitMap())
+        longer = (fewer & advancing | same & continuing for fewer, same in pairwise(waiting))
+        waiting, previous = [unserved, *longer], record
+        if late := (waiting[-1] & advancing) - evidence.starting_commits[record.epoch_hash]:
+            message = (
+                f"{len(late):,} connected devices, such as index {late.min()}, had no version for "
+                f"over {MAX_LAG_ROUNDS} rounds, up to epoch {number}"
+            )
+            commit = next(
+                commit
+                for commit, devices in commits.devices.items()
+                if commit.epoch_hash == record.epoch_hash and late.min() in devices
+            )
+            entry = commits.get_entry(commit, evidence.get_node(late.min()))
+            findings.add_violation("P4", "no_version", message, entry, device=late.min())
+            return
 
 
 def check_recovery(

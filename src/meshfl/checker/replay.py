@@ -4,7 +4,8 @@ Per-device state is updated a whole entry at a time, with bitmap and dictionary 
 loops over devices run only to name the device of a violation.
 """
 
-from collections import defaultdict
+import math
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
@@ -16,6 +17,11 @@ from meshfl.errors import InputError
 from meshfl.protocol import history
 from meshfl.protocol.history import Entry
 
+# Rounds that run back to back can take milliseconds, so no wait shorter than this is a lag or a
+# stall. A starting node gets further time for the signatures of its devices.
+MIN_WAIT_SECONDS = 2.0
+START_SECONDS_PER_DEVICE = 0.001
+
 
 class NodeReplay:
     def __init__(self, node: str, evidence: Evidence, findings: Findings) -> None:
@@ -25,6 +31,13 @@ class NodeReplay:
         self.last_time = 0.0
         # Time of each stopped device's Stop event; used by the liveness check only.
         self.stop_times: dict[int, float] = {}
+        # When the node first committed its newest epoch, or booted.
+        self.commit_time, self._newest_epoch = 0.0, -1
+        # The end of the node's last wave, if that was a census.
+        self.census_time = -math.inf
+        self._stopped_confirmed = BitMap()
+        self._recent_starts: deque[Entry] = deque()
+        self._starting = BitMap()
         # Since each device's last start:
         self.running = BitMap()
         self.serving = BitMap()
@@ -58,6 +71,7 @@ class NodeReplay:
             history.Serve: self._apply_serve,
             history.Save: self._apply_save,
             history.Halt: self._apply_halt,
+            history.WaveEnd: self._apply_wave_end,
             history.Propose: lambda entry, event: evidence.proposals.add_entry(event, entry),
             history.Decide: lambda entry, event: evidence.decisions.add_entry(event, entry),
         }
@@ -71,6 +85,13 @@ class NodeReplay:
         """Note that the running devices' next events may be lost: histories are not fsynced."""
         if self.running:
             self._open_gap(self.running, min(map(self._current_epochs.__getitem__, self.running)))
+
+    def find_confirmed_devices(self, time: float) -> BitMap:
+        """Return the devices whose last start was confirmed, and lasted beyond `time`."""
+        if self.last_time <= time:
+            return BitMap()
+        stopped = (device for device in self._stopped_confirmed if self.stop_times[device] > time)
+        return self._confirmed | BitMap(stopped)
 
     def _open_gap(self, devices: BitMap, first_epoch: int) -> None:
         gap = Gap(devices.copy(), first_epoch)
@@ -91,6 +112,7 @@ class NodeReplay:
                 f"{history.HISTORY_FORMAT_VERSION}; verify it with the meshfl that wrote it"
             )
         self.mark_truncation()
+        self.commit_time = entry.time
         self.running.clear()
         self._confirmed.clear()
 
@@ -109,18 +131,32 @@ class NodeReplay:
                 self._restart_epochs.get(device, -1), self._current_epochs[device]
             )
             self.stop_times.pop(device, None)
+            self._evidence.restarts[self._current_epochs[device]].add(device)
         self._evidence.start_epochs.add(event.epoch)
         self._current_epochs.update(dict.fromkeys(entry.devices, event.epoch))
         self.devices |= devices
         self.running |= devices
         self.serving -= devices
+        self._stopped_confirmed -= devices
+        self._starting |= devices
+        self._recent_starts.append(entry)
         self._vouched -= devices
         self._confirmed -= devices
         self._blank = self._blank | devices if event.epoch < 0 else self._blank - devices
 
+    def _expire_starts(self, time: float) -> None:
+        starts, count = self._recent_starts, len(self._recent_starts)
+        while starts and abs(time - starts[0].time) >= (
+            MIN_WAIT_SECONDS + START_SECONDS_PER_DEVICE * len(starts[0].devices)
+        ):
+            starts.popleft()
+        if len(starts) < count:
+            self._starting = BitMap(device for start in starts for device in start.devices)
+
     def _apply_stop(self, entry: Entry, event: history.Stop) -> None:
         devices = BitMap(entry.devices)
         self.running -= devices
+        self._stopped_confirmed |= self._confirmed & devices
         self._confirmed -= devices
         self.stop_times.update(dict.fromkeys(entry.devices, entry.time))
 
@@ -158,8 +194,14 @@ class NodeReplay:
             message = f"committed epoch {event.epoch} after epoch {self._current_epochs[device]}"
             self._report("P3", "epoch_decreased", device, message, entry)
         self._current_epochs.update(dict.fromkeys(entry.devices, event.epoch))
+        if event.epoch > self._newest_epoch:
+            self.commit_time, self._newest_epoch = entry.time, event.epoch
+        devices = BitMap(entry.devices)
+        if unserved := devices - self.serving:
+            self._expire_starts(entry.time)
+            self._evidence.unserved_commits[event.epoch_hash] |= unserved
+            self._evidence.starting_commits[event.epoch_hash] |= unserved & self._starting
         if event.cluster_id is not None:
-            devices = BitMap(entry.devices)
             self._members[event.epoch, event.cluster_id] |= devices
             if unconfirmed := devices - self._confirmed:
                 self._confirm_devices(unconfirmed, entry, event.epoch)
@@ -207,6 +249,9 @@ class NodeReplay:
 
     def _apply_save(self, entry: Entry, event: history.Save) -> None:
         self._evidence.saves.add_entry(event, entry)
+
+    def _apply_wave_end(self, entry: Entry, event: history.WaveEnd) -> None:
+        self.census_time = entry.time if event.kind == "census" else -math.inf
 
     def _apply_halt(self, entry: Entry, event: history.Halt) -> None:
         self._findings.add_violation("P2", "halted", f"a device halted: {event.reason}", entry)

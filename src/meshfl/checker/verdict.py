@@ -23,7 +23,7 @@ class Violation(Struct, frozen=True):
 
 class Verdict(Struct, frozen=True):
     status: Status
-    # The first violation of each rule, shortest counterexample first.
+    # The first violation of each rule: forks first, then the shortest counterexamples.
     violations: tuple[Violation, ...]
     # What could not be checked, and why.
     notes: tuple[str, ...]
@@ -74,6 +74,7 @@ class Findings:
 
     violations: dict[str, Violation] = field(default_factory=dict)
     unverified_counts: Counter[str] = field(default_factory=Counter)
+    notes: list[str] = field(default_factory=list)
 
     def add_violation(
         self, promise: Promise, rule: str, message: str, *entries: Entry, device: int | None = None

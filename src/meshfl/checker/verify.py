@@ -9,20 +9,23 @@ evidence may have been in a lost history, or in the tail of one that ends withou
 
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import chain
 from pathlib import Path
 
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
-from meshfl.checker.files import HISTORY_PATTERNS, find_files, order_histories, read_history
-from meshfl.checker.liveness import check_connected_lag, check_recovery
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_histories
+from meshfl.checker.liveness import check_connected_lag, check_recovery, check_unserved_devices
 from meshfl.checker.replay import NodeReplay
+from meshfl.checker.stalls import check_cluster_stalls, check_fleet_stall
 from meshfl.checker.verdict import Findings, Status, Verdict, merge_verdicts
 from meshfl.checker.versions import check_versions
 from meshfl.errors import InputError
 from meshfl.protocol.history import Boot, Entry
 
 __all__ = ["Verdict", "verify_entries", "verify_histories"]
+
+# A fork breaks many other rules as a consequence.
+FORK_RULES = ("epoch_fork", "skipped_epoch", "version_fork")
 
 
 def verify_histories(
@@ -32,8 +35,7 @@ def verify_histories(
     assume_complete: bool = False,
 ) -> Verdict:
     """Check history files, result archives and directories of them. See `verify_entries`."""
-    files = order_histories(find_files(paths, *HISTORY_PATTERNS))
-    entries = chain.from_iterable(map(read_history, files))
+    entries = read_histories(find_files(paths, *HISTORY_PATTERNS))
     try:
         return verify_entries(
             entries, faults_end_time=faults_end_time, assume_complete=assume_complete
@@ -89,6 +91,9 @@ class Generation:
         log.check_epochs()
         check_versions(evidence, log, findings)
         check_connected_lag(evidence, log, findings)
+        check_unserved_devices(evidence, log, findings)
+        check_cluster_stalls(evidence, log, findings)
+        check_fleet_stall(evidence, log, self._replays.values(), faults_end_time, findings)
         if faults_end_time is not None:
             check_recovery(evidence, log, self._replays.values(), faults_end_time, findings)
         return build_verdict(evidence, log, findings)
@@ -100,7 +105,7 @@ def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verd
     rosters = {record.roster for record in log.records.values()}
     missing_count = len(recorded.union(*map(expand_ranges, rosters))) - len(recorded)
     epoch_count = len(log.hashes.keys() - {0})
-    notes = [
+    notes = findings.notes + [
         f"{count:,} {claim} could not be checked, because a history is missing or truncated"
         for claim, count in findings.unverified_counts.items()
     ]
@@ -115,7 +120,11 @@ def build_verdict(evidence: Evidence, log: EpochLog, findings: Findings) -> Verd
         status = "incomplete"
     violations = sorted(
         findings.violations.values(),
-        key=lambda violation: (violation.promise == "liveness", len(violation.counterexample)),
+        key=lambda violation: (
+            violation.rule not in FORK_RULES,
+            violation.promise == "liveness",
+            len(violation.counterexample),
+        ),
     )
     saved_versions = {(save.cluster_id, save.version) for save in evidence.saves.devices}
     return Verdict(

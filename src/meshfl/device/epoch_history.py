@@ -8,7 +8,9 @@ from meshfl.protocol.records import Ballot, Epoch
 
 
 def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
-    record = epoch.record
+    record, policy = epoch.record, epoch.record.policy
+    pending_ids = {item.cluster_id for item in policy.rollbacks if item.state == "pending"}
+    frozen_ids = pending_ids.union(filter(policy.is_cluster_frozen, epoch.cluster_indexes))
     heads = tuple(
         HeadSummary(
             entry.head.cluster_id,
@@ -29,6 +31,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
         record.partition_hash.hex(),
         heads,
         epoch.number - previous.number - 1,
+        tuple(sorted(frozen_ids)),
     )
 
 

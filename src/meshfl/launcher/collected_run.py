@@ -7,7 +7,7 @@ from operator import attrgetter
 from pathlib import Path
 
 from meshfl.admin.settings import read_run_config
-from meshfl.checker.files import HISTORY_PATTERNS, find_files, order_histories, read_history
+from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_histories
 from meshfl.checker.verify import Verdict, verify_entries
 from meshfl.client.results import is_results_archive, read_results
 from meshfl.errors import InputError
@@ -36,8 +36,10 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
     """Read the given files, and those under the given directories."""
     directories = [path for path in paths if path.is_dir()]
     files = find_files(paths, *HISTORY_PATTERNS, CONFIG_FILE)
-    history_paths = order_histories(path for path in files if path.name != CONFIG_FILE)
-    if not history_paths:
+    history_paths = [path for path in files if path.name != CONFIG_FILE]
+    histories: dict[str, list[Entry]] = {}
+    verdict = verify_entries(_read_histories(history_paths, histories))
+    if not histories:
         raise InputError(
             "found no history: pass a state directory of `meshfl up`, files of "
             "`meshfl node --history`, or archives of `meshfl collect`"
@@ -47,8 +49,6 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
     for results in map(read_results, filter(is_results_archive, files)):
         settings.append(results.settings)
         models |= results.models
-    histories: dict[str, list[Entry]] = {}
-    verdict = verify_entries(_read_histories(history_paths, histories))
     data_directories = [path.parent for path in find_files(directories, STATE_FILE)]
     return CollectedRun(
         observe_histories(fleet, list(histories.values())),
@@ -83,11 +83,10 @@ def observe_histories(fleet: Fleet, histories: Sequence[list[Entry]]) -> RunObse
 
 def _read_histories(paths: Iterable[Path], histories: dict[str, list[Entry]]) -> Iterator[Entry]:
     """Yield all entries, and add those that an observer needs to `histories`, by node."""
-    for path in paths:
-        for entry in read_history(path):
-            if not isinstance(entry.event, Vote | Persist):
-                histories.setdefault(entry.node, []).append(entry)
-            yield entry
+    for entry in read_histories(paths):
+        if not isinstance(entry.event, Vote | Persist):
+            histories.setdefault(entry.node, []).append(entry)
+        yield entry
 
 
 def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[Entry]:

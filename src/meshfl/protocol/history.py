@@ -83,6 +83,9 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     heads: tuple[HeadSummary, ...]
     # Epoch numbers left out between the parent record and this one.
     gap_length: int = 0
+    # Clusters that are frozen, or wait for a rollback. Releases up to 0.2.0 recorded neither field.
+    frozen_ids: tuple[str, ...] | None = None
+    round_interval_seconds: float | None = None
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):

@@ -5,6 +5,7 @@ A device that has not started yet counts as connected, so that a slow start dela
 device that restarted counts again once it is confirmed, or after RECOVERY_ROUND_LIMIT rounds.
 """
 
+import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from operator import attrgetter
@@ -13,10 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.protocol import history
+from meshfl.report.restarts import RECOVERY_ROUND_LIMIT, RestartTracker
 from meshfl.report.topology import CutPredicate, Indexes, ObservedTopology
 
 COMPLETION_PERCENT = 99
-RECOVERY_ROUND_LIMIT = 3
+# The end of a run interrupts a round. That one counts as unfinished only if it has taken this many
+# median rounds, plus the time for a shutdown.
+UNFINISHED_ROUND_FACTOR = 3
+SHUTDOWN_SECONDS = 3.0
 
 # Bits of a device's exclusion mask. It is connected while the mask is zero.
 _STOPPED, _PAUSED, _RECOVERING, _ISOLATED = 1, 2, 4, 8
@@ -43,6 +48,10 @@ class CompletedRound:
     cluster_rounds: dict[str, int]
     # RunObserver.get_served_positions() at that time; kept for the first `snapshot_limit` rounds.
     served_positions: NDArray[np.int32] | None
+
+    @property
+    def duration_seconds(self) -> float:
+        return self.elapsed_seconds - self.start_seconds
 
 
 class RunObserver:
@@ -81,6 +90,7 @@ class RunObserver:
         # Changes of the proposer, and faults that a driver reports: (seconds, text).
         self.annotations: list[tuple[float, str]] = []
         self.halt_reasons: list[str] = []
+        self.restarts = RestartTracker()
         self.node_devices: dict[str, Indexes] = {}
         self.connected_count = len(device_ids)
         # Connected devices that serve a round above completed_round.
@@ -94,6 +104,9 @@ class RunObserver:
         self._roster_size = len(device_ids)
         self._snapshot_limit = snapshot_limit
         self._is_resumed = False
+        self._round_interval_seconds: float | None = None
+        # No round is due before the last change of the interval, or while a cluster is frozen.
+        self._min_due_seconds = 0.0
         self._is_topology_stale = True
         self._proposals: dict[str, history.Propose] = {}
         self._version_positions: dict[history.Serve, int] = {}
@@ -147,6 +160,23 @@ class RunObserver:
             self.get_saved_seconds(completed) is not None
             for completed in self.rounds[round_number - self.completed_round - 1 :]
         )
+
+    def list_unfinished_rounds(self, default_interval_seconds: float) -> list[float]:
+        """Return the age in seconds of each round that was overdue at the end of the run.
+
+        While one round stalls, another becomes due in each interval, or in each median round.
+        `default_interval_seconds` applies if the histories record no round interval.
+        """
+        interval_seconds = self._get_round_interval(default_interval_seconds)
+        age_seconds = self.elapsed_seconds - self._get_due_seconds(interval_seconds)
+        if not self.rounds:
+            return [age_seconds] if age_seconds > 0 else []
+        median_seconds = float(np.median([done.duration_seconds for done in self.rounds]))
+        if age_seconds <= UNFINISHED_ROUND_FACTOR * median_seconds + SHUTDOWN_SECONDS:
+            return []
+        period_seconds = max(interval_seconds, median_seconds) or age_seconds
+        round_count = max(int(age_seconds / period_seconds), 1)
+        return [age_seconds - index * period_seconds for index in range(round_count)]
 
     def add_entries(self, entries: Iterable[history.Entry]) -> None:
         for entry in entries:
@@ -205,6 +235,7 @@ class RunObserver:
         self.node_devices[node] = np.union1d(known, np.array(devices, int))
 
     def stop_devices(self, devices: Indexes | list[int]) -> None:
+        self.restarts.record_stop(devices)
         self._update_devices(devices, added=_STOPPED, cleared=_PAUSED, served_round=0)
         self._is_topology_stale = True
 
@@ -232,6 +263,27 @@ class RunObserver:
         self.elapsed_seconds = max(self.elapsed_seconds, seconds)
         return seconds
 
+    def _get_round_interval(self, default_seconds: float) -> float:
+        recorded_seconds = self._round_interval_seconds
+        return default_seconds if recorded_seconds is None else recorded_seconds
+
+    def _get_due_seconds(self, interval_seconds: float) -> float:
+        """Return the latest time at which the next round should start."""
+        if not self.rounds:
+            return self._min_due_seconds
+        last = self.rounds[-1]
+        return max(
+            last.start_seconds + interval_seconds, last.elapsed_seconds, self._min_due_seconds
+        )
+
+    def _record_schedule(self, proposal: history.Propose, seconds: float) -> None:
+        is_changed = self._round_interval_seconds not in (None, proposal.round_interval_seconds)
+        self._round_interval_seconds = proposal.round_interval_seconds
+        if proposal.frozen_ids:
+            self._min_due_seconds = math.inf
+        elif is_changed or self._min_due_seconds == math.inf:
+            self._min_due_seconds = seconds
+
     def _record_start(self, devices: Indexes, event: history.Start) -> None:
         restarted = devices[self._has_started[devices]]
         if len(restarted) < len(devices):
@@ -241,6 +293,7 @@ class RunObserver:
         self._update_devices(devices, cleared=_STOPPED | _PAUSED | _ISOLATED, served_round=0)
         self._is_topology_stale = True
         if len(restarted):
+            self.restarts.record_start(restarted)
             self._update_devices(restarted, added=_RECOVERING)
             deadline = self.completed_round + RECOVERY_ROUND_LIMIT
             self._recovery_deadlines.setdefault(deadline, []).append(restarted)
@@ -251,6 +304,8 @@ class RunObserver:
             return
         if event.epoch > self.epoch:
             self.skipped_epoch_count += proposal.gap_length
+            self.restarts.round_count += any(h.version == event.epoch for h in proposal.heads)
+        self._record_schedule(proposal, seconds)
         self.epoch, self.heads, self.epoch_seconds = event.epoch, proposal.heads, seconds
         if entry.node != self.proposer_node:
             self.annotations.append((seconds, f"{entry.node}: hosts the elected proposer"))
@@ -272,6 +327,7 @@ class RunObserver:
             )
             self._version_positions[event] = len(self.versions) - 1
             self._round_epochs[event.round] = event.version
+        self.restarts.record_serve(devices)
         indexes = np.array(devices, int)
         self._served_positions[indexes] = self._version_positions[event]
         self._update_devices(indexes, cleared=_RECOVERING, served_round=event.round)
@@ -332,9 +388,14 @@ class RunObserver:
         previous_seconds = self.rounds[-1].elapsed_seconds if self.rounds else 0.0
         # A version is trained under the epoch that precedes it.
         training_epoch = self._round_epochs.get(self.completed_round, 0) - 1
+        start_seconds = self._training_start_seconds.get(training_epoch, previous_seconds)
+        if self.rounds:
+            # An election, or epochs that a cluster skipped, may have delayed the training.
+            due_seconds = self._get_due_seconds(self._get_round_interval(math.inf))
+            start_seconds = min(start_seconds, due_seconds)
         return CompletedRound(
             round=self.completed_round,
-            start_seconds=self._training_start_seconds.get(training_epoch, previous_seconds),
+            start_seconds=start_seconds,
             elapsed_seconds=self.elapsed_seconds,
             connected_count=self.connected_count,
             cluster_rounds={version.cluster_id: version.round for version in versions},

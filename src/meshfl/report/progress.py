@@ -93,10 +93,9 @@ class ProgressDisplay:
         return f"round {round_number}/{self._target_round}"
 
     def _describe_round(self, completed: CompletedRound) -> str:
-        duration_seconds = completed.elapsed_seconds - completed.start_seconds
         return (
-            f"{self._format_round(completed.round)} served after {duration_seconds:.2f} s, "
-            f"{completed.connected_count:,} devices connected"
+            f"{self._format_round(completed.round)} served after "
+            f"{completed.duration_seconds:.2f} s, {completed.connected_count:,} devices connected"
         )
 
     def _describe_skipping_clusters(self) -> str | None:

@@ -52,6 +52,9 @@ class Report(Struct, frozen=True):
     error: ForecastErrors
     # None for a fleet without labels.csv.
     adjusted_rand_index: float | None = None
+    # `round_seconds` includes these rounds, each with its age at the end of the run.
+    unfinished_round_count: int = 0
+    never_served_count: int = 0
 
 
 def read_report(path: Path | str) -> Report:

@@ -43,7 +43,7 @@ def write_outputs(
     # An upper bound, if earlier runs left out epoch numbers too.
     replayed_round_count = observer.epoch - observer.skipped_epoch_count - 1
     settings = include_replayed_range(settings, fleet, replay_steps * replayed_round_count)
-    summary = build_summary(observer, fleet) | dict(extra_fields or {})
+    summary = build_summary(observer, fleet, settings) | dict(extra_fields or {})
     if verdict is not None:
         summary["verdict"] = msgspec.to_builtins(verdict)
     if evaluate or report_path or predictions_path or html_path:
@@ -79,9 +79,10 @@ def write_json_report(path: Path, summary: Mapping[str, Any]) -> None:
     path.write_bytes(msgspec.json.format(msgspec.json.encode(summary)) + b"\n")
 
 
-def build_summary(observer: RunObserver, fleet: Fleet) -> dict[str, Any]:
+def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) -> dict[str, Any]:
     """Return the report's fields that need no readings. Each error is None."""
     byte_rates = observer.get_bytes_per_round()
+    unfinished_seconds = observer.list_unfinished_rounds(settings.round_interval_seconds)
     wave_seconds: dict[str, list[float]] = {}
     for _, wave in observer.waves:
         wave_seconds.setdefault(wave.kind, []).append(wave.duration_seconds)
@@ -118,8 +119,12 @@ def build_summary(observer: RunObserver, fleet: Fleet) -> dict[str, Any]:
             for completed in observer.rounds
         ],
         "round_seconds": compute_percentiles(
-            [completed.elapsed_seconds - completed.start_seconds for completed in observer.rounds]
+            [completed.duration_seconds for completed in observer.rounds] + unfinished_seconds
         ),
+        "unfinished_round_count": len(unfinished_seconds),
+        "stalled_seconds": max(unfinished_seconds, default=0.0),
+        "never_served_count": int(np.count_nonzero(observer.get_served_positions() < 0)),
+        "restart_rounds": observer.restarts.summarize_waits(),
         "wave_seconds": {
             kind: compute_percentiles(durations)
             | {"count": len(durations), "timeout_count": timeout_counts[kind]}
@@ -178,6 +183,24 @@ def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:
     }
 
 
+def describe_delays(summary: Mapping[str, Any]) -> list[str]:
+    lines = []
+    if summary["unfinished_round_count"]:
+        lines.append(
+            f"Stalled for the last {summary['stalled_seconds']:,.1f} s; "
+            f"rounds that never completed: {summary['unfinished_round_count']:,}"
+        )
+    if summary["never_served_count"]:
+        lines.append(f"Devices that never served a version: {summary['never_served_count']:,}")
+    if summary["restart_rounds"]["count"]:
+        text = (
+            "Rounds until a restarted device serves: p50 {p50}, p99 {p99}, max {max}; "
+            "{count:,} restarts, {unserved_count:,} never served"
+        )
+        lines.append(text.format(**summary["restart_rounds"]))
+    return lines
+
+
 def format_summary(summary: Mapping[str, Any]) -> str:
     """Return the lines that a command prints at the end of a run."""
     if not summary["clusters"]:
@@ -195,9 +218,11 @@ def format_summary(summary: Mapping[str, Any]) -> str:
         text = "Bootstrap: {bootstrap_seconds:.2f} s, including {startup_seconds:.2f} s of startup"
         lines.append(text.format(**summary))
     if summary["rounds"]:
-        lines.append("Round: p50 {p50:.2f} s, p99 {p99:.2f} s".format(**summary["round_seconds"]))
+        text = "Round: p50 {p50:.2f} s, p99 {p99:.2f} s".format(**summary["round_seconds"])
+        lines.append(text + (" (lower bounds)" if summary["unfinished_round_count"] else ""))
         traffic = summary["bytes_per_device_round"]
         lines.append("Bytes per device and round: mean {mean:,}, max {max:,}".format(**traffic))
+    lines += describe_delays(summary)
     errors = [
         f"{name} {error:.4f}" for name, error in summary["error"].items() if error is not None
     ]

@@ -1,0 +1,129 @@
+"""Rules on a cluster or a fleet that stops training although its majority is connected.
+
+A history does not record cuts, so these rules infer connectivity from votes and waves.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from itertools import pairwise
+from statistics import median
+
+from pyroaring import BitMap
+
+from meshfl.checker.epochs import EpochLog
+from meshfl.checker.evidence import Evidence, expand_ranges
+from meshfl.checker.liveness import MAX_LAG_ROUNDS
+from meshfl.checker.replay import MIN_WAIT_SECONDS, NodeReplay
+from meshfl.checker.verdict import Findings
+from meshfl.checker.versions import REQUIRED_WITNESS_COUNT
+from meshfl.protocol.history import Commit, Propose
+
+# Exceeds the longest timeout of a first wave.
+MIN_FLEET_STALL_SECONDS = 35.0
+
+
+def check_cluster_stalls(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
+    """A cluster may skip at most MAX_LAG_ROUNDS consecutive epochs for which its majority votes."""
+    skipped: dict[str, list[Propose]] = {}
+    for record, descriptions in iterate_skipped_clusters(evidence, log):
+        skipped = {cluster_id: skipped.get(cluster_id, []) for cluster_id in descriptions}
+        for cluster_id, records in skipped.items():
+            records.append(record)
+            first, last = map(evidence.proposals.get_entry, (records[0], record))
+            if len(records) > MAX_LAG_ROUNDS and abs(last.time - first.time) >= MIN_WAIT_SECONDS:
+                message = (
+                    f"{cluster_id} got no version in epochs {records[0].epoch} to {record.epoch}, "
+                    f"although {descriptions[cluster_id]}"
+                )
+                findings.add_violation("liveness", "stalled_cluster", message, first, last)
+
+
+def iterate_skipped_clusters(
+    evidence: Evidence, log: EpochLog
+) -> Iterator[tuple[Propose, dict[str, str]]]:
+    """Yield each record with the clusters that it skips although their majority voted for it.
+
+    Members are recounted from the devices' own commits, since a record's count may be wrong. A
+    device whose cluster is unknown counts as an absent member of every cluster.
+    """
+    voters: dict[str, BitMap] = defaultdict(BitMap)
+    for (epoch_hash, _, status), devices in evidence.voters.items():
+        if status == "confirmed":
+            voters[epoch_hash] |= devices
+    members: dict[str, BitMap] = {}
+    for parent, record in pairwise(log.records.values()):
+        current = {
+            head.cluster_id: evidence.commits.devices.get(
+                Commit(parent.epoch, parent.epoch_hash, head.cluster_id), BitMap()
+            )
+            for head in parent.heads
+        }
+        assigned, roster = BitMap().union(*current.values()), expand_ranges(parent.roster)
+        members = {
+            cluster_id: (members.get(cluster_id, BitMap()) - assigned | devices) & roster
+            for cluster_id, devices in current.items()
+        }
+        if record.parent_hash != parent.epoch_hash:
+            members = {}
+        elif record.partition_hash != parent.partition_hash:
+            # A device that answered the survey may be counted in a cluster that it never commits.
+            members, current = {key: devices - assigned for key, devices in members.items()}, {}
+        unknown_count = len(roster) - sum(map(len, members.values()))
+        descriptions = {}
+        for head in record.heads:
+            cluster_id = head.cluster_id
+            if head.version == record.epoch or cluster_id not in members.keys() & current.keys():
+                continue
+            present_count = current[cluster_id].intersection_cardinality(voters[record.epoch_hash])
+            member_count = len(members[cluster_id]) + unknown_count
+            has_counted_majority = 2 * present_count > head.member_count
+            has_majority = has_counted_majority or 2 * present_count > member_count
+            frozen_ids = record.frozen_ids
+            may_be_frozen = has_counted_majority if frozen_ids is None else cluster_id in frozen_ids
+            if has_majority and present_count >= REQUIRED_WITNESS_COUNT and not may_be_frozen:
+                descriptions[cluster_id] = (
+                    f"{present_count:,} of its at most {member_count:,} members voted; "
+                    f"the record counts {head.member_count:,} members"
+                )
+        yield record, descriptions
+
+
+def check_fleet_stall(
+    evidence: Evidence,
+    log: EpochLog,
+    replays: Collection[NodeReplay],
+    faults_end_time: float | None,
+    findings: Findings,
+) -> None:
+    """A confirmed majority may not outlive the last epoch by over MAX_LAG_ROUNDS rounds.
+
+    Each node measures that time by its own clock. Without `faults_end_time`, a root that still
+    takes censuses lacks a quorum, so a cut may explain the stall, and it is only noted.
+    """
+    record = log.records.get(max(log.hashes, default=0))
+    if record is None or record.round_interval_seconds is None:
+        return
+    times = [evidence.proposals.get_entry(other).time for other in log.records.values()]
+    epoch_seconds = median([abs(end - start) for start, end in pairwise(times)] or [0.0])
+    round_seconds = max(record.round_interval_seconds, epoch_seconds)
+    timeout_seconds = MIN_FLEET_STALL_SECONDS + (MAX_LAG_ROUNDS + 1) * round_seconds
+    waiting, may_be_cut = BitMap(), False
+    for replay in replays:
+        start_time = replay.commit_time
+        if faults_end_time is not None:
+            start_time = max(start_time, faults_end_time)
+        elif replay.census_time > start_time + record.round_interval_seconds:
+            may_be_cut = True
+        waiting |= replay.find_confirmed_devices(start_time + timeout_seconds)
+    roster = expand_ranges(record.roster)
+    if 2 * (waiting_count := len(waiting & roster)) <= len(roster):
+        return
+    message = (
+        f"no epoch follows epoch {record.epoch}, although {waiting_count:,} of {len(roster):,} "
+        f"voters ran for over {timeout_seconds:,.0f} s more"
+    )
+    if may_be_cut:
+        findings.notes.append(f"{message}; unless the mesh was cut, pass --faults-end-time")
+    else:
+        entry = evidence.proposals.get_entry(record)
+        findings.add_violation("liveness", "stalled_fleet", message, entry)

@@ -1,0 +1,116 @@
+"""The rules on stalls and on devices without a version, on scripted histories."""
+
+import pytest
+from msgspec.structs import replace
+
+from meshfl.checker.verify import verify_entries, verify_histories
+from meshfl.errors import InputError
+from meshfl.protocol import history as events
+from tests.checker.scripted_history import (
+    DEVICES,
+    ROSTER,
+    build_boot,
+    build_entries,
+    build_epoch,
+    build_history,
+    change_events,
+    get_rules,
+    write_histories,
+)
+
+
+def build_rounds_without_device_4(numbers):
+    """Device 4 receives each epoch, and is never confirmed."""
+    entries = []
+    for number in numbers:
+        entries += build_epoch(number, range(4))
+        entries += build_entries(events.Commit(number, f"e{number}", None), [4], number)
+    return entries
+
+
+def build_versionless_epochs(count, voters, member_count=5, frozen_ids=()):
+    head = events.HeadSummary("c1", member_count, 3, 2, "r3", "r2", "m3")
+    entries = build_history()
+    for number in range(4, 4 + count):
+        epoch_hash = f"e{number}"
+        record = events.Propose(number, epoch_hash, f"e{number - 1}", ROSTER, "p", (head,))
+        for event, devices in (
+            (replace(record, frozen_ids=frozen_ids), [0]),
+            (events.Persist(number - 1, epoch_hash, ()), voters),
+            (events.Vote(number, epoch_hash, "confirmed"), voters),
+            (events.Decide(number, epoch_hash, ROSTER), [0]),
+            (events.Commit(number, epoch_hash, "c1"), voters),
+        ):
+            entries += build_entries(event, devices, number)
+    return entries
+
+
+@pytest.mark.parametrize(("round_count", "expected"), [(3, set()), (4, {"no_version"})])
+def test_connected_device_needs_a_version_within_three_rounds(round_count, expected):
+    entries = build_history() + build_boot(4, -1, time=3.0)
+    entries += build_rounds_without_device_4(range(4, 5 + round_count))
+    assert get_rules(verify_entries(entries)) == expected
+
+
+def test_restart_disconnection_and_millisecond_rounds_are_no_lag():
+    start = build_history() + build_boot(4, -1, time=3.0) + build_rounds_without_device_4([4, 5, 6])
+    restarted = start + build_boot(4, 6, time=6.0) + build_rounds_without_device_4([7, 8, 9])
+    disconnected = start + build_epoch(7, range(4)) + build_rounds_without_device_4([8, 9, 10])
+    quick = [replace(e, time=e.time / 1000) for e in start + build_rounds_without_device_4([7, 8])]
+    assert all(verify_entries(entries).passed for entries in (restarted, disconnected, quick))
+
+
+@pytest.mark.parametrize(
+    ("entries", "expected"),
+    [
+        (build_versionless_epochs(3, DEVICES), set()),
+        (build_versionless_epochs(4, DEVICES), {"stalled_cluster"}),
+        (build_versionless_epochs(4, range(3), member_count=7), {"stalled_cluster"}),
+        (build_versionless_epochs(9, DEVICES, frozen_ids=("c1",)), set()),
+        # A history of release 0.2.0 does not show a freeze, so only a wrong count proves a stall.
+        (build_versionless_epochs(9, DEVICES, frozen_ids=None), set()),
+        (build_versionless_epochs(4, DEVICES, 10, frozen_ids=None), {"stalled_cluster"}),
+    ],
+)
+def test_cluster_whose_majority_votes_must_train(entries, expected):
+    assert get_rules(verify_entries(entries)) == expected
+
+
+def build_idle_history(interval_seconds, stop_time, *last_entries):
+    entries = change_events(
+        build_history(), events.Propose, round_interval_seconds=interval_seconds
+    )
+    return [*entries, *last_entries, *build_entries(events.Stop(), time=stop_time)]
+
+
+def test_majority_that_outlives_the_last_epoch_has_stalled():
+    assert get_rules(verify_entries(build_idle_history(1, 60))) == {"stalled_fleet"}
+    assert verify_entries(build_idle_history(1, 20)).passed
+    assert verify_entries(build_idle_history(900, 1000)).passed
+    assert verify_entries(build_idle_history(1, 60)[:-3]).passed
+
+
+def test_stall_without_a_quorum_is_a_violation_only_after_the_faults():
+    census = build_entries(events.WaveEnd("census", 2, 0.1, False), [0], 50)
+    entries = build_idle_history(1, 60, *census)
+    verdict = verify_entries(entries)
+    assert verdict.passed
+    assert "no epoch follows epoch 3" in verdict.notes[0]
+    assert get_rules(verify_entries(entries, faults_end_time=0)) == {"stalled_fleet"}
+
+
+def test_two_continuations_of_one_history_are_a_clone(tmp_path):
+    other_chain = build_boot(0, 3) + build_entries(events.Commit(4, "other", "c1"), [0])
+    other_run = change_events(build_history(), events.Commit, epoch_hash="other")
+    for name, entries in (
+        ("original", build_history(4)),
+        ("clone", build_history() + other_chain),
+        ("other-run", other_run),
+    ):
+        (tmp_path / name).mkdir()
+        write_histories(tmp_path / name, entries)
+    assert get_rules(verify_histories([tmp_path / "original", tmp_path / "clone"])) == {
+        "epoch_fork"
+    }
+    with pytest.raises(InputError, match="different runs"):
+        verify_histories([tmp_path / "original", tmp_path / "other-run"])
