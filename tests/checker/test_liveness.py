@@ -20,11 +20,16 @@ from tests.checker.scripted_history import (
 
 
 def build_rounds_without_device_4(numbers):
-    """Device 4 receives each epoch, and is never confirmed."""
+    """Device 4 votes for each epoch, and is never confirmed."""
     entries = []
     for number in numbers:
         entries += build_epoch(number, range(4))
-        entries += build_entries(events.Commit(number, f"e{number}", None), [4], number)
+        for event in (
+            events.Persist(number - 1, f"e{number}", ()),
+            events.Vote(number, f"e{number}", "empty"),
+            events.Commit(number, f"e{number}", None),
+        ):
+            entries += build_entries(event, [4], number)
     return entries
 
 

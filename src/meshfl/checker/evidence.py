@@ -52,6 +52,8 @@ class Evidence:
         self.start_epochs: set[int] = {0}
         self.gaps: list[Gap] = []
         self.proposals: EventIndex[Propose] = EventIndex()
+        # Records that a later ballot proposed again, without a new collect wave's answers.
+        self.recovered_hashes: set[str] = set()
         self.decisions: EventIndex[Decide] = EventIndex()
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()
@@ -71,6 +73,14 @@ class Evidence:
 
     def get_recorded_devices(self) -> BitMap:
         return BitMap().union(*self.node_devices.values())
+
+    def merge_voters(self, status: str | None = None) -> dict[str, BitMap]:
+        """Return, by epoch hash, the voters of all ballots. With `status`, only those of it."""
+        voters: dict[str, BitMap] = defaultdict(BitMap)
+        for (epoch_hash, _, voter_status), devices in self.voters.items():
+            if status in (None, voter_status):
+                voters[epoch_hash] |= devices
+        return voters
 
     def get_node(self, device: int) -> str:
         return next((node for node, devices in self.node_devices.items() if device in devices), "")

@@ -46,16 +46,20 @@ def check_connected_lag(evidence: Evidence, log: EpochLog, findings: Findings) -
 def check_unserved_devices(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     """Once it has caught up, a device may commit at most MAX_LAG_ROUNDS rounds without a version.
 
-    Until the device is a member, a round of any cluster counts.
+    A round counts if the device voted for its first proposal, which shows that it was connected.
+    Until the device is a member, that may be a round of any cluster.
     """
     # At index n, the devices that have waited for at least n rounds.
     waiting = [BitMap() for _ in range(MAX_LAG_ROUNDS + 2)]
-    commits, previous = evidence.commits, None
+    commits, voters, previous = evidence.commits, evidence.merge_voters(), None
     for number, record in log.records.items():
         unserved, continuing = evidence.unserved_commits[record.epoch_hash], BitMap()
         if previous is not None and record.parent_hash == previous.epoch_hash:
             continuing = unserved - evidence.restarts[previous.epoch]
-        advancing = continuing if any(h.version == number for h in record.heads) else BitMap()
+        advancing = continuing & voters[record.epoch_hash]
+        has_version = any(head.version == number for head in record.heads)
+        if not has_version or record.epoch_hash in evidence.recovered_hashes:
+            advancing = BitMap()
         for head in record.heads:
             if head.version != number:
                 commit = Commit(number, record.epoch_hash, head.cluster_id)

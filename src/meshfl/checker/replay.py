@@ -72,7 +72,7 @@ class NodeReplay:
             history.Save: self._apply_save,
             history.Halt: self._apply_halt,
             history.WaveEnd: self._apply_wave_end,
-            history.Propose: lambda entry, event: evidence.proposals.add_entry(event, entry),
+            history.Propose: self._apply_propose,
             history.Decide: lambda entry, event: evidence.decisions.add_entry(event, entry),
         }
 
@@ -181,6 +181,11 @@ class NodeReplay:
             message = f"voted as {event.voter_status}, which no commit since its start justifies"
             self._report("P2", "overstated_standing", overstated.min(), message, entry)
         self._evidence.voters[event.epoch_hash, event.ballot, event.voter_status] |= devices
+
+    def _apply_propose(self, entry: Entry, event: history.Propose) -> None:
+        if event in self._evidence.proposals.devices:
+            self._evidence.recovered_hashes.add(event.epoch_hash)
+        self._evidence.proposals.add_entry(event, entry)
 
     def _apply_vouch(self, entry: Entry, event: history.Vouch) -> None:
         if (first := self._vouches.setdefault(event.seal_nonce, entry)) is not entry:

@@ -3,7 +3,6 @@
 A history does not record cuts, so these rules infer connectivity from votes and waves.
 """
 
-from collections import defaultdict
 from collections.abc import Collection, Iterator
 from itertools import pairwise
 from statistics import median
@@ -46,10 +45,7 @@ def iterate_skipped_clusters(
     Members are recounted from the devices' own commits, since a record's count may be wrong. A
     device whose cluster is unknown counts as an absent member of every cluster.
     """
-    voters: dict[str, BitMap] = defaultdict(BitMap)
-    for (epoch_hash, _, status), devices in evidence.voters.items():
-        if status == "confirmed":
-            voters[epoch_hash] |= devices
+    voters = evidence.merge_voters("confirmed")
     members: dict[str, BitMap] = {}
     for parent, record in pairwise(log.records.values()):
         current = {

@@ -5,9 +5,10 @@ from pyroaring import AbstractBitMap
 
 from meshfl.protocol.history import Decide, HeadSummary, Propose
 from meshfl.protocol.records import Ballot, Epoch
+from meshfl.protocol.settings import FleetSettings
 
 
-def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
+def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) -> Propose:
     record, policy = epoch.record, epoch.record.policy
     pending_ids = {item.cluster_id for item in policy.rollbacks if item.state == "pending"}
     frozen_ids = pending_ids.union(filter(policy.is_cluster_frozen, epoch.cluster_indexes))
@@ -32,6 +33,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch) -> Propose:
         heads,
         epoch.number - previous.number - 1,
         tuple(sorted(frozen_ids)),
+        policy.override_settings(settings).round_interval_seconds,
     )
 
 
