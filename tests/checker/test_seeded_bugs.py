@@ -85,7 +85,10 @@ def verify_plan(plan):
 )
 def test_seeded_bug_is_caught(seed_bug, build_plan, expected_rules):
     verdict = verify_plan(build_plan())
-    assert verdict.passed and verdict.saved_version_count, verdict.format_text()
+    # MoverWorkload stalls a cluster on purpose.
+    expected = ("violated", ["stalled_cluster"]) if build_plan is plan_move else ("passed", [])
+    assert (verdict.status, [violation.rule for violation in verdict.violations]) == expected
+    assert verdict.saved_version_count
     with seed_bug():
         verdict = verify_plan(build_plan())
     assert expected_rules <= {violation.rule for violation in verdict.violations}
