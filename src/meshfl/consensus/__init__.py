@@ -15,4 +15,5 @@ quorum          vote sets and the quorum rule
 freshness       routes the markers that prove a record to be newer than a boot
 seals           let a node keep its votes across a planned restart
 roster          who votes in the next epoch
+forks           detects two chains, and decides which one continues
 """
