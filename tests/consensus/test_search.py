@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.consensus_search import SCOPES, Search
-from experiments import unsafe_consensus
+from experiments import unsafe_consensus, unsafe_variants
 
 
 @pytest.mark.parametrize(
@@ -13,8 +13,11 @@ from experiments import unsafe_consensus
         ("interleaved", {"recovery", "abandoned"}),
         ("lost_writes", {"recovery"}),
         ("old_disks", {"recovery"}),
+        ("move", {"new_record"}),
         ("four_voters", {"supermajority"}),
         ("seal_reuse", {"vouched"}),
+        ("old_versions", {"new_record"}),
+        ("sealed_versions", {"sealed_version"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -36,3 +39,17 @@ def test_no_state_has_a_violation(scope, expected_outcomes):
 def test_seeded_bug_gives_a_fork(seed_bug, scope):
     with seed_bug():
         assert "decides a second epoch" in Search(SCOPES[scope]).find_violation()[1][-1]
+
+
+@pytest.mark.parametrize(
+    ("seed_bug", "scope"),
+    [
+        (unsafe_variants.remove_boot_nonce, "old_versions"),
+        (unsafe_variants.remove_version_floor, "move"),
+        (unsafe_consensus.serve_on_voucher, "sealed_versions"),
+        (unsafe_consensus.keep_expired_bound, "sealed_versions"),
+    ],
+)
+def test_seeded_bug_lowers_a_served_version(seed_bug, scope):
+    with seed_bug():
+        assert "serves version" in Search(SCOPES[scope]).find_violation()[1][-1]

@@ -1,4 +1,4 @@
-"""With one of three nodes down, a clean restart of another keeps the quorum."""
+"""A clean restart keeps the quorum and the served version, and a restored copy gains neither."""
 
 import pytest
 
@@ -6,8 +6,13 @@ from experiments import unsafe_consensus
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
 from meshfl.protocol.history import Save, Vouch
+from meshfl.rounds import candidates
 from meshfl.simulator.light_fleet import LightFleet
-from tests.support.simulated_fleet import check_promises, collect_entries, start_simulation
+from tests.support.simulated_fleet import (
+    check_promises,
+    collect_entries,
+    start_simulation,
+)
 
 
 def start_with_one_node_down(round_interval_seconds=1.0, profile="lan", settling_seconds=6):
@@ -75,3 +80,57 @@ def test_a_restored_sealed_disk_is_not_vouched_for_again():
     assert restore_sealed_disk() == (False, [])
     with unsafe_consensus.vouch_for_every_boot():
         assert restore_sealed_disk() == (True, ["reused_seal"])
+
+
+def get_served_versions(simulation):
+    statuses = simulation.get_statuses()
+    return {index: status.serving and status.serving.version for index, status in statuses.items()}
+
+
+def has_recovered(simulation, device_count):
+    statuses = simulation.get_statuses().values()
+    return sum(s.state == "training" and s.serving is not None for s in statuses) == device_count
+
+
+@pytest.mark.parametrize(
+    ("device_count", "node_count", "mode"),
+    [(18, 2, "shutdown"), (18, 2, "crash"), (50, 50, "shutdown")],
+)
+def test_a_restarted_node_serves_without_waiting_for_the_interval(device_count, node_count, mode):
+    fleet = LightFleet(device_count, node_count, 1, round_interval_seconds=900)
+    with start_simulation(fleet) as simulation:
+        simulation.run_for(200)
+        for node in (1, 0, 1):
+            restart_node(simulation, node, mode)
+            simulation.run_for(5)
+            assert has_recovered(simulation, device_count)
+        assert not collect_entries(simulation, 600)
+    check_promises(simulation)
+
+
+def test_a_vouched_node_serves_its_version_although_no_new_one_follows(monkeypatch):
+    with start_simulation(LightFleet(18, 3, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(200)
+        monkeypatch.setattr(candidates, "count_required_updates", lambda *_: 19)
+        assert collect_entries(simulation, 1800)
+        expected = get_served_versions(simulation)
+        nodes = [node for node, host in simulation.get_hosts().items() if not host.get_proposers()]
+        for node in 2 * nodes:
+            restart_node(simulation, node)
+            simulation.run_for(5)
+            assert get_served_versions(simulation) == expected and all(expected.values())
+    verdict = verify_entries(simulation.entries, assume_complete=True)
+    assert {violation.rule for violation in verdict.violations} == {"stalled_cluster"}
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("node", range(5))
+def test_the_seal_goes_to_a_neighbor_that_answers(profile, node):
+    with start_simulation(LightFleet(5, 5, 1, round_interval_seconds=900), profile) as simulation:
+        simulation.run_for(400)
+        for dead_node in [other for other in range(5) if other != node][:2]:
+            simulation.apply_action(StopNode(dead_node, "power_loss"))
+        restart_node(simulation, node, down_seconds=5)
+        assert collect_entries(simulation, 120, Vouch)
+        assert collect_entries(simulation, 2000, Save) and has_recovered(simulation, 3)
+    check_promises(simulation)

@@ -12,7 +12,10 @@ fresh record's epoch or to an older one.
 
 A version's number is that of the epoch that committed it. A replica serves only the head of its
 durable cluster, and only from `version_floor` on. So the served number never falls, across moves
-and boots.
+and boots. A confirmation raises the floor to the fresh record's number, unless a voucher lists that
+record's parent: then no boot has been confirmed since the seal, whose bound on the served versions
+still holds. A voucher alone does not prove that, since another boot of the sealed disk may have
+run while the holder was cut off.
 
 Membership is an input. After a commit or a marker, the caller reports the cluster that counts the
 device with `assign_cluster`, before it starts a write. It may omit a call that repeats a confirmed
@@ -29,14 +32,15 @@ MAX_MARKER_COUNT = 4
 
 
 class ReplicaCore(Acceptor):
-    __slots__ = ("_markers", "_sealed_hashes", "version_floor")
+    __slots__ = ("_markers", "_sealed_bound", "_sealed_hashes", "version_floor")
 
     def __init__(self, index: int, state: DurableState) -> None:
         super().__init__(index, state)
         # The replies to this boot's requests, the newest first.
         self._markers: tuple[int, ...] = ()
         self._sealed_hashes: tuple[bytes, ...] = ()
-        # No boot of this device has served a higher version in another cluster or before this boot.
+        self._sealed_bound: int | None = None
+        # The device has served no higher version in another cluster or in an earlier boot.
         self.version_floor = 0
 
     def needs_marker(self, tree_id: int) -> bool:
@@ -61,17 +65,29 @@ class ReplicaCore(Acceptor):
                 return NOTHING
         elif self.can_confirm():
             self._set_status(VoterStatus.CONFIRMED)
-            self._markers = self._sealed_hashes = ()
+            self._markers = ()
         else:
             return NOTHING
         self.cluster_id, self.version_floor = cluster_id, self.head.number
+        self._apply_seal()
         self.is_durable, self._submitted = False, None
         return WRITE
 
-    def apply_voucher(self, sealed_hashes: tuple[bytes, ...]) -> None:
-        """Take the records that the seal of this boot's disk lists; see meshfl.consensus.seals."""
-        if self.status is VoterStatus.UNCONFIRMED:
-            self._sealed_hashes = sealed_hashes
+    def get_version_bound(self) -> int | None:
+        """Return a bound on the versions that any boot has served; None unless confirmed.
+
+        A seal may list only the replicas that have one.
+        """
+        if self.status is not VoterStatus.CONFIRMED:
+            return None
+        if self.cluster_id is None:
+            return self.version_floor
+        return max(self.version_floor, self.head.get_head(self.cluster_id).version)
+
+    def apply_voucher(self, hashes: tuple[bytes, ...], version_bound: int | None = None) -> None:
+        """Take the contents of the seal on this boot's disk; see meshfl.consensus.seals."""
+        if self.status is not VoterStatus.EMPTY:
+            self._sealed_hashes, self._sealed_bound = hashes, version_bound
             self._apply_seal()
 
     def get_servable_version(self) -> Version | None:
@@ -89,5 +105,10 @@ class ReplicaCore(Acceptor):
         return ready
 
     def _apply_seal(self) -> None:
-        is_listed = self.head.hash in self._sealed_hashes
-        self._set_status(VoterStatus.VOUCHED if is_listed else VoterStatus.UNCONFIRMED)
+        if self.status is not VoterStatus.CONFIRMED:
+            is_listed = self.head.hash in self._sealed_hashes
+            self._set_status(VoterStatus.VOUCHED if is_listed else VoterStatus.UNCONFIRMED)
+            return
+        if self._sealed_bound is not None and self.head.record.parent_hash in self._sealed_hashes:
+            self.version_floor = self._sealed_bound
+        self._sealed_hashes, self._sealed_bound = (), None

@@ -3,20 +3,26 @@
 A seal describes a disk, which all devices of a host share. meshfl.consensus.seals has the rules.
 """
 
+import math
+from collections import defaultdict
 from collections.abc import Container, Mapping
 from functools import partial
 
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from meshfl.consensus.quorum import VoterStatus
 from meshfl.consensus.seals import Seal, SealHolder
 from meshfl.device.device import Device
 from meshfl.host.port import DevicePort, HostQueues
 from meshfl.protocol.history import Vouch
 from meshfl.protocol.seal_messages import SealMessage, SealStep
+from meshfl.protocol.wire import NO_DEVICE
 
 # A stop waits this long for its seal: one write, and about 3 attempts on a radio link.
 SEAL_TIMEOUT_SECONDS = 3.0
+# While no neighbor answers, the deposits go to twice as many new ones after each interval.
+DEPOSIT_INTERVAL_SECONDS = SEAL_TIMEOUT_SECONDS / 6
 # A request is dropped while its link is down, so it is repeated. The first interval outlasts a
 # handshake and a round trip; the last is 1.6 s on a LAN and 52 s on radio.
 MIN_RETRY_HOP_COUNT = 50
@@ -41,71 +47,118 @@ class SealExchange:
         # The seal that was on the disk: until its holder answers, and then if it vouched.
         self._unanswered = queues.storage.stored_seal
         self._vouched: Seal | None = None
-        # The seal of this boot, until its holder acknowledges it.
-        self._undeposited: Seal | None = None
+        # While the node stops without a holder: the possible seals, one per peer. Those that were
+        # sent are by nonce. Only the one that is acknowledged first is written.
+        self._unsent: list[Seal] = []
+        self._sent: dict[int, Seal] = {}
+        # When to call `send_deposits`.
+        self.deadline = math.inf
 
     def handle_start(self, indexes: Container[int]) -> None:
-        if self._unanswered is not None and self._unanswered.depositor in indexes:
-            self._redeem_seal(self._ports[self._unanswered.depositor], MIN_RETRY_HOP_COUNT)
+        seal = self._unanswered
+        if seal is None or seal.depositor not in indexes:
+            return
+        if self._queues.storage.newest_epoch.hash in seal.epoch_hashes:
+            port = self._ports[seal.depositor]
+            self._rejoin_fleet(port, list(BitMap.deserialize(seal.devices)), MIN_RETRY_HOP_COUNT)
 
     def seal_disk(self) -> None:
-        """Write a seal and deposit it, if a peer is in reach. No device may vote afterwards."""
-        replicas = {index: device.replica for index, device in self._devices.items()}
-        if confirmed := BitMap(i for i, replica in replicas.items() if replica.durable.cluster_id):
-            hashes = {key for replica in replicas.values() for key in replica.list_epoch_hashes()}
-            devices, epoch_hashes = confirmed.serialize(), tuple(sorted(hashes))
-        elif self._vouched is not None:
-            # Newer records may have confirmed another boot of the earlier seal's disk.
-            devices, epoch_hashes = self._vouched.devices, self._vouched.epoch_hashes
-        else:
-            return
-        if link := self._find_peer_link():
-            nonce = self._boot_nonce
-            seal = self._undeposited = Seal(nonce, *link, devices, epoch_hashes)
-            self._queues.storage.queue_seal(seal)
-            self._ports[seal.depositor].send(
-                seal.holder, SealMessage(SealStep.DEPOSIT, nonce, nonce)
-            )
+        """Deposit a seal and write it, if a peer answers. No device may vote afterwards."""
+        if (contents := self._build_contents()) is not None:
+            self._unsent = [
+                replace(contents, nonce=nonce, depositor=depositor, holder=holder)
+                for nonce, (depositor, holder) in enumerate(self._list_links(), self._boot_nonce)
+            ]
+            self.send_deposits()
+
+    def send_deposits(self) -> None:
+        count = len(self._sent) + 1
+        seals, self._unsent = self._unsent[:count], self._unsent[count:]
+        for seal in seals:
+            self._sent[seal.nonce] = seal
+            if port := self._ports.get(seal.depositor):
+                port.send(seal.holder, SealMessage(SealStep.DEPOSIT, seal.nonce, self._boot_nonce))
+        self.deadline = self._queues.now + DEPOSIT_INTERVAL_SECONDS if self._unsent else math.inf
 
     def is_sealing(self) -> bool:
-        seal = self._undeposited
-        port = None if seal is None else self._ports.get(seal.depositor)
-        is_depositing = seal is not None and port is not None and port.has_route(seal.holder)
-        return is_depositing or self._queues.storage.unwritten_seal is not None
+        links = ((self._ports.get(seal.depositor), seal.holder) for seal in self._sent.values())
+        is_waiting = any(port is not None and port.has_route(holder) for port, holder in links)
+        return is_waiting or bool(self._unsent) or self._queues.storage.unwritten_seal is not None
 
     def handle_message(self, source: int, target: int, message: SealMessage) -> None:
         if (port := self._ports.get(target)) is None:
             return
         if message.step is SealStep.DEPOSIT:
             self._holder.deposit_seal(message.seal_nonce)
-            port.send(source, replace(message, step=SealStep.DEPOSITED))
+            step = SealStep.DEPOSITED if target in self._devices else SealStep.REFUSED
+            port.send(source, replace(message, step=step))
         elif message.step is SealStep.REDEEM:
             is_vouched = self._holder.redeem_seal(message.seal_nonce, message.boot_nonce)
             step = SealStep.VOUCHED if is_vouched else SealStep.REFUSED
             port.send(source, replace(message, step=step))
         elif message.boot_nonce != self._boot_nonce:
             return
-        elif message.step is SealStep.DEPOSITED:
-            self._undeposited = None
-        elif self._unanswered is not None:
+        elif message.seal_nonce in self._sent:
+            self._handle_deposit_answer(message)
+        elif self._unanswered is not None and message.seal_nonce == self._unanswered.nonce:
             seal, self._unanswered = self._unanswered, None
             if message.step is SealStep.VOUCHED:
                 self._apply_seal(seal)
 
-    def _find_peer_link(self) -> tuple[int, int] | None:
-        links = (
-            (index, neighbor)
-            for index, device in self._devices.items()
-            for neighbor in device.tree.list_session_links()
-            if self._queues.router.is_remote(neighbor) and self._ports[index].has_route(neighbor)
-        )
-        return next(links, None)
+    def _build_contents(self) -> Seal | None:
+        """Return a seal without its nonce and link."""
+        replicas = {index: device.replica for index, device in self._devices.items()}
+        devices_by_bound: dict[int, BitMap] = defaultdict(BitMap)
+        for index, replica in replicas.items():
+            if (bound := replica.core.get_version_bound()) is not None:
+                devices_by_bound[bound].add(index)
+        if not devices_by_bound:
+            # Newer records may have confirmed another boot of the earlier seal's disk.
+            return self._vouched
+        hashes = {key for replica in replicas.values() for key in replica.list_epoch_hashes()}
+        devices = BitMap.union(*devices_by_bound.values()).serialize()
+        bounds = tuple((bound, indexes.serialize()) for bound, indexes in devices_by_bound.items())
+        return Seal(0, NO_DEVICE, NO_DEVICE, devices, tuple(sorted(hashes)), bounds)
 
-    def _redeem_seal(self, port: DevicePort, retry_hop_count: int) -> None:
-        seal = self._unanswered
-        if seal is not None and self._queues.storage.newest_epoch.hash in seal.epoch_hashes:
+    def _list_links(self) -> list[tuple[int, int]]:
+        """Return one link to each peer, first those that need no handshake."""
+        router, devices = self._queues.router, self._devices
+        neighbor_lists = [
+            *((index, device.tree.list_session_links()) for index, device in devices.items()),
+            *((index, router.specs[index].neighbors) for index in devices),
+        ]
+        links: dict[str | None, tuple[int, int]] = {}
+        for index, neighbors in neighbor_lists:
+            for neighbor in filter(router.is_remote, neighbors):
+                if self._ports[index].has_route(neighbor):
+                    links.setdefault(router.find_peer_name(neighbor), (index, neighbor))
+        return [link for name, link in links.items() if name is not None]
+
+    def _handle_deposit_answer(self, message: SealMessage) -> None:
+        seal = self._sent.pop(message.seal_nonce)
+        if message.step is SealStep.DEPOSITED:
+            self._unsent, self._sent, self.deadline = [], {}, math.inf
+            self._queues.storage.queue_seal(seal)
+        else:
+            self.send_deposits()
+
+    def _rejoin_fleet(self, port: DevicePort, indexes: list[int], retry_hop_count: int) -> None:
+        """Ask for the voucher, and for the round that confirms the sealed devices `indexes`."""
+        seal, head = self._unanswered, self._queues.storage.newest_epoch
+        if seal and not {head.hash, head.record.parent_hash}.intersection(seal.epoch_hashes):
+            seal = self._unanswered = None
+        if seal is not None:
             port.send(seal.holder, SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce))
-            retry = partial(self._redeem_seal, port, min(2 * retry_hop_count, MAX_RETRY_HOP_COUNT))
+        unconfirmed = []
+        for device in filter(None, map(self._devices.get, indexes)):
+            core = device.replica.core
+            if core.status is not VoterStatus.CONFIRMED and not core.can_confirm():
+                unconfirmed.append(core.index)
+                if device.membership.is_signature_known:
+                    device.waves.request_round(core.head.number)
+        if seal is not None or unconfirmed:
+            next_hop_count = min(2 * retry_hop_count, MAX_RETRY_HOP_COUNT)
+            retry = partial(self._rejoin_fleet, port, unconfirmed, next_hop_count)
             port.call_later(retry_hop_count * self._hop_seconds, retry)
 
     def _apply_seal(self, seal: Seal) -> None:
@@ -113,5 +166,8 @@ class SealExchange:
         indexes = [index for index in BitMap.deserialize(seal.devices) if index in self._devices]
         event = Vouch(seal.nonce, tuple(key.hex() for key in seal.epoch_hashes))
         self._queues.recorder.write_entry(indexes, event)
+        bounds = {i: bound for bound, data in seal.version_bounds for i in BitMap.deserialize(data)}
         for index in indexes:
-            self._devices[index].replica.core.apply_voucher(seal.epoch_hashes)
+            replica = self._devices[index].replica
+            replica.core.apply_voucher(seal.epoch_hashes, bounds.get(index))
+            replica.serve_head()

@@ -6,7 +6,7 @@ from meshfl.protocol.wire import WireStruct
 
 
 class SealStep(IntEnum):
-    # From a node that stops, and the holder's answer.
+    # From a node that stops, and the holder's answer. A node that stops too answers REFUSED.
     DEPOSIT = 0
     DEPOSITED = 1
     # From its next boot, and the holder's two possible answers.

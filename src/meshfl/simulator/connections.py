@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from meshfl.admin.placement import Placement, format_node_name
-from meshfl.simulator.events import Frame, RadioCharges
+from meshfl.simulator.events import Disconnect, Frame, RadioCharges
 from meshfl.simulator.profiles import LinkProfile
 
 
@@ -28,13 +28,14 @@ class Connections:
         placement: Placement,
         profile: LinkProfile,
         random: Random,
-        send_event: Callable[[float, int, Frame | RadioCharges], None],
+        send_event: Callable[[float, int, Frame | RadioCharges | Disconnect], None],
     ) -> None:
         self.peers = {
             peer: Peer(peer, format_node_name(peer), placement.node_ranges[peer])
             for peer in placement.get_peer_nodes(node)
         }
         self._peers_by_name = {peer.name: peer for peer in self.peers.values()}
+        self._node = node
         self._profile = profile
         self._random = random
         self._send_event = send_event
@@ -56,6 +57,13 @@ class Connections:
             self._transmit_frame(peer, frame, time)
         elif self._profile.radio is None:
             peer.blocked_frames.append(frame)
+
+    def close_connections(self, time: float) -> None:
+        """Tell each reachable peer of the closure, after the frames that were sent."""
+        for peer in () if self._profile.radio else self.peers.values():
+            if peer.connection_id is not None and peer.blocked_frames is None:
+                notice_time = max(peer.last_arrival_time, time + self._profile.hop_seconds)
+                self._send_event(notice_time, peer.node, Disconnect(self._node, peer.connection_id))
 
     def set_blocked_peers(self, nodes: frozenset[int], time: float) -> None:
         for peer in self.peers.values():

@@ -7,6 +7,7 @@ from random import Random
 
 from meshfl.admin.placement import Placement
 from meshfl.faults.actions import SetPaused, StartNode, StopNode
+from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.simulator.events import Connect, Disconnect, Event, SetBlockedPeers
 from meshfl.simulator.profiles import LinkProfile
 
@@ -53,10 +54,8 @@ class Network:
         ):
             profile, close_time = self._profile, time
             if isinstance(action, StopNode) and action.mode == "shutdown":
-                # The node first deposits its seal, which takes one round trip.
-                close_time += 2 * (
-                    profile.hop_seconds + profile.jitter_seconds + profile.fsync_seconds
-                )
+                # The node itself closes them earlier, once it has sealed its disk.
+                close_time += SEAL_TIMEOUT_SECONDS
             for pair in pairs:
                 self._close_connection(pair, close_time, profile.hop_seconds)
         self._schedule_transitions(pairs, time)

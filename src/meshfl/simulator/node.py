@@ -209,6 +209,7 @@ class SimulatedNode:
             return
         if mode == "shutdown":
             process.host.close()
+            self._connections.close_connections(self._time)
         if mode != "power_loss" and self._random.random() < 0.5:
             # The write in flight had reached the kernel.
             process.sync_write()
