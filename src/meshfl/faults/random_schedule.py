@@ -102,6 +102,40 @@ def draw_duel(
     return tuple(faults)
 
 
+def draw_crash_loop(
+    random: Random, node_count: int, round_seconds: float, round_count: int
+) -> tuple[Fault, ...]:
+    """Return repeated crashes of one node, most of them before it has rejoined.
+
+    In half of the cases another node is down throughout, so that no member count can be corrected.
+    """
+    node, other_node = random.sample(range(node_count), 2)
+    at_round, elapsed_seconds = random.randint(0, round_count), 0.0
+    faults: list[Fault] = []
+    for _ in range(random.randint(3, MAX_FAULT_COUNT)):
+        kind = schedule.Crash if random.random() < 0.5 else schedule.PowerLoss
+        down_seconds = _draw_log_uniform(random, 0.01, 1) * round_seconds
+        faults.append(
+            kind(
+                targets=(node,),
+                at_round=at_round,
+                delay_seconds=round(elapsed_seconds, 4),
+                duration_seconds=round(down_seconds, 4),
+            )
+        )
+        elapsed_seconds += down_seconds + _draw_log_uniform(random, 0.02, 2) * round_seconds
+    if random.random() < 0.5:
+        seconds = round(elapsed_seconds + 4 * round_seconds, 4)
+        faults.append(
+            schedule.Crash(targets=(other_node,), at_round=at_round, duration_seconds=seconds)
+        )
+    return tuple(faults)
+
+
+def _draw_log_uniform(random: Random, minimum: float, maximum: float) -> float:
+    return float(minimum * (maximum / minimum) ** random.random())
+
+
 def draw_backup_restore(
     random: Random, nodes: tuple[int, ...], round_seconds: float, at_round: int = 0
 ) -> tuple[Fault, ...]:
@@ -182,8 +216,7 @@ class FaultSampler:
         return timing | {"at_phase": phase}
 
     def _draw_seconds(self, min_rounds: float, max_rounds: float) -> float:
-        """Return a log-uniform duration."""
-        rounds: float = min_rounds * (max_rounds / min_rounds) ** self._random.random()
+        rounds = _draw_log_uniform(self._random, min_rounds, max_rounds)
         return round(rounds * self._round_seconds, 4)
 
     def _draw_single_targets(self, count: int) -> Targets:

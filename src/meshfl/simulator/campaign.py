@@ -8,7 +8,7 @@ from random import Random
 from typing import Any
 
 from meshfl.checker.verify import verify_entries
-from meshfl.faults.random_schedule import draw_duel, draw_schedule
+from meshfl.faults.random_schedule import draw_crash_loop, draw_duel, draw_schedule
 from meshfl.faults.schedule import Fault, FaultSchedule, PowerLoss
 from meshfl.protocol.history import Entry, Propose, Provision
 from meshfl.protocol.settings import AggregationMode
@@ -36,6 +36,7 @@ RADIO_PROFILES = ("wisun-150", "wisun-150", "wisun-50")
 # A field link is down after this much silence.
 RADIO_DETECTION_SECONDS = 30.0
 FAULT_START_ROUNDS = 8
+CRASH_LOOP_SHARE = 0.2
 # Limits of the two phases, in round intervals.
 FAULT_PHASE_ROUNDS = 24
 LIVENESS_PHASE_ROUNDS = 120
@@ -133,6 +134,11 @@ def draw_case(
     if has_duel and not beyond_model:
         duel = draw_duel(seed, round_seconds, profile.hop_seconds, detection_seconds)
         faults = FaultSchedule(faults.faults + duel)
+    # A separate generator leaves the other faults of each seed unchanged.
+    random = Random(f"{seed}/crash_loop")
+    if random.random() < CRASH_LOOP_SHARE and not beyond_model:
+        crashes = draw_crash_loop(random, node_count, round_seconds, FAULT_START_ROUNDS)
+        faults = FaultSchedule(faults.faults + crashes)
     return Case(fleet, SimulationOptions(seed, profile, faults))
 
 
