@@ -65,6 +65,13 @@ def test_restart_disconnection_and_millisecond_rounds_are_no_lag():
     assert all(verify_entries(entries).passed for entries in (restarted, disconnected, quick))
 
 
+def test_epochs_that_an_old_disk_commits_again_are_no_lag():
+    entries = build_history(8) + build_boot(4, 2, time=8.0)
+    for number in range(3, 9):
+        entries += build_entries(events.Commit(number, f"e{number}", None), [4])
+    assert verify_entries(entries).passed
+
+
 @pytest.mark.parametrize(
     ("entries", "expected"),
     [

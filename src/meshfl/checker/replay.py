@@ -202,7 +202,13 @@ class NodeReplay:
         if event.epoch > self._newest_epoch:
             self.commit_time, self._newest_epoch = entry.time, event.epoch
         devices = BitMap(entry.devices)
-        if unserved := devices - self.serving:
+        # With an old disk, a device commits epochs again that an earlier boot has served.
+        unserved = BitMap(
+            device
+            for device in devices - self.serving
+            if event.epoch > self._restart_epochs.get(device, -1)
+        )
+        if unserved:
             self._expire_starts(entry.time)
             self._evidence.unserved_commits[event.epoch_hash] |= unserved
             self._evidence.starting_commits[event.epoch_hash] |= unserved & self._starting
