@@ -23,7 +23,7 @@ def measure_recovery(entries, start_time):
     proposals = [entry for entry in entries if isinstance(entry.event, Propose)]
     earlier = [entry for entry in proposals if entry.time <= start_time]
     old_epochs, first_saves = {entry.event.epoch for entry in earlier}, {}
-    for entry in entries:
+    for entry in (entry for entry in entries if entry.time > start_time):
         if isinstance(entry.event, Save) and entry.event.version not in old_epochs:
             first_saves.setdefault(entry.event.cluster_id, entry)
     if not (earlier and first_saves):
