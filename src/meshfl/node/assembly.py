@@ -27,7 +27,7 @@ from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
-from meshfl.node.http.staleness import CURRENT_STATES, find_stale_causes
+from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.change_store import ChangeStore
@@ -35,7 +35,7 @@ from meshfl.node.storage.data_directory import Stores
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.selection import create_transport
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.protocol.status import DeviceStatus
+from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 from meshfl.protocol.workload import Workload
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0

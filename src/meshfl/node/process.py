@@ -17,10 +17,11 @@ from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
 from meshfl.node.background_fits import run_background_fits
-from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config
+from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config, read_provisioning
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
 from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, trim_heap_after_work
 from meshfl.node.http.api import serve_api
+from meshfl.node.neighbor_contact import contact_neighbors
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
 from meshfl.node.transport.selection import open_mesh_listener
@@ -118,9 +119,11 @@ async def _serve(
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
             tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
-        done, _ = await asyncio.wait(
-            [*mesh_tasks, *tasks, node.stopped], return_when=asyncio.FIRST_COMPLETED
-        )
+        stop_conditions = [*mesh_tasks, *tasks, node.stopped]
+        if node.transport.field_links:
+            provisioning = read_provisioning(options.config_path)
+            tasks.append(asyncio.create_task(contact_neighbors(node.driver, provisioning)))
+        done, _ = await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:
             task.cancel()
         if done == {node.stopped} and node.stopped.exception() is None:

@@ -7,6 +7,8 @@ from msgspec import Struct
 from meshfl.protocol.records import Version
 
 State = Literal["bootstrapping", "recovering", "insufficient_history", "training", "paused"]
+# In the other states a device may have missed versions.
+CURRENT_STATES = ("training", "insufficient_history")
 
 
 class DeviceStatus(Struct, frozen=True):

@@ -4,14 +4,12 @@ from typing import Literal
 
 from meshfl.learning.serving import SensorStatus
 from meshfl.protocol.settings import FleetSettings
-from meshfl.protocol.status import DeviceStatus
+from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 
 StaleCause = Literal["model", "old_readings", "stuck_sensor"]
 
 # A reading is complete one step after its timestamp, so this tolerates two that are missing.
 MAX_READING_AGE_STEPS = 4
-# In the other states a device may have missed versions.
-CURRENT_STATES = ("training", "insufficient_history")
 
 
 def find_stale_causes(
