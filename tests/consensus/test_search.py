@@ -13,6 +13,7 @@ from experiments import unsafe_consensus, unsafe_variants
         ("interleaved", {"recovery", "abandoned"}),
         ("lost_writes", {"recovery"}),
         ("old_disks", {"recovery"}),
+        ("earlier_roster", {"recovery"}),
         ("move", {"new_record"}),
         ("four_voters", {"supermajority"}),
         ("seal_reuse", {"vouched"}),
@@ -33,6 +34,7 @@ def test_no_state_has_a_violation(scope, expected_outcomes):
         (unsafe_consensus.reuse_ballot, "duel"),
         (unsafe_consensus.abandon_recovered_record, "duel"),
         (unsafe_consensus.count_unconfirmed_majority, "old_disks"),
+        (unsafe_consensus.count_backups_in_full, "earlier_roster"),
         (unsafe_consensus.vouch_for_every_boot, "seal_reuse"),
     ],
 )

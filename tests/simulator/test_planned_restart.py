@@ -63,6 +63,14 @@ def test_after_a_crash_the_status_names_the_way_out():
         assert collect_entries(simulation, 10, Save)
 
 
+def test_a_clean_restart_gives_no_votes_to_an_unconfirmed_node():
+    with start_with_one_node_down() as simulation:
+        restart_node(simulation, 0, "crash")
+        simulation.run_for(5)
+        restart_node(simulation, 0)
+        assert not collect_entries(simulation, 20)
+
+
 def restore_sealed_disk():
     """Boot a sealed disk twice. Return whether an epoch follows, and the broken rules."""
     with start_with_one_node_down() as simulation:
