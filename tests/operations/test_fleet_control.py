@@ -4,6 +4,7 @@ import pytest
 
 from meshfl import api
 from meshfl.admin.recovery import recover_fleet
+from meshfl.protocol.policy import SETTING_LIMITS
 from tests.support.commands import run_command
 from tests.support.running_fleet import find_proposer
 from tests.support.waiting import wait_until
@@ -82,12 +83,15 @@ def test_changes_need_not_wait_for_the_next_round_and_invalid_ones_are_refused(c
     with pytest.raises(api.MeshflError, match="nothing was changed"):
         api.set_frozen(fleet.state, True)
     fleet.start_all()
+    control_fleet(fleet, "set", *(f"{name}={limit}" for name, limit in SETTING_LIMITS.items()))
     control_fleet(fleet, "set", "round_interval_seconds=86400")
     control_fleet(fleet, "freeze", "--cluster", "c1")
     for arguments, message in {
         "set horizon=8": "resume",
         "set horizon=999": "48 hours",
         "set model=other": "unknown",
+        "set round_interval_seconds=1e13": "at most",
+        "set gossip_steps=101": "at most",
         "set seed=1": "signatures",
         "set horizon": "NAME=VALUE",
         "freeze --cluster c9": "its clusters are c1",
@@ -95,7 +99,7 @@ def test_changes_need_not_wait_for_the_next_round_and_invalid_ones_are_refused(c
     }.items():
         with pytest.raises(api.InputError, match=message):
             run_command("fleet", *arguments.split(), "--state", fleet.state)
-    assert api.set_frozen(fleet.state, False).applied_change_count == 3
+    assert api.set_frozen(fleet.state, False).applied_change_count == 4
     fleet.check_histories()
 
 

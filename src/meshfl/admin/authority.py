@@ -11,7 +11,7 @@ from cryptography.x509.oid import NameOID
 
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_ip_address
-from meshfl.node.credentials import format_device_grant
+from meshfl.node.credentials import format_device_grant, verify_authority_signature
 
 AUTHORITY_VALIDITY_DAYS = 30 * 365
 DEFAULT_VALIDITY_DAYS = 5 * 365
@@ -40,6 +40,9 @@ class Authority:
 
     def sign_payload(self, payload: bytes) -> bytes:
         return self.key.sign(payload, ec.ECDSA(hashes.SHA256()))
+
+    def verify_signature(self, payload: bytes, signature: bytes) -> None:
+        verify_authority_signature(self.encode_certificate(), payload, signature)
 
     def issue_certificate(
         self,

@@ -8,8 +8,13 @@ from typing import TYPE_CHECKING, Any, TypedDict, Unpack
 from msgspec.structs import replace
 from pyroaring import BitMap
 
-from meshfl.admin.discovery import connect_fleet
-from meshfl.admin.settings import DEFAULT_WAIT_SECONDS, convert_values, write_changed_settings
+from meshfl.admin.settings import (
+    DEFAULT_WAIT_SECONDS,
+    check_limits,
+    convert_values,
+    write_changed_settings,
+)
+from meshfl.client.fleet import FleetClient
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
@@ -21,15 +26,18 @@ from meshfl.protocol.policy import (
     SetFrozen,
     SetSettings,
     StartFleet,
+    restarts_training,
 )
 
 # meshfl.api imports this module, and the operator's modules would add 0.3 s to every client.
 if TYPE_CHECKING:
+    from meshfl.admin.publishing import FleetChange
     from meshfl.admin.registry import Registry
 
 POLL_SECONDS = 0.2
-# Each of these determines the layout of a model file.
-MODEL_SETTINGS = ("horizon", "model")
+_FROZEN_MESSAGE = (
+    "another horizon or model would replace frozen models; run `meshfl fleet resume` first"
+)
 _REFUSAL_REASONS = {
     "seed": "the signatures depend on it; create a new fleet with `meshfl init`",
     "train_fraction": "it applies to one run of a node; pass --train-fraction to that",
@@ -55,22 +63,24 @@ def set_settings(
         raise InputError("give at least one setting, as NAME=VALUE")
     for name in sorted(values.keys() & _REFUSAL_REASONS):
         raise InputError(f"{name} cannot be set on a running fleet: {_REFUSAL_REASONS[name]}")
+    check_limits(values)
 
     def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
         policy = _build_policy(registry)
         old = policy.override_settings(registry.nodes[0].config.settings)
-        new = replace(old, **values)
-        load_model(new)
-        restarts_training = any(getattr(old, name) != getattr(new, name) for name in MODEL_SETTINGS)
-        is_frozen = any(policy.is_cluster_frozen(cluster.cluster_id) for cluster in fleet.clusters)
-        if restarts_training and is_frozen:
-            raise InputError(
-                "another horizon or model would replace frozen models; "
-                "run `meshfl fleet resume` first"
-            )
-        return SetSettings(tuple(values.items()), restarts_training)
+        load_model(replace(old, **values))
+        # A gateway that lags, or has a blank disk, does not know of every freeze.
+        is_frozen = any(cluster.frozen for cluster in fleet.clusters)
+        if fleet.applied_change_count < policy.change_count or not fleet.clusters:
+            is_frozen = policy.has_frozen_cluster([c.cluster_id for c in fleet.clusters])
+        if is_frozen and restarts_training(old, values):
+            raise InputError(_FROZEN_MESSAGE)
+        return SetSettings(tuple(values.items()))
 
-    return _issue_directive(Path(state_directory), build_directive, **arguments)
+    fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
+    if fleet and not values.items() <= fleet.changed_settings.items():
+        raise InputError(f"epoch {fleet.epoch} lacks the new values: {_FROZEN_MESSAGE}")
+    return fleet
 
 
 def set_frozen(
@@ -86,7 +96,11 @@ def set_frozen(
             _find_cluster(fleet, cluster_id)
         return SetFrozen(is_frozen, cluster_id)
 
-    return _issue_directive(Path(state_directory), build_directive, **arguments)
+    fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
+    if fleet and cluster_id is not None:
+        # A gateway that lagged may have named a cluster that no longer exists.
+        _find_cluster(fleet, cluster_id)
+    return fleet
 
 
 def roll_back_cluster(
@@ -128,10 +142,10 @@ def start_fleet(
                 f"a start needs over half of the {len(roster):,} first voters, but only "
                 f"{len(installed):,} are listed; install more, or use `meshfl init --installed`"
             )
-        for earlier in registry.build_change_log().directives.values():
+        for linked in registry.build_change_log().directives.values():
             # The quorums of two different sets could share too few disks to prevent a fork.
             if (
-                isinstance(earlier, StartFleet)
+                isinstance(earlier := linked.directive, StartFleet)
                 and BitMap.deserialize(earlier.installed) != installed
             ):
                 raise InputError(
@@ -144,10 +158,12 @@ def start_fleet(
 
 
 def _build_policy(registry: "Registry") -> Policy:
-    """Return the policy after all directives so far, whether or not they are in effect yet."""
-    policy = DEFAULT_POLICY
-    for directive in registry.build_change_log().directives.values():
-        policy = policy.apply_directive(directive, 0)
+    """Predict the policy after all directives so far, whether or not they are in effect yet."""
+    policy, settings = DEFAULT_POLICY, registry.nodes[0].config.settings
+    for sequence, linked in registry.build_change_log().directives.items():
+        # The clusters are not known here. In a frozen fleet, take the resumed ones to be all.
+        cluster_ids = policy.freeze_exceptions
+        policy = policy.apply_directive(sequence, linked, settings, cluster_ids, 0)
     return policy
 
 
@@ -169,31 +185,55 @@ def _issue_directive(
 ) -> FleetInfo | None:
     """Nothing is signed unless a node responds, so that no forgotten directive applies later."""
     from meshfl.admin.life_cycle import issue_change
-    from meshfl.admin.publishing import publish_changes
-    from meshfl.admin.registry import open_operator_state
+    from meshfl.admin.publishing import open_fleet_change
     from meshfl.node.changes import PolicyChange
 
-    with open_operator_state(state_directory) as state:
-        if not (urls := publish_changes(state, urls)):
+    with open_fleet_change(state_directory, urls) as change:
+        if not change.gateways:
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
-        gateways = connect_fleet(state_directory, urls=urls)
-        directive = build_directive(gateways.get_fleet(), state.registry)
-        issue_change(state, lambda sequence: PolicyChange(sequence, directive))
-        state.save_registry()
-        write_changed_settings(state_directory, dict(_build_policy(state.registry).settings))
-    if not publish_changes(state, urls):
+        client = FleetClient([gateway.client for gateway in change.gateways])
+        directive = build_directive(client.get_fleet(), change.state.registry)
+        issue_change(change.state, lambda sequence: PolicyChange(sequence, directive))
+        change.state.save_registry()
+    write_changed_settings(state_directory, dict(_build_policy(change.state.registry).settings))
+    if not change.published_urls:
         raise MeshflError("the change is signed, but reached no node; run `meshfl device publish`")
-    deadline = time.monotonic() + wait_seconds
-    while not _is_applied(fleet := gateways.get_fleet(), directive, len(state.registry.changes)):
-        if time.monotonic() >= deadline:
-            return None
-        time.sleep(POLL_SECONDS)
+    if fleet := _wait_for_directive(change, client, directive, wait_seconds):
+        write_changed_settings(state_directory, fleet.changed_settings)
     return fleet
 
 
-def _is_applied(fleet: FleetInfo, directive: Directive, change_count: int) -> bool:
-    pending_ids = [
-        c.cluster_id for c in fleet.clusters if c.rollback and c.rollback.state == "pending"
-    ]
-    is_pending = isinstance(directive, Rollback) and directive.cluster_id in pending_ids
-    return fleet.applied_change_count >= change_count and not is_pending
+def _wait_for_directive(
+    change: "FleetChange", client: FleetClient, directive: Directive, wait_seconds: float
+) -> FleetInfo | None:
+    """Return an epoch that has applied the newest change of the registry, or None on timeout."""
+    from meshfl.admin.gateways import find_gateways
+    from meshfl.admin.publishing import ChangeConflictError, catch_up_registry
+    from meshfl.node.changes import list_chain_hashes
+
+    state, deadline = change.state, time.monotonic() + wait_seconds
+    change_count, chain_hashes = (
+        len(state.registry.changes),
+        list_chain_hashes(state.registry.changes),
+    )
+    while True:
+        fleet = client.get_fleet()
+        applied_hash = bytes.fromhex(fleet.applied_change_hash)
+        if applied_hash not in chain_hashes:
+            # A later change is in effect, or a conflicting one.
+            catch_up_registry(state, find_gateways(state, change.published_urls))
+            chain_hashes = list_chain_hashes(state.registry.changes)
+            if fleet.change_conflict and applied_hash not in chain_hashes:
+                raise ChangeConflictError("the change has not taken effect")
+        if applied_hash in chain_hashes[change_count:] and not _is_pending(fleet, directive):
+            return fleet
+        if time.monotonic() >= deadline:
+            return None
+        time.sleep(POLL_SECONDS)
+
+
+def _is_pending(fleet: FleetInfo, directive: Directive) -> bool:
+    return isinstance(directive, Rollback) and any(
+        c.cluster_id == directive.cluster_id and c.rollback and c.rollback.state == "pending"
+        for c in fleet.clusters
+    )

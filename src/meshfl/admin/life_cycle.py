@@ -16,7 +16,14 @@ from msgspec.structs import replace
 
 from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph, find_separated_devices
 from meshfl.admin.node_directories import write_node_directories
-from meshfl.admin.placement import format_node_name
+from meshfl.admin.node_records import (
+    add_node,
+    adjust_device_count,
+    assign_new_directory,
+    describe_new_node,
+    has_remote_api,
+    move_node,
+)
 from meshfl.admin.registry import (
     NodeRecord,
     OperatorState,
@@ -35,14 +42,16 @@ from meshfl.node.changes import (
     EnrollmentBatch,
     LinkChange,
     RevocationBatch,
+    list_chain_hashes,
     sign_change,
 )
 from meshfl.node.config import NodeEntry, Provisioning
 from meshfl.node.files import write_file
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
-# In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 40,000 enrollments.
+# In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 30,000 enrollments.
 MAX_CHANGE_BYTES = 6_000_000
+PUBLIC_KEY_BYTES = 33
 
 
 class NewDevice(NamedTuple):
@@ -59,11 +68,7 @@ class FleetIndex:
     def __init__(self, registry: Registry) -> None:
         self.devices = {name: index for index, name in enumerate(registry.device_ids) if name}
         self.nodes = {r.entry.name: r for r in registry.nodes if r.entry.device_count}
-        self.hosts = {
-            index: record
-            for record in self.nodes.values()
-            for index in (*range(*record.initial_devices), *record.enrolled_devices)
-        }
+        self.hosts = registry.map_device_hosts()
 
     def find_device(self, device_id: str) -> int:
         if device_id not in self.devices:
@@ -87,7 +92,7 @@ def enroll_devices(
     new_addresses = [device.address for device in devices if device.node_name is None]
     if any(d.node_name and d.address for d in devices) or (api_port and not new_addresses):
         raise InputError("an address and an API port describe a new node; omit them or the node")
-    new_records = [_add_node(state, site) for site in _plan_sites(state, new_addresses, api_port)]
+    new_records = [add_node(state, site) for site in _plan_sites(state, new_addresses, api_port)]
     unused_records = iter(new_records)
     for device, spec in zip(devices, specs, strict=True):
         name = device.node_name
@@ -95,13 +100,14 @@ def enroll_devices(
             fleet.find_node(name) if name is not None else next(unused_records)
         )
         record.enrolled_devices.append(spec.index)
-        _adjust_device_count(record, 1)
+        adjust_device_count(record, 1)
         registry.device_ids.append(device.device_id)
     hosts = {i: fleet.hosts[i].entry for spec in specs for i in (spec.index, *spec.neighbors)}
     addresses = {entry.name: entry.mesh_address for entry in hosts.values()}
     ranges = registry.get_initial_devices(addresses)
-    issue_change(
+    _provision_nodes(
         state,
+        new_records,
         partial(
             EnrollmentBatch,
             specs=[Raw(msgpack.encode(spec)) for spec in specs],
@@ -110,7 +116,6 @@ def enroll_devices(
             initial_devices={name: bounds for name, bounds in ranges.items() if range(*bounds)},
         ),
     )
-    _write_nodes(state, new_records)
     state.save_registry()
     return [hosts[spec.index] for spec in specs]
 
@@ -139,18 +144,21 @@ def replace_device(
         issue_change(state, lambda number: DeviceReset(number, index))
         state.save_registry()
         return None
+    record.save_predecessor()
     if is_moved:
-        _move_node(record, *_plan_sites(state, [address or entry.mesh_address], api_port, entry))
+        move_node(record, *_plan_sites(state, [address or entry.mesh_address], api_port, entry))
     record.serial = state.registry.allocate_serial()
     mesh_address = record.entry.mesh_address
     new_address = None if mesh_address == entry.mesh_address else mesh_address
-    issue_change(
-        state,
-        lambda number: CertificateRevocation(number, entry.name, record.serial, True, new_address),
+    assign_new_directory(state, record)
+    build_change = partial(
+        CertificateRevocation,
+        node=entry.name,
+        minimum_serial=record.serial,
+        has_successor=True,
+        new_address=new_address,
     )
-    config_path = state.state_directory / f"{entry.name}.{record.serial}" / files.CONFIG_FILE
-    record.entry = replace(record.entry, config=str(config_path))
-    _write_nodes(state, [record])
+    _provision_nodes(state, [record], build_change)
     state.save_registry()
     return record.entry
 
@@ -170,7 +178,7 @@ def revoke_devices(
     entries = {}
     for index in indexes:
         state.registry.device_ids[index] = None
-        entry = _adjust_device_count(fleet.hosts[index], -1)
+        entry = adjust_device_count(fleet.hosts[index], -1)
         entries[entry.name] = entry
     names = [entry.name for entry in entries.values() if entry.device_count == 0]
     serial = state.registry.allocate_serial()
@@ -219,6 +227,11 @@ def renew_certificates(
     """Certify the present keys of the named nodes, or of all, again. Return the new files."""
     names = node_names or [entry.name for entry in state.entries]
     records = list(map(FleetIndex(state.registry).find_node, names))
+    if unknown_names := [record.entry.name for record in records if not record.public_key]:
+        raise InputError(
+            f"this copy of the state directory lacks the key of {format_names(unknown_names)}; "
+            "renew from the copy that created them, or use `meshfl device replace`"
+        )
     for record in records:
         record.serial = state.registry.allocate_serial()
     # A certificate whose serial number is not saved could escape a later revocation.
@@ -233,9 +246,17 @@ def renew_certificates(
     return [directory / files.CERTIFICATE_FILE for directory in directories]
 
 
-def issue_change(state: OperatorState, build_change: Callable[[int], Change]) -> None:
+def issue_change(
+    state: OperatorState, build_change: Callable[[int], Change], term: int | None = None
+) -> None:
+    """Link, sign and append a change. A higher `term` makes nodes discard conflicting ones."""
     changes = state.registry.changes
-    signed_change = sign_change(build_change(len(changes)), state.authority.sign_payload)
+    change = replace(
+        build_change(len(changes)),
+        parent_hash=list_chain_hashes(changes)[-1],
+        term=term or state.registry.get_term(),
+    )
+    signed_change = sign_change(change, state.authority.sign_payload)
     if len(signed_change) > MAX_CHANGE_BYTES:
         raise InputError(
             f"the change has {len(signed_change):,} bytes, and the limit is {MAX_CHANGE_BYTES:,}; "
@@ -283,11 +304,6 @@ def _check_connectivity(
         )
 
 
-def _adjust_device_count(record: NodeRecord, change: int) -> NodeEntry:
-    record.entry = replace(record.entry, device_count=record.entry.device_count + change)
-    return record.entry
-
-
 def _plan_sites(
     state: OperatorState,
     addresses: Sequence[str | None],
@@ -306,7 +322,7 @@ def _plan_sites(
         raise InputError(
             "give each new node's mesh address (--address), or an existing node (--node)"
         )
-    remote_api = nodes[0].entry.api_url.startswith("https:")
+    remote_api = has_remote_api(state.registry)
     sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
     owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
     domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}
@@ -319,37 +335,26 @@ def _plan_sites(
     return sites
 
 
-def _move_node(record: NodeRecord, site: Site) -> None:
-    record.config = replace(
-        record.config,
-        failure_domain=site.failure_domain,
-        mesh_listen=str(site.mesh_address.get_listen_address()),
-        api_listen=str(site.api_address.get_listen_address()),
-    )
-    record.entry = replace(record.entry, api_url=site.api_url, mesh_address=str(site.mesh_address))
+def _provision_nodes(
+    state: OperatorState, records: Sequence[NodeRecord], build_change: Callable[..., Change]
+) -> None:
+    """Issue a change, and write the directories of its nodes, which join with a blank disk."""
 
+    def issue_with_keys() -> None:
+        new_nodes = {files.parse_node_number(r.entry.name): describe_new_node(r) for r in records}
+        issue_change(state, partial(build_change, new_nodes=msgpack.encode(new_nodes)))
 
-def _add_node(state: OperatorState, site: Site) -> NodeRecord:
-    nodes = state.registry.nodes
-    name = format_node_name(len(nodes))
-    record = NodeRecord(
-        config=replace(nodes[0].config, name=name, peers={}),
-        entry=NodeEntry(
-            name, str(state.state_directory / name / files.CONFIG_FILE), "", "", device_count=0
-        ),
-        initial_devices=(0, 0),
-        initial_specs=Raw(msgpack.encode([])),
-        serial=state.registry.allocate_serial(),
-    )
-    nodes.append(record)
-    _move_node(record, site)
-    return record
+    def replace_draft() -> None:
+        state.registry.changes.pop()
+        issue_with_keys()
 
-
-def _write_nodes(state: OperatorState, records: Sequence[NodeRecord]) -> None:
-    """Write the directories of nodes that join the running fleet with a blank disk."""
     if not records:
+        issue_change(state, build_change)
         return
+    # The keys come with the directories, which need the peers that follow from a draft.
+    for record in records:
+        record.public_key = bytes(PUBLIC_KEY_BYTES)
+    issue_with_keys()
     change_log, nodes = state.registry.build_change_log(), []
     for record in records:
         peers = change_log.get_peers(record.config.name, record.config.peers)
@@ -360,4 +365,4 @@ def _write_nodes(state: OperatorState, records: Sequence[NodeRecord]) -> None:
             peer_devices=state.registry.get_initial_devices(peers),
         )
         nodes.append((record, provisioning))
-    write_node_directories(state, nodes, len(nodes))
+    write_node_directories(state, nodes, len(nodes), sign_keys=replace_draft)

@@ -32,8 +32,12 @@ def write_node_directories(
     nodes: Iterable[tuple[NodeRecord, ProvisioningHeader]],
     node_count: int,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
+    sign_keys: Callable[[], None] = lambda: None,
 ) -> None:
-    """Write and sync them, and set each record's public key. Workers start before `nodes` ends."""
+    """Write and sync them, and set each record's public key. Workers start before `nodes` ends.
+
+    `sign_keys` runs once the keys are set, and before the directories get the signed changes.
+    """
     records: list[NodeRecord] = []
     authority_pems = encode_private_key(state.authority.key), state.authority.encode_certificate()
     worker_count = min(cpu_count(), max(node_count // NODES_PER_TASK, 1))
@@ -46,6 +50,7 @@ def write_node_directories(
         report_progress(len(public_keys), node_count)
     for record, public_key in zip(records, public_keys, strict=True):
         record.public_key = public_key
+    sign_keys()
     if state.registry.changes:
         _write_changes(records, msgpack.encode(state.registry.changes))
     if node_count > NODES_PER_TASK:

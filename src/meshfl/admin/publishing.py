@@ -1,53 +1,167 @@
-"""Sends the operator's signed changes to running nodes."""
+"""Keeps one copy of the operator's directory and the running fleet on one chain of changes.
 
-from bisect import bisect_right
-from collections.abc import Sequence
+A command first adopts the changes that other copies have issued, and only then signs its own.
+"""
+
+import shutil
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 from http import HTTPStatus
-from itertools import accumulate
+from pathlib import Path
+from typing import Literal
 
-from msgspec import json
+from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways
+from meshfl.admin.generations import Generation, adopt_generation, read_generations
+from meshfl.admin.life_cycle import issue_change
+from meshfl.admin.registry import OperatorState, open_operator_state
+from meshfl.admin.replay import adopt_changes, discard_changes
+from meshfl.admin.settings import write_changed_settings
+from meshfl.client.node import NodeError
+from meshfl.errors import InputError, MeshflError
+from meshfl.node.changes import PolicyChange, list_chain_hashes
+from meshfl.protocol.policy import ResolveConflict
 
-from meshfl.admin.registry import OperatorState
-from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
-from meshfl.client.schema import ChangeReceipt
-from meshfl.node import config as files
+KeptSide = Literal["local", "fleet"]
 
-PUBLISH_NODE_COUNT = 16
-# A node verifies about this much of small changes within the request's timeout.
-PUBLISH_BATCH_BYTES = 100_000
+
+class ChangeConflictError(MeshflError):
+    def __init__(self, cause: str) -> None:
+        super().__init__(
+            f"{cause}: two copies of the state directory have issued conflicting changes; discard "
+            "those of this copy with `meshfl device publish --keep fleet`, or the others with "
+            "`--keep local`"
+        )
+
+
+@dataclass
+class FleetChange:
+    state: OperatorState
+    gateways: list[Gateway]
+    # The nodes that have stored the change, once `open_fleet_change` has ended.
+    published_urls: list[str] = field(default_factory=list)
+
+
+@contextmanager
+def open_fleet_change(state_directory: Path, urls: Sequence[str] = ()) -> Iterator[FleetChange]:
+    """Catch up, let the caller issue and save changes, then publish them or else undo them."""
+    with open_operator_state(state_directory) as state:
+        saved_registry = state.registry_path.read_bytes()
+        change = FleetChange(state, _select_generation(state, find_gateways(state, urls)))
+        catch_up_registry(state, change.gateways)
+        config_paths = {entry.config for entry in state.entries}
+        yield change
+        try:
+            change.published_urls = _send_changes(state, change.gateways)
+        except ChangeConflictError:
+            state.restore_registry(saved_registry)
+            for path in {entry.config for entry in state.entries} - config_paths:
+                shutil.rmtree(Path(path).parent)
+            raise MeshflError(
+                "another copy of the state directory has just issued a change, so this one was "
+                "undone; repeat the command"
+            ) from None
 
 
 def publish_changes(state: OperatorState, urls: Sequence[str] = ()) -> list[str]:
     """Send the changes to some running nodes. Return the URLs of those that stored them all."""
-    urls = urls or [entry.api_url for entry in state.entries]
-    token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
-    ca_file = state.state_directory / files.CA_CERTIFICATE_FILE
-    with ThreadPoolExecutor(PUBLISH_NODE_COUNT) as executor:
-        for start in range(0, len(urls), PUBLISH_NODE_COUNT):
-            group = [
-                NodeClient(url, token, ca_file) for url in urls[start : start + PUBLISH_NODE_COUNT]
-            ]
-            results = executor.map(lambda node: _send_changes(node, state.registry.changes), group)
-            if reached := [node.url for node, sent in zip(group, results, strict=True) if sent]:
-                return reached
-    return []
+    return _send_changes(state, find_gateways(state, urls))
 
 
-def _send_changes(client: NodeClient, changes: list[bytes]) -> bool:
-    def post_batch(batch: list[bytes]) -> int:
-        response = client.send_request("POST", CHANGES_PATH, json.encode(batch))
-        return json.decode(response, type=ChangeReceipt).change_count
+def synchronize_changes(
+    state_directory: Path, urls: Sequence[str] = (), kept_side: KeptSide | None = None
+) -> tuple[FleetChange, int]:
+    """Run `meshfl device publish`. Return its result and the number of adopted changes."""
+    with open_operator_state(state_directory) as state:
+        gateways = _select_generation(state, find_gateways(state, urls), may_adopt=True)
+        if kept_side and not gateways:
+            raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
+        discarded_directories = _discard_conflict(state, gateways) if kept_side == "fleet" else []
+        adopted_count = catch_up_registry(state, gateways, ignores_conflicts=bool(kept_side))
+        if kept_side:
+            terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
+            issue_change(state, lambda n: PolicyChange(n, ResolveConflict()), max(terms) + 1)
+            for directory in filter(Path.exists, discarded_directories):
+                directory.rename(directory.with_name(f"discarded-{max(terms)}-{directory.name}"))
+        if adopted_count:
+            fleets = (gateway.client.get_fleet() for gateway in gateways)
+            newest = max(fleets, key=lambda fleet: fleet.epoch)
+            write_changed_settings(state_directory, newest.changed_settings)
+        if adopted_count or kept_side:
+            state.save_registry()
+        return FleetChange(state, gateways, _send_changes(state, gateways)), adopted_count
 
-    try:
-        # The newest change is usually the only one that the node lacks.
-        start, offsets = post_batch(changes[-1:]), [0, *accumulate(map(len, changes))]
-        while start < len(changes):
-            stop = max(bisect_right(offsets, offsets[start] + PUBLISH_BATCH_BYTES) - 1, start + 1)
-            post_batch(changes[start:stop])
-            start = stop
-    except NodeError as error:
-        if error.status == HTTPStatus.BAD_REQUEST:
-            raise
-        return False
-    return True
+
+def catch_up_registry(
+    state: OperatorState, gateways: Sequence[Gateway], *, ignores_conflicts: bool = False
+) -> int:
+    """Adopt the gateways' further changes in memory, and return their number."""
+    registry = state.registry
+    first_count, chain_hashes = len(registry.changes), list_chain_hashes(registry.changes)
+    for gateway in gateways:
+        common_count = gateway.count_common_changes(chain_hashes)
+        if common_count == gateway.head.change_count or gateway.head.term < registry.get_term():
+            continue
+        if common_count == len(registry.changes):
+            adopt_changes(state, gateway.download_changes(common_count))
+            chain_hashes = list_chain_hashes(registry.changes)
+        elif not ignores_conflicts:
+            raise ChangeConflictError(
+                f"nothing was changed, because {gateway.client.url} has another change "
+                f"{common_count}"
+            )
+    return len(registry.changes) - first_count
+
+
+def _discard_conflict(state: OperatorState, gateways: list[Gateway]) -> list[Path]:
+    """Undo the changes that a gateway contradicts, and move that gateway to the front."""
+    chain_hashes = list_chain_hashes(state.registry.changes)
+    for gateway in sorted(gateways, key=lambda gateway: -gateway.head.term):
+        common_count = gateway.count_common_changes(chain_hashes)
+        if common_count < min(gateway.head.change_count, len(state.registry.changes)):
+            gateways.insert(0, gateways.pop(gateways.index(gateway)))
+            return discard_changes(state, common_count)
+    raise InputError("no reached node contradicts this copy; pass one that does with --url URL")
+
+
+def _select_generation(
+    state: OperatorState, gateways: list[Gateway], *, may_adopt: bool = False
+) -> list[Gateway]:
+    """Return the gateways of the newest generation, which another copy may have started."""
+    generations = read_generations(state)
+    for gateway in gateways:
+        if any(known.fleet_id == gateway.head.fleet_id for known in generations):
+            continue
+        if (epoch := gateway.client.get_fleet().epoch) <= generations[-1].first_epoch:
+            continue
+        if not may_adopt:
+            raise InputError(
+                "this copy of the state directory predates a `meshfl recover`, so nothing was "
+                "changed; catch up with `meshfl device publish`"
+            )
+        generations.append(Generation(gateway.head.fleet_id, epoch))
+        adopt_generation(state, generations)
+    return [gateway for gateway in gateways if gateway.head.fleet_id == generations[-1].fleet_id]
+
+
+def _send_changes(state: OperatorState, gateways: Sequence[Gateway]) -> list[str]:
+    """One node accepts the changes before any other gets them, so it orders concurrent commands.
+
+    Raise ChangeConflictError if that node refuses them and no other can have received them.
+    """
+    changes, chain_hashes = state.registry.changes, list_chain_hashes(state.registry.changes)
+
+    def upload_changes(gateway: Gateway) -> NodeError | None:
+        try:
+            gateway.upload_changes(changes, gateway.count_common_changes(chain_hashes))
+        except NodeError as error:
+            return error
+        return None
+
+    errors = list(map(upload_changes, gateways[:1]))
+    if errors and errors[0] and errors[0].status == HTTPStatus.BAD_REQUEST:
+        raise ChangeConflictError(f"{gateways[0].client.url} refused the changes")
+    with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
+        errors += executor.map(upload_changes, gateways[1:])
+    return [g.client.url for g, error in zip(gateways, errors, strict=True) if error is None]

@@ -5,9 +5,9 @@ directory, so no node or disk of a previous generation takes part in it.
 
 Every run starts a new generation, in this order:
 
-1. Lock and read all data directories.
+1. Lock and read all data directories, and adopt the signed changes that the registry lacks.
 2. Append the generation to GENERATIONS_FILE.
-3. Convert each store in one transaction.
+3. Convert each store in one transaction, which also gives it all signed changes.
 4. Write the new `fleet_id` to the configurations.
 
 A run accepts stores and configurations of any listed generation, so an interrupted run is
@@ -16,23 +16,33 @@ repaired by the next. Until then, a node whose stores and configuration disagree
 
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Literal
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from meshfl.admin.generations import (
+    Generation,
+    read_configs,
+    read_generations,
+    write_fleet_id,
+    write_generations,
+)
+from meshfl.admin.recovered_policy import recover_policy
 from meshfl.admin.registry import OperatorState, open_operator_state
-from meshfl.admin.survivors import Survivor, convert_directory, list_devices, read_survivors
+from meshfl.admin.survivors import (
+    Survivor,
+    adopt_surviving_changes,
+    convert_directory,
+    find_saved_model,
+    list_devices,
+    read_survivors,
+)
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
-from meshfl.node import config as files
-from meshfl.node.config import NodeConfig
-from meshfl.node.files import sync_directory, write_file
+from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import (
     WITNESS_COUNT,
     ClusterEntry,
@@ -42,24 +52,11 @@ from meshfl.protocol.records import (
     compute_hash,
 )
 
-GENERATIONS_FILE = "generations.json"
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
 # fleet-wide restarts, each of which skips up to a million numbers.
 EPOCH_STRIDE = 10**12
 # JSON clients represent integers exactly up to this value. It allows about 9,000 recoveries.
 MAX_EPOCH = 2**53 - 1
-
-
-class Generation(Struct, frozen=True):
-    fleet_id: str
-    first_epoch: int
-
-
-class GenerationList(Struct, frozen=True, kw_only=True):
-    """Content of GENERATIONS_FILE, oldest first."""
-
-    format_version: Literal[1] = 1
-    generations: list[Generation]
 
 
 class RecoveredCluster(Struct, frozen=True):
@@ -82,32 +79,6 @@ class RecoveryResult(Struct, frozen=True):
     lost_nodes: list[str]
 
 
-@dataclass(frozen=True)
-class FleetFiles:
-    """The locked files of a state directory."""
-
-    operator: OperatorState
-    generations: list[Generation]
-    # The node.toml files that still exist.
-    configs: dict[Path, NodeConfig]
-
-    @property
-    def fleet_ids(self) -> list[str]:
-        return [generation.fleet_id for generation in self.generations]
-
-
-@contextmanager
-def open_fleet_files(state_directory: Path) -> Iterator[FleetFiles]:
-    with open_operator_state(state_directory) as operator:
-        generations = [Generation(operator.registry.nodes[0].config.settings.fleet_id, 0)]
-        if (path := state_directory / GENERATIONS_FILE).exists():
-            decoder = msgspec.json.Decoder(GenerationList)
-            generations = files.decode_file(path, decoder.decode).generations
-        config_paths = (Path(entry.config) for entry in operator.entries)
-        configs = {path: files.read_config(path) for path in config_paths if path.exists()}
-        yield FleetFiles(operator, generations, configs)
-
-
 def recover_fleet(
     state_directory: Path,
     data_directories: Sequence[Path] = (),
@@ -120,28 +91,34 @@ def recover_fleet(
     The default is every node whose data directory in `state_directory` has been used. Other
     data directories in `state_directory` contribute their models and become replacements.
     """
-    with open_fleet_files(state_directory) as fleet, ExitStack() as locks:
-        survivors = []
-        for survivor in read_survivors(fleet.operator, fleet.fleet_ids, data_directories, locks):
+    with open_operator_state(state_directory) as operator, ExitStack() as locks:
+        generations, survivors = read_generations(operator), []
+        fleet_ids = [generation.fleet_id for generation in generations]
+        for survivor in read_survivors(operator, fleet_ids, data_directories, locks):
             report_progress(f"Read {survivor.node}")
             survivors.append(survivor)
-        newest_epoch = get_newest_epoch(survivors)
-        highest_epoch = max(newest_epoch.number, fleet.generations[-1].first_epoch)
+        adopt_surviving_changes(operator, survivors)
+        configs, newest_epoch = read_configs(operator), get_newest_epoch(survivors)
+        highest_epoch = max(newest_epoch.number, generations[-1].first_epoch)
         generation = Generation(
             secrets.token_hex(8), compute_first_epoch(highest_epoch, time.time())
         )
-        voters = select_voters(fleet.operator, survivors)
-        epoch, models, clusters = build_first_epoch(generation, newest_epoch, survivors, voters)
+        voters = select_voters(operator, survivors)
+        epoch, models, clusters = build_first_epoch(
+            operator, generation, newest_epoch, survivors, voters
+        )
         if not dry_run:
-            write_generations(state_directory, [*fleet.generations, generation])
-            fleet_ids = [*fleet.fleet_ids, generation.fleet_id]
+            write_generations(state_directory, [*generations, generation])
+            fleet_ids.append(generation.fleet_id)
             # A voter's store keeps the partition for the next run if this one is interrupted.
             for survivor in sorted(survivors, key=lambda survivor: survivor.node not in voters):
                 devices = voters.get(survivor.node, [])
-                convert_directory(survivor, fleet_ids, devices, epoch, models)
+                convert_directory(
+                    survivor, fleet_ids, operator.registry.changes, devices, epoch, models
+                )
                 report_progress(f"Converted {survivor.node}")
-            write_fleet_id(fleet, generation.fleet_id)
-    names = [entry.name for entry in fleet.operator.entries]
+            write_fleet_id(operator, configs, generation.fleet_id)
+    names = [entry.name for entry in operator.entries]
     surviving_names = {survivor.node for survivor in survivors}
     return RecoveryResult(
         fleet_id=generation.fleet_id,
@@ -159,16 +136,15 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
 
     Return the names of their nodes. The other nodes may keep running.
     """
-    with open_fleet_files(state_directory) as fleet, ExitStack() as locks:
-        if fleet.fleet_ids[-1] != fleet.operator.registry.nodes[0].config.settings.fleet_id:
+    with open_operator_state(state_directory) as operator, ExitStack() as locks:
+        fleet_ids = [generation.fleet_id for generation in read_generations(operator)]
+        if fleet_ids[-1] != operator.registry.nodes[0].config.settings.fleet_id:
             raise InputError("the last recovery was interrupted; repeat it without --rejoin")
         survivors = list(
-            read_survivors(
-                fleet.operator, fleet.fleet_ids, data_directories, locks, with_defaults=False
-            )
+            read_survivors(operator, fleet_ids, data_directories, locks, with_defaults=False)
         )
         for survivor in survivors:
-            convert_directory(survivor, fleet.fleet_ids)
+            convert_directory(survivor, fleet_ids, operator.registry.changes)
     return [survivor.node for survivor in survivors]
 
 
@@ -233,6 +209,7 @@ def find_largest_component(neighbors: Mapping[int, Collection[int]]) -> set[int]
 
 
 def build_first_epoch(
+    operator: OperatorState,
     generation: Generation,
     previous: Epoch,
     survivors: Sequence[Survivor],
@@ -240,25 +217,22 @@ def build_first_epoch(
 ) -> tuple[Epoch, list[bytes], list[RecoveredCluster]]:
     """Keep the assignment rule, and begin each cluster's new chain at its newest model."""
     partition = rename_clusters(previous.partition, f"g{generation.fleet_id[:8]}-")
+    directives = operator.registry.build_change_log().directives
+    settings = operator.registry.nodes[0].config.settings
+    policy = recover_policy(previous, directives, settings, generation.first_epoch)
     entries, models, clusters = [], [], []
     cluster_ids = decode_partition(partition).cluster_ids
     for cluster_id, entry in zip(cluster_ids, previous.record.clusters, strict=True):
         head = entry.head
-        sources = [
-            s.newest_models[head.cluster_id]
-            for s in survivors
-            if head.cluster_id in s.newest_models
-        ]
         source_version, model_hash = None, b""
-        if sources:
-            source_version, model = max(sources)
+        if source := select_source(head.cluster_id, policy, survivors):
+            source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)
         # The member count restarts at its minimum, and grows to the members that answer.
         entries.append(ClusterEntry(Version(cluster_id, model_hash=model_hash), WITNESS_COUNT))
         clusters.append(RecoveredCluster(cluster_id, head.cluster_id, source_version, head.version))
     roster = (index for devices in voters.values() for index in devices)
-    policy = previous.record.policy
     exceptions = (
         c.cluster_id for c in clusters if c.previous_cluster_id in policy.freeze_exceptions
     )
@@ -267,21 +241,16 @@ def build_first_epoch(
     return epoch, models, clusters
 
 
-def write_generations(state_directory: Path, generations: list[Generation]) -> None:
-    content = msgspec.json.encode(GenerationList(generations=generations))
-    write_file(state_directory / GENERATIONS_FILE, msgspec.json.format(content) + b"\n")
-    sync_directory(state_directory)
-
-
-def write_fleet_id(fleet: FleetFiles, fleet_id: str) -> None:
-    """Update the registry last: its `fleet_id` marks the recovery as complete."""
-
-    def update_config(config: NodeConfig) -> NodeConfig:
-        return replace(config, settings=replace(config.settings, fleet_id=fleet_id))
-
-    for path, config in fleet.configs.items():
-        files.write_config(path, update_config(config))
-        sync_directory(path.parent)
-    for record in fleet.operator.registry.nodes:
-        record.config = update_config(record.config)
-    fleet.operator.save_registry()
+def select_source(
+    cluster_id: str, policy: Policy, survivors: Sequence[Survivor]
+) -> tuple[int, bytes] | None:
+    """Return the version and the model that the cluster's new chain begins at."""
+    rollback = policy.get_rollback(cluster_id)
+    if (
+        rollback
+        and rollback.state == "pending"
+        and (model := find_saved_model(survivors, cluster_id, rollback.version))
+    ):
+        return rollback.version, model
+    sources = (survivor.newest_models.get(cluster_id) for survivor in survivors)
+    return max((s for s in sources if s and s[0] >= policy.min_version), default=None)

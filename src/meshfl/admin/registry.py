@@ -1,5 +1,6 @@
 """The operator's record of what was provisioned. No node reads it."""
 
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_fixed_settings
 from meshfl.node.change_log import ChangeLog
+from meshfl.node.changes import open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
 from meshfl.node.files import (
     PRIVATE_FILE_MODE,
@@ -43,8 +45,14 @@ class NodeRecord(Struct, kw_only=True):
     initial_devices: tuple[int, int]
     initial_specs: Raw
     enrolled_devices: list[int] = []
+    # Empty if release 0.2 created the node in another copy of the state directory.
     public_key: bytes = b""
     serial: int = 0
+    # The `config`, `entry` and `public_key` before each replacement, in case it is discarded.
+    predecessors: list[tuple[NodeConfig, NodeEntry, bytes]] = []
+
+    def save_predecessor(self) -> None:
+        self.predecessors.append((self.config, self.entry, self.public_key))
 
 
 class Registry(Struct, kw_only=True):
@@ -70,9 +78,19 @@ class Registry(Struct, kw_only=True):
             name: self.nodes[files.parse_node_number(name)].initial_devices for name in node_names
         }
 
+    def map_device_hosts(self) -> dict[int, NodeRecord]:
+        """Return the node of each device index, revoked or not."""
+        return {
+            index: record
+            for record in self.nodes
+            for index in (*range(*record.initial_devices), *record.enrolled_devices)
+        }
+
+    def get_term(self) -> int:
+        return open_change(self.changes[-1], skip_verification).term if self.changes else 0
+
     def build_change_log(self) -> ChangeLog:
-        # The operator signed these changes, so they need no verification.
-        change_log = ChangeLog(verify_signature=lambda payload, signature: None)
+        change_log = ChangeLog(skip_verification)
         for signed_change in self.changes:
             change_log.add_change(signed_change)
         return change_log
@@ -90,11 +108,22 @@ class OperatorState:
     def entries(self) -> list[NodeEntry]:
         return [record.entry for record in self.registry.nodes if record.entry.device_count]
 
+    @property
+    def registry_path(self) -> Path:
+        return self.state_directory / files.OPERATOR_DIRECTORY / REGISTRY_FILE
+
     def save_registry(self) -> None:
-        directory = self.state_directory / files.OPERATOR_DIRECTORY
-        write_file(directory / REGISTRY_FILE, msgpack.encode(self.registry), PRIVATE_FILE_MODE)
-        sync_directory(directory)
-        files.write_node_list(self.state_directory, self.entries)
+        self._write_registry(msgpack.encode(self.registry), self.entries)
+
+    def restore_registry(self, content: bytes) -> None:
+        """Write an earlier `content` of `registry_path` back. `registry` stays as it is."""
+        entries = (record.entry for record in msgpack.decode(content, type=Registry).nodes)
+        self._write_registry(content, [entry for entry in entries if entry.device_count])
+
+    def _write_registry(self, content: bytes, entries: list[NodeEntry]) -> None:
+        write_file(self.registry_path, content, PRIVATE_FILE_MODE)
+        sync_directory(self.registry_path.parent)
+        files.write_node_list(self.state_directory, entries)
         sync_directory(self.state_directory)
 
 
@@ -144,6 +173,9 @@ def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
     )
     with lock_directory(directory):
         registry = read_registry(state_directory)
+        # Renewals are no signed changes, so only the clock tells of those by another copy. A
+        # revocation must exceed their serial numbers.
+        registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
         for record in registry.nodes:
             record.entry = record.entry.relocate(state_directory)
         yield OperatorState(state_directory, authority, registry)

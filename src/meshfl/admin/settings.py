@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from meshfl.errors import InputError
 from meshfl.node.config import NodeConfig, decode_file, read_config
 from meshfl.node.files import sync_directory, write_file
+from meshfl.protocol.policy import find_exceeded_limits
 from meshfl.protocol.settings import FleetSettings
 
 if TYPE_CHECKING:
@@ -70,8 +71,17 @@ def convert_values(values: Mapping[str, Any]) -> dict[str, Any]:
     return {name: getattr(settings, name) for name in values}
 
 
+def check_limits(values: Mapping[str, Any]) -> None:
+    """Refuse new `values` above their limit. Stored ones of release 0.2 must still open."""
+    for name, limit in find_exceeded_limits(values).items():
+        raise InputError(
+            f"invalid fleet setting: {name} is {values[name]}, expected at most {limit}"
+        )
+
+
 def build_settings(fleet_id: str, fleet: "Fleet", values: Mapping[str, Any]) -> FleetSettings:
     """Return the settings of a new fleet."""
+    check_limits(values)
     derived_values = fleet_id, fleet.step_seconds, fleet.time_zone
     return _convert_settings({**values, **dict(zip(DERIVED_SETTINGS, derived_values, strict=True))})
 

@@ -10,11 +10,14 @@ from pathlib import Path
 from msgspec import json, msgpack
 
 from meshfl.admin.registry import OperatorState
+from meshfl.admin.replay import adopt_changes
 from meshfl.errors import InputError, StorageError
 from meshfl.host import archive
 from meshfl.host.store import Store
+from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
 from meshfl.node.config import DATA_DIRECTORY
 from meshfl.node.files import lock_directory
+from meshfl.node.storage.change_store import build_replacement_batch, read_stored_changes
 from meshfl.node.storage.data_directory import (
     GENERATIONS_KEY,
     READINGS_FILE,
@@ -132,6 +135,44 @@ def read_newest_models(store: Store, epoch: Epoch) -> dict[str, tuple[int, bytes
     return models
 
 
+def find_saved_model(survivors: Sequence[Survivor], cluster_id: str, version: int) -> bytes | None:
+    for _, store in open_state_stores(survivors):
+        for stored in archive.list_versions(store):
+            is_requested = (stored.version.cluster_id, stored.version.version) == (
+                cluster_id,
+                version,
+            )
+            if is_requested and (model := archive.read_model(store, stored.version.model_hash)):
+                return model
+    return None
+
+
+def adopt_surviving_changes(operator: OperatorState, survivors: Sequence[Survivor]) -> None:
+    """The state directory may be older than the disks. The caller saves the registry."""
+    registry = operator.registry
+    for survivor, store in open_state_stores(survivors):
+        stored = read_stored_changes(store)
+        count = min(len(stored), len(registry.changes))
+        if stored[:count] == registry.changes[:count] or list_chain_hashes(
+            stored[:count]
+        ) == list_chain_hashes(registry.changes[:count]):
+            if stored[count:]:
+                adopt_changes(operator, stored[count:])
+        elif open_change(stored[-1], skip_verification).term >= registry.get_term():
+            raise InputError(
+                f"the signed changes in {survivor.data_directory} conflict with those of this copy "
+                "of the state directory; recover with the copy that issued them, or move that "
+                "directory aside and convert it later with --rejoin"
+            )
+
+
+def open_state_stores(survivors: Sequence[Survivor]) -> Iterator[tuple[Survivor, Store]]:
+    for survivor in survivors:
+        if STATE_FILE in survivor.identities:
+            with open_snapshot(survivor.data_directory) as store:
+                yield survivor, store
+
+
 def list_devices(
     operator: OperatorState, survivors: Sequence[Survivor]
 ) -> dict[str, list[DeviceSpec]]:
@@ -150,6 +191,7 @@ def list_devices(
 def convert_directory(
     survivor: Survivor,
     fleet_ids: Sequence[str],
+    signed_changes: Sequence[bytes],
     voters: Sequence[int] = (),
     epoch: Epoch = NO_EPOCH,
     models: Sequence[bytes] = (),
@@ -168,6 +210,8 @@ def convert_directory(
             rows[GENERATIONS_KEY] = json.encode(fleet_ids[:-1])
         with open_store(survivor.data_directory / file_name, previous or identity) as store:
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
+            if file_name == STATE_FILE:
+                batch |= build_replacement_batch(store, signed_changes)
             store.write_batch(batch | rows)
 
 

@@ -2,7 +2,7 @@
 
 import shlex
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -11,7 +11,7 @@ from meshfl.cli.operator_options import (
     StateOption,
     UrlOption,
     change_fleet,
-    publish_and_report,
+    report_publication,
 )
 from meshfl.errors import InputError
 
@@ -135,12 +135,24 @@ def run_revoke(
 
 
 @app.command("publish")
-def run_publish(state: StateOption, urls: UrlOption = None) -> None:
-    """Send the signed changes to running nodes again. Exits 1 if none is reached."""
-    from meshfl.admin.registry import open_operator_state
+def run_publish(
+    state: StateOption,
+    urls: UrlOption = None,
+    kept_side: Annotated[
+        Literal["local", "fleet"] | None,
+        typer.Option(
+            "--keep", help="End a conflict: keep the changes of this copy, or those of the fleet."
+        ),
+    ] = None,
+) -> None:
+    """Exchange signed changes with running nodes, in both directions. Exits 1 if none responds."""
+    from meshfl.admin.publishing import synchronize_changes
 
-    with open_operator_state(state) as operator:
-        raise typer.Exit(0 if publish_and_report(operator, urls) else 1)
+    change, adopted_count = synchronize_changes(state, urls or (), kept_side)
+    if adopted_count:
+        print(f"Adopted {adopted_count:,} changes that another copy of {state} issued.")
+    report_publication(change)
+    raise typer.Exit(0 if change.published_urls else 1)
 
 
 @app.command("renew")
@@ -153,12 +165,14 @@ def run_renew(
     days: Annotated[
         int | None, typer.Option(min=1, max=10_000, help="Validity from now. Default: 5 years.")
     ] = None,
+    urls: UrlOption = None,
 ) -> None:
     """Write new certificates for the nodes' present keys."""
     from meshfl.admin.authority import DEFAULT_VALIDITY_DAYS
     from meshfl.admin.life_cycle import renew_certificates
-    from meshfl.admin.registry import open_operator_state
+    from meshfl.admin.publishing import open_fleet_change
 
-    with open_operator_state(state) as operator:
-        print(*renew_certificates(operator, nodes or (), days or DEFAULT_VALIDITY_DAYS), sep="\n")
+    with open_fleet_change(state, urls or ()) as change:
+        paths = renew_certificates(change.state, nodes or (), days or DEFAULT_VALIDITY_DAYS)
+    print(*paths, sep="\n")
     print("Copy each file into its node's directory. A running node loads it within seconds.")

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 if TYPE_CHECKING:
+    from meshfl.admin.publishing import FleetChange
     from meshfl.admin.registry import OperatorState
 
 StateOption = Annotated[
@@ -27,24 +28,24 @@ ForceOption = Annotated[
 
 @contextmanager
 def change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorState"]:
-    from meshfl.admin.registry import open_operator_state
+    from meshfl.admin.publishing import open_fleet_change
 
-    with open_operator_state(state) as operator:
-        yield operator
-    publish_and_report(operator, urls)
+    with open_fleet_change(state, urls or ()) as change:
+        yield change.state
+    report_publication(change)
+    for gateway in change.gateways:
+        if gateway.head.conflict:
+            typer.echo(f"warning: {gateway.client.url}: {gateway.head.conflict}", err=True)
 
 
-def publish_and_report(operator: "OperatorState", urls: list[str] | None) -> bool:
-    from meshfl.admin.publishing import publish_changes
-
-    reached_urls = publish_changes(operator, urls or ())
+def report_publication(change: "FleetChange") -> None:
+    reached_urls = change.published_urls
     if reached_urls:
         print(f"Published to {len(reached_urls)} nodes, which pass it on through the mesh.")
     else:
-        state = shlex.quote(str(operator.state_directory))
+        state = shlex.quote(str(change.state.state_directory))
         typer.echo(
             "warning: no running node was reached, so the fleet does not know the change yet; "
             f"run: meshfl device publish --state {state} [--url URL]",
             err=True,
         )
-    return bool(reached_urls)

@@ -14,6 +14,7 @@ from urllib.parse import SplitResult, quote, urlsplit
 import msgspec
 
 from meshfl.client.schema import (
+    ChangePage,
     DeviceInfo,
     DeviceReading,
     ErrorBody,
@@ -168,6 +169,10 @@ class NodeClient:
         if compute_hash(model).hex() != model_hash.lower():
             raise NodeError(self.url, f"the response does not match model_hash {model_hash}")
         return model
+
+    def get_changes(self, start: int = 0, *, limit: int | None = None) -> ChangePage:
+        query = f"?start={start}" + ("" if limit is None else f"&limit={limit}")
+        return self._get_json(CHANGES_PATH + query, ChangePage)
 
     def is_ready(self) -> bool:
         try:

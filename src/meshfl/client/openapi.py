@@ -32,7 +32,11 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     "id": ("Device identifier, percent-encoded", {"type": "string", "minLength": 1}),
     "model_hash": ("SHA-256 of the model", {"type": "string", "pattern": "^[0-9a-fA-F]{64}$"}),
     "devices": ("Add the per-device columns", {"type": "boolean", "default": False}),
-    "limit": ("Return only this many of the newest versions", {"type": "integer", "minimum": 0}),
+    "limit": (
+        "Return at most this many: the newest versions, or the next changes",
+        {"type": "integer", "minimum": 0},
+    ),
+    "start": ("Sequence number of the first change", {"type": "integer", "minimum": 0}),
     "include_unsaved": (
         "Add committed versions that this node does not know to be saved",
         {"type": "boolean", "default": False},
@@ -112,6 +116,14 @@ OPERATIONS = (
         "A saved model as safetensors, also without a quorum",
         BINARY,
         {404: "The model is not on this node"},
+    ),
+    Operation(
+        "getChanges",
+        "/v1/changes",
+        "The signed changes on this node",
+        schema.ChangePage,
+        INVALID_QUERY,
+        query=("start", "limit"),
     ),
     Operation(
         "postChanges",

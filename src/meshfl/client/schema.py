@@ -160,6 +160,10 @@ class FleetInfo(Struct, frozen=True):
     applied_change_count: int = 0
     # The values of `meshfl fleet set`, which replace those of node.toml.
     changed_settings: dict[str, Any] = {}
+    # The chain hash of the first `applied_change_count` signed changes.
+    applied_change_hash: str = ""
+    # As in NodeSummary.
+    change_conflict: str | None = None
 
 
 class DeviceGroup(Struct, frozen=True):
@@ -193,6 +197,8 @@ class NodeSummary(Struct, frozen=True):
     disk_problem: str | None = None
     uptime_seconds: float = 0.0
     round_interval_seconds: float = 0.0
+    # Set while the node's signed changes conflict with those of a peer or of its epoch.
+    change_conflict: str | None = None
 
 
 class ReadingReceipt(Struct, frozen=True, omit_defaults=True):
@@ -200,6 +206,25 @@ class ReadingReceipt(Struct, frozen=True, omit_defaults=True):
 
     reading_count: int
     set_aside_indexes: list[int] = []
+
+
+# A node verifies about this much of small changes within a request's timeout.
+CHANGE_PAGE_BYTES = 100_000
+
+
+class ChangePage(Struct, frozen=True):
+    """A node's chain of signed changes, and about 100 kB of them from number `start` on.
+
+    `parent_hash` covers the changes before `start`, and is null if the node lacks some.
+    """
+
+    fleet_id: str
+    authority_hash: str
+    term: int
+    change_count: int
+    conflict: str | None
+    parent_hash: str | None
+    changes: list[bytes]
 
 
 class ChangeReceipt(Struct, frozen=True):

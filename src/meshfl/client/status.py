@@ -22,6 +22,7 @@ class NodeStatus(Struct, frozen=True):
     state_counts: dict[str, int] = {}
     proposer_ids: list[str] = []
     disk_problem: str | None = None
+    change_conflict: str | None = None
 
 
 class WaitingDevices(Struct):
@@ -103,6 +104,8 @@ def list_alarms(status: FleetStatus) -> list[str]:
         if entry.state == "paused" and entry.reason not in node_names:
             node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
     alarms = [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
+    if conflicting := [node for node in status.nodes if node.change_conflict]:
+        alarms.append(f"{conflicting[0].name}: {conflicting[0].change_conflict}")
     if status.fleet and (health := status.fleet.health):
         if health.failing_disk_count:
             names = [device.device_id for device in health.worst_devices if device.failing_disk]
@@ -155,6 +158,7 @@ def build_status(
                     counts,
                     summary.proposer_ids,
                     summary.disk_problem,
+                    summary.change_conflict,
                 )
             )
     groups = [group for node_groups in groups_by_node.values() for group in node_groups]

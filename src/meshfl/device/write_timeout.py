@@ -9,6 +9,8 @@ from meshfl.protocol.records import NO_EPOCH, Epoch
 EPOCH_SHARE = 1 / 12
 # Healthy disks on a busy machine take this long now and then.
 MIN_TIMEOUT_SECONDS = 0.15
+# A hung disk delays an epoch that the operator requests by this long, whatever the round interval.
+MAX_INTERVAL_SHARE_SECONDS = 75.0
 # The quorum may need the slow disks, so each failed attempt doubles the timeout, up to this value.
 # Each epoch then takes back a tenth, so that a fleet of slow disks repeats one attempt in 7 epochs.
 MAX_BACKOFF_SECONDS = 30.0
@@ -19,7 +21,8 @@ DURATION_COUNT = 3
 
 class WriteTimeout:
     def __init__(self, round_interval_seconds: float, initial_seconds: float) -> None:
-        self._min_seconds = max(MIN_TIMEOUT_SECONDS, EPOCH_SHARE * round_interval_seconds)
+        share_seconds = min(EPOCH_SHARE * round_interval_seconds, MAX_INTERVAL_SHARE_SECONDS)
+        self._min_seconds = max(MIN_TIMEOUT_SECONDS, share_seconds)
         self._recent_seconds = deque([initial_seconds], maxlen=DURATION_COUNT)
         self._backoff_seconds = self._start_time = 0.0
         self._head = NO_EPOCH

@@ -34,7 +34,7 @@ class Reconfiguration:
         self.min_version: float = 0
 
     def apply_policy(self, platform: Platform, policy: Policy) -> None:
-        if policy.change_count <= self._policy.change_count:
+        if policy.position <= self._policy.position:
             return
         self._policy, settings = policy, policy.override_settings(self._settings)
         if settings != platform.settings and self._load_workload is not None:

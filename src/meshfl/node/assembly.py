@@ -10,7 +10,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from meshfl.checker.capture import CaptureWriter
-from meshfl.errors import InputError, ProtocolError
+from meshfl.client.status import format_names
+from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.host.host import Host
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
@@ -20,6 +21,7 @@ from meshfl.node.changes import (
     LinkChange,
     PolicyChange,
     SingleChange,
+    list_chain_hashes,
     split_change,
 )
 from meshfl.node.config import NodeConfig, read_provisioning, read_provisioning_header
@@ -30,9 +32,10 @@ from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
-from meshfl.node.storage.change_store import ChangeStore
+from meshfl.node.storage.change_store import ChangeStore, read_provisioned_changes
 from meshfl.node.storage.data_directory import Stores
 from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.node.transport.change_driver import describe_conflict
 from meshfl.node.transport.selection import create_transport
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
@@ -56,7 +59,7 @@ class Node:
         workload_factory: WorkloadFactory | None,
     ) -> None:
         self.config, self.store = config, stores.state
-        self._stores = stores
+        self._stores, self._config_path = stores, options.config_path
         self.stopped: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.state_writer = StoreWriter(stores.state, self.request_stop)
         self.readings_writer = StoreWriter(stores.readings, self.request_stop)
@@ -66,6 +69,8 @@ class Node:
         self.changes = ChangeLog(self.credentials.verify_signature, config.name, self._change_store)
         specs = self._load_specs(options.config_path)
         self.device_indexes = {spec.device_id: spec.index for spec in specs}
+        # The device of each index that this process has hosted.
+        self._device_ids = {spec.index: spec.device_id for spec in specs}
         self.transport = create_transport(
             config,
             read_provisioning_header(options.config_path),
@@ -157,20 +162,66 @@ class Node:
 
     def receive_change(self, signed_change: bytes) -> None:
         """Verify, forward and apply a change. It takes effect even if the disk is full."""
-        change = self.changes.add_change(signed_change)
+        term, change = self.changes.term, self.changes.add_change(signed_change)
         if change is None:
             return
         logger.info("applying change %d (%s)", change.sequence, type(change).__name__)
         self.store_changes()
-        # Peers get the change before any frame that depends on it.
         self.transport.broadcast_change(signed_change)
         self.transport.apply_access_rules()
         now = self.driver.get_time()
+        if change.term > term:
+            self._follow_new_term(now)
         for single_change in split_change(change, self.config.name):
             self._apply_change(single_change, now)
         self.driver.schedule_slice()
         if error := self._find_own_revocation():
             self.request_stop(error)
+
+    def describe_change_conflict(self) -> str | None:
+        changes, policy = self.changes, self.host.newest_epoch.record.policy
+        if names := self.transport.change_driver.list_conflicting_peers():
+            return describe_conflict(format_names(names))
+        is_comparable = policy.term == changes.term and policy.change_count <= changes.change_count
+        if is_comparable and not policy.follows_chain(changes.directives):
+            return describe_conflict("the newest epoch")
+        return None
+
+    def _follow_new_term(self, now: float) -> None:
+        """Make the host match a chain that may have replaced any of the earlier changes."""
+        host = self.host
+        try:
+            specs = {spec.index: spec for spec in self._build_specs(self._config_path)}
+            for spec in specs.values():
+                self._register_device(spec)
+        except MeshflError as error:
+            self.request_stop(error)
+            return
+        self.device_indexes = {spec.device_id: index for index, spec in specs.items()}
+        for index in host.specs.keys() - specs.keys():
+            host.remove_device(index, now)
+        host.discard_changes()
+        for index in self.changes.revoked_devices:
+            host.remove_device(index, now)
+        for index in specs.keys() - host.specs.keys():
+            host.add_device(specs[index], now)
+        for index, spec in specs.items():
+            for neighbor in set(spec.neighbors) ^ set(host.specs[index].neighbors):
+                change_link = host.add_link if neighbor in spec.neighbors else host.remove_link
+                change_link(index, neighbor, now)
+        for sequence, directive in self.changes.directives.items():
+            host.add_directive(sequence, directive, now)
+
+    def _register_device(self, spec: DeviceSpec) -> None:
+        if self._device_ids.setdefault(spec.index, spec.device_id) != spec.device_id:
+            # The readings and fits in memory are keyed by index.
+            message = (
+                f"{spec.device_id!r} has the index of a discarded enrollment; start the node again"
+            )
+            self.request_stop(MeshflError(message))
+        self.device_indexes[spec.device_id] = spec.index
+        if self.forecasting:
+            self.forecasting.buffer.add_device(spec.index, spec.device_id)
 
     def _has_write_failure(self) -> bool:
         return self.state_writer.is_failing or self.readings_writer.is_failing
@@ -194,15 +245,24 @@ class Node:
                 f"{config_path} configures {self.config.name}, but the certificate beside it is "
                 f"for {self.credentials.certificate.name}; copy the whole node directory"
             )
-        provisioning = read_provisioning(config_path)
         try:
             for signed_change in self._change_store.load_changes(config_path):
                 self.changes.add_change(signed_change)
         except ProtocolError as error:
             raise InputError(f"a device change of {self.config.name} is invalid: {error}") from None
+        return self._build_specs(config_path)
+
+    def _build_specs(self, config_path: Path) -> list[DeviceSpec]:
         if revocation := self._find_own_revocation():
             raise revocation
-        specs = self.changes.apply_to_specs(self.config.name, provisioning.specs)
+        if self.changes.term:
+            chain_hashes = list_chain_hashes(read_provisioned_changes(config_path))
+            if self.changes.get_hash(len(chain_hashes) - 1) != chain_hashes[-1]:
+                raise RevokedError(
+                    f"the operator discarded the change that created {config_path.parent}; "
+                    "enroll or replace the device again, and start its new directory"
+                )
+        specs = self.changes.apply_to_specs(self.config.name, read_provisioning(config_path).specs)
         # One int object per index, instead of one per link, saves 0.6 kB per device.
         get_shared = {spec.index: spec.index for spec in specs}.setdefault
         return [
@@ -265,7 +325,9 @@ class Node:
                     del self.device_indexes[spec.device_id]
                 self.host.remove_device(change.index, now)
             case PolicyChange():
-                self.host.add_directive(change.sequence, change.directive, now)
+                self.host.add_directive(
+                    change.sequence, self.changes.directives[change.sequence], now
+                )
             case LinkChange():
                 change_link = self.host.add_link if change.is_added else self.host.remove_link
                 for local, neighbor in (change.devices, change.devices[::-1]):
@@ -279,7 +341,5 @@ class Node:
             for neighbor in self.host.specs.keys() & neighbors:
                 self.host.add_link(neighbor, spec.index, now)
             return
-        self.device_indexes[spec.device_id] = spec.index
-        if self.forecasting:
-            self.forecasting.buffer.add_device(spec.index, spec.device_id)
+        self._register_device(spec)
         self.host.add_device(spec, now)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from meshfl.errors import ProtocolError
+from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import (
     CertificateRevocation,
     Change,
@@ -20,12 +20,11 @@ from meshfl.node.changes import (
     SignedChanges,
     SingleChange,
     decode_specs,
-    open_change,
     split_change,
 )
 from meshfl.node.config import parse_node_number
 from meshfl.node.credentials import NodeCertificate
-from meshfl.protocol.policy import Directive
+from meshfl.protocol.policy import LinkedDirective
 from meshfl.protocol.settings import DeviceSpec
 
 
@@ -41,7 +40,7 @@ class DeviceGrant:
         return (index in self.initial or index in self.enrolled) and index not in self.revoked
 
 
-class ChangeLog:
+class ChangeLog(ChangeChain):
     """The verified changes that are known to a node, or to the operator."""
 
     def __init__(
@@ -50,35 +49,25 @@ class ChangeLog:
         node: str | None = None,
         signed_changes: SignedChanges | None = None,
     ) -> None:
-        """With `node`, it keeps the links and peers of that node only.
+        """With `node`, it keeps the links and peers of that node only."""
+        super().__init__(verify_signature, signed_changes)
+        self._node = node
+        self._clear_state()
 
-        `signed_changes` must be empty. The default keeps them in memory.
-        """
-        self._verify_signature, self._node = verify_signature, node
+    def _clear_state(self) -> None:
+        super()._clear_state()
         self._minimum_serials: dict[str, int] = {}
         # None for a node without a successor.
         self._new_addresses: dict[str, str | None] = {}
         # Each enrolled device, and the number of its node. Any node may yet become a peer.
         self._enrolled_indexes, self._enrolled_nodes = array("I"), array("I")
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
-        self.signed_changes: SignedChanges = [] if signed_changes is None else signed_changes
         self.revoked_devices: set[int] = set()
-        self.directives: dict[int, Directive] = {}
+        self.directives: dict[int, LinkedDirective] = {}
         self.initial_devices: dict[str, tuple[int, int]] = {}
 
-    def add_change(self, signed_change: bytes) -> Change | None:
-        """Verify and record a change. Return None unless it is the next in sequence."""
-        change = open_change(signed_change, self._verify_signature)
-        if change.sequence < len(self.signed_changes):
-            known = self.signed_changes[change.sequence]
-            if known != signed_change and change != open_change(known, self._verify_signature):
-                raise ProtocolError(
-                    f"another change has the sequence number {change.sequence}; "
-                    "issue changes from the newest copy of the operator directory"
-                )
-        if change.sequence != len(self.signed_changes):
-            return None
-        self.signed_changes.append(signed_change)
+    def _apply_change(self, change: Change, signed_change: bytes) -> None:
+        super()._apply_change(change, signed_change)
         if isinstance(change, EnrollmentBatch):
             for spec in decode_specs(change):
                 self._record_owner(spec.index, change.device_nodes[spec.index])
@@ -86,7 +75,6 @@ class ChangeLog:
             self._record_owner(change.spec.index, change.node)
         for single_change in split_change(change, self._node):
             self._record_change(single_change)
-        return change
 
     def is_revoked(self, certificate: NodeCertificate) -> bool:
         return certificate.serial < self._minimum_serials.get(certificate.name, 0)
@@ -149,7 +137,9 @@ class ChangeLog:
                 if nodes:
                     self.initial_devices |= change.initial_devices
             case PolicyChange():
-                self.directives[change.sequence] = change.directive
+                self.directives[change.sequence] = LinkedDirective(
+                    change.directive, change.term, self.head_hash
+                )
             case DeviceRevocation():
                 self.revoked_devices.add(change.index)
             case CertificateRevocation():

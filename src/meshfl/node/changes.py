@@ -1,11 +1,13 @@
 """Signed changes to the provisioned devices and to the fleet's policy.
 
-The operator numbers and signs each change. Nodes apply them in that order and pass them on,
-which needs no consensus.
+The operator numbers each change, links it to its predecessors by hash, and signs it. Nodes apply
+the changes in that order and pass them on, which needs no consensus.
 """
 
-from collections.abc import Callable, Iterator
-from typing import Annotated, Protocol
+import hashlib
+from collections.abc import Callable, Iterable, Iterator
+from itertools import accumulate
+from typing import Annotated, Protocol, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
@@ -15,6 +17,8 @@ from meshfl.protocol.settings import DeviceSpec
 
 # Starts every signed payload: it versions the format, and no certificate starts like it.
 PAYLOAD_PREFIX = b"meshfl change v1\n"
+# Only the holder of the signing key could exploit a collision, so a truncated SHA-256 suffices.
+CHAIN_HASH_BYTES = 16
 
 
 class SignedChanges(Protocol):
@@ -26,8 +30,17 @@ class SignedChanges(Protocol):
 
     def append(self, signed_change: bytes, /) -> None: ...
 
+    def pop(self) -> object: ...
 
-class BaseChange(Struct, frozen=True, tag_field="type"):
+
+class ChainLink(Struct, frozen=True, kw_only=True, omit_defaults=True, tag_field="type"):
+    # The chain hash of all earlier changes. None in a change of release 0.2 or earlier.
+    parent_hash: bytes | None = None
+    # Rises each time that the operator resolves a conflict; see meshfl.node.change_chain.
+    term: int = 0
+
+
+class BaseChange(ChainLink, frozen=True):
     sequence: Annotated[int, Meta(ge=0)]
 
 
@@ -61,6 +74,8 @@ class CertificateRevocation(BaseChange, frozen=True, tag="certificate-revocation
     has_successor: bool
     # Set if the successor listens on another address.
     new_address: str | None = None
+    # Encoded by meshfl.admin for other copies of the operator's directory. Nodes ignore it.
+    new_nodes: bytes = b""
 
 
 class LinkChange(BaseChange, frozen=True, tag="link"):
@@ -83,6 +98,8 @@ class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):
     addresses: dict[str, str]
     # Omits empty ranges.
     initial_devices: dict[str, tuple[int, int]]
+    # As in CertificateRevocation.
+    new_nodes: bytes = b""
 
 
 class RevocationBatch(BaseChange, frozen=True, tag="revocations"):
@@ -103,6 +120,10 @@ SingleChange = (
     PolicyChange | Enrollment | DeviceReset | DeviceRevocation | CertificateRevocation | LinkChange
 )
 Change = SingleChange | EnrollmentBatch | RevocationBatch
+
+T = TypeVar("T")
+_SIGNED_DECODER = msgpack.Decoder(tuple[memoryview, bytes])
+_CHANGE_DECODER: "msgpack.Decoder[Change]" = msgpack.Decoder(Change)
 
 
 def decode_specs(batch: EnrollmentBatch) -> Iterator[DeviceSpec]:
@@ -137,11 +158,37 @@ def sign_change(change: Change, sign_payload: Callable[[bytes], bytes]) -> bytes
     return msgpack.encode((body, sign_payload(PAYLOAD_PREFIX + body)))
 
 
+def issues_identity(change: Change) -> bool:
+    """Return whether the change allocates a device index, or comes with a new certificate."""
+    if isinstance(change, CertificateRevocation):
+        return change.has_successor
+    return isinstance(change, Enrollment | EnrollmentBatch)
+
+
+def skip_verification(payload: bytes, signature: bytes) -> None:
+    """The `verify_signature` for changes from a trusted source."""
+
+
 def open_change(signed_change: bytes, verify_signature: Callable[[bytes, bytes], None]) -> Change:
+    body, signature = _decode_part(signed_change, _SIGNED_DECODER)
+    verify_signature(PAYLOAD_PREFIX + body, signature)
+    return _decode_part(bytes(body), _CHANGE_DECODER)
+
+
+def compute_chain_hash(parent_hash: bytes, signed_change: bytes | memoryview) -> bytes:
+    """The hash omits the signature, which differs each time that one body is signed."""
+    digest = hashlib.sha256(parent_hash)
+    digest.update(_decode_part(signed_change, _SIGNED_DECODER)[0])
+    return digest.digest()[:CHAIN_HASH_BYTES]
+
+
+def list_chain_hashes(signed_changes: Iterable[bytes | memoryview]) -> list[bytes]:
+    """Return the chain hash of each prefix, by its length."""
+    return list(accumulate(signed_changes, compute_chain_hash, initial=b""))
+
+
+def _decode_part(data: bytes | memoryview, decoder: "msgpack.Decoder[T]") -> T:
     try:
-        body, signature = msgpack.decode(signed_change, type=tuple[bytes, bytes])
-        verify_signature(PAYLOAD_PREFIX + body, signature)
-        change: Change = msgpack.decode(body, type=Change)
+        return decoder.decode(data)
     except MsgspecError:
         raise ProtocolError("the signed change is malformed") from None
-    return change

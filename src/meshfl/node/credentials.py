@@ -1,5 +1,6 @@
 """A node's TLS contexts, and what a certificate says about a peer."""
 
+import hashlib
 import logging
 import re
 import ssl
@@ -68,6 +69,26 @@ def parse_certificate(fields: dict[str, Any]) -> NodeCertificate:
     )
 
 
+def hash_certificate(certificate_pem: str) -> str:
+    """Identify the first certificate of a file, whatever its line ends."""
+    return hashlib.sha256("".join(certificate_pem.split("-----")[2].split()).encode()).hexdigest()
+
+
+def verify_authority_signature(authority_pem: bytes, payload: bytes, signature: bytes) -> None:
+    """Raise ProtocolError unless the fleet's authority signed `payload`."""
+    # Imported here because most nodes never see a signed change.
+    from cryptography import exceptions, x509
+    from cryptography.hazmat.primitives import hashes
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    key = x509.load_pem_x509_certificate(authority_pem).public_key()
+    assert isinstance(key, ec.EllipticCurvePublicKey)
+    try:
+        key.verify(signature, payload, ec.ECDSA(hashes.SHA256()))
+    except exceptions.InvalidSignature:
+        raise ProtocolError("the signature is not from this fleet's authority") from None
+
+
 class Credentials:
     """The key and certificates of a node directory. They trust the fleet's authority alone."""
 
@@ -76,7 +97,7 @@ class Credentials:
         self.renewal_callbacks: list[Callable[[], None]] = []
         self._logged_warning: str | None = None
         try:
-            self._authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
+            self.authority_pem = (directory / CA_CERTIFICATE_FILE).read_text()
             self._certificate_pem = (directory / CERTIFICATE_FILE).read_bytes()
             self.dial_context = self._build_mutual_context(ssl.PROTOCOL_TLS_CLIENT)
             self.accept_context = self._build_mutual_context(ssl.PROTOCOL_TLS_SERVER)
@@ -122,18 +143,7 @@ class Credentials:
         logger.info("loaded the certificate with serial number %d", renewed.serial)
 
     def verify_signature(self, payload: bytes, signature: bytes) -> None:
-        """Raise ProtocolError unless the fleet's authority signed `payload`."""
-        # Imported here because most nodes never see a signed change.
-        from cryptography import exceptions, x509
-        from cryptography.hazmat.primitives import hashes
-        from cryptography.hazmat.primitives.asymmetric import ec
-
-        key = x509.load_pem_x509_certificate(self._authority_pem.encode()).public_key()
-        assert isinstance(key, ec.EllipticCurvePublicKey)
-        try:
-            key.verify(signature, payload, ec.ECDSA(hashes.SHA256()))
-        except exceptions.InvalidSignature:
-            raise ProtocolError("the signature is not from this fleet's authority") from None
+        verify_authority_signature(self.authority_pem.encode(), payload, signature)
 
     def _load_chain(self, context: ssl.SSLContext) -> None:
         context.load_cert_chain(self.directory / CERTIFICATE_FILE, self.directory / KEY_FILE)
@@ -144,7 +154,7 @@ class Credentials:
         # The transport compares node names instead, so that an address may be a proxy's.
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(cadata=self._authority_pem)
+        context.load_verify_locations(cadata=self.authority_pem)
         self._load_chain(context)
         return context
 

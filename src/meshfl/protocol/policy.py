@@ -4,20 +4,29 @@ A directive reaches every node as a signed change. It has no effect until a prop
 the policy of a new record, so all devices change at one epoch, and no restart can undo it.
 """
 
-from typing import Literal
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.protocol.settings import FleetSettings
 
+# Each of these determines the layout of a model file, so another value restarts all chains.
+MODEL_SETTINGS = ("horizon", "model")
+# Larger values overflow a message's field or keep a round from ending, so that no epoch could undo
+# them. A stored policy of release 0.2 may hold one, which counts as the limit.
+SETTING_LIMITS = {
+    "round_interval_seconds": 10**9,
+    "gossip_steps": 100,
+    "exchange_interval_rounds": 10**9,
+}
+
 SettingValues = tuple[tuple[str, bool | int | float | str], ...]
 
 
 class SetSettings(Struct, frozen=True, tag="set"):
     values: SettingValues
-    # The values change the model's layout, so every cluster starts a new chain.
-    restarts_training: bool
 
 
 class SetFrozen(Struct, frozen=True, tag="freeze"):
@@ -41,7 +50,18 @@ class StartFleet(Struct, frozen=True, tag="start"):
     installed: bytes
 
 
-Directive = StartFleet | SetSettings | SetFrozen | Rollback
+class ResolveConflict(Struct, frozen=True, tag="resolve"):
+    """The first change of a term. Its chain replaces the one that the policy has followed."""
+
+
+Directive = StartFleet | SetSettings | SetFrozen | Rollback | ResolveConflict
+
+
+class LinkedDirective(Struct, frozen=True):
+    directive: Directive
+    term: int
+    # Covers the signed changes up to and including this one.
+    chain_hash: bytes
 
 
 class Policy(Struct, frozen=True, array_like=True):
@@ -56,6 +76,34 @@ class Policy(Struct, frozen=True, array_like=True):
     freeze_exceptions: tuple[str, ...] = ()
     # The newest of each cluster.
     rollbacks: tuple[Rollback, ...] = ()
+    # Those of the newest applied directive. Release 0.2 recorded no hash.
+    chain_hash: bytes = b""
+    term: int = 0
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """Increases with each applied directive."""
+        return self.term, self.change_count
+
+    def follows_chain(self, directives: Mapping[int, LinkedDirective]) -> bool:
+        """Return whether `directives` include the applied ones."""
+        newest = directives.get(self.change_count - 1)
+        return not self.chain_hash or (newest is not None and newest.chain_hash == self.chain_hash)
+
+    def list_pending(
+        self, directives: Mapping[int, LinkedDirective]
+    ) -> Iterator[tuple[int, LinkedDirective]]:
+        """Yield what remains to be applied. Of a conflicting chain, only a higher term counts."""
+        is_same_chain = self.follows_chain(directives)
+        for sequence, linked in directives.items():
+            if linked.term > self.term or (is_same_chain and sequence >= self.change_count):
+                yield sequence, linked
+
+    def has_frozen_cluster(self, cluster_ids: Collection[str]) -> bool:
+        """With no `cluster_ids`, any freeze counts."""
+        if not cluster_ids:
+            return self.is_frozen or bool(self.freeze_exceptions)
+        return any(map(self.is_cluster_frozen, cluster_ids))
 
     def is_cluster_frozen(self, cluster_id: str) -> bool:
         return self.is_frozen != (cluster_id in self.freeze_exceptions)
@@ -64,28 +112,60 @@ class Policy(Struct, frozen=True, array_like=True):
         return next((item for item in self.rollbacks if item.cluster_id == cluster_id), None)
 
     def override_settings(self, settings: FleetSettings) -> FleetSettings:
-        return replace(settings, **dict(self.settings))
+        overridden = replace(settings, **dict(self.settings))
+        return replace(overridden, **find_exceeded_limits(dict(self.settings)))
 
-    def apply_directive(self, directive: Directive, epoch_number: int) -> "Policy":
-        match directive:
-            case SetSettings(values, restarts_training):
-                settings = tuple((dict(self.settings) | dict(values)).items())
-                if restarts_training:
-                    return Policy(self.change_count, settings, epoch_number)
-                return replace(self, settings=settings)
+    def apply_directive(
+        self,
+        sequence: int,
+        linked: LinkedDirective,
+        settings: FleetSettings,
+        cluster_ids: Collection[str],
+        epoch_number: int,
+    ) -> "Policy":
+        """Return the policy after change `sequence`, for the record of `epoch_number`.
+
+        `settings` are those of node.toml, or of this or an earlier policy. A directive that would
+        replace a frozen model is refused: it only advances the position.
+        """
+        policy = replace(
+            self, change_count=sequence + 1, chain_hash=linked.chain_hash, term=linked.term
+        )
+        match directive := linked.directive:
+            case SetSettings(values):
+                merged = tuple((dict(self.settings) | dict(values)).items())
+                if not restarts_training(self.override_settings(settings), dict(values)):
+                    return replace(policy, settings=merged)
+                if not self.has_frozen_cluster(cluster_ids):
+                    return replace(
+                        policy,
+                        settings=merged,
+                        min_version=epoch_number,
+                        is_frozen=False,
+                        freeze_exceptions=(),
+                        rollbacks=(),
+                    )
             case SetFrozen(is_frozen, cluster_id):
                 if cluster_id is None:
-                    return replace(self, is_frozen=is_frozen, freeze_exceptions=())
+                    return replace(policy, is_frozen=is_frozen, freeze_exceptions=())
                 kept = tuple(name for name in self.freeze_exceptions if name != cluster_id)
                 added = (cluster_id,) if is_frozen != self.is_frozen else ()
-                return replace(self, freeze_exceptions=kept + added)
+                return replace(policy, freeze_exceptions=kept + added)
             case Rollback():
-                others = (
-                    item for item in self.rollbacks if item.cluster_id != directive.cluster_id
-                )
-                return replace(self, rollbacks=(*others, directive))
-            case StartFleet():
-                return self
+                return policy.set_rollback(directive)
+        return policy
+
+    def set_rollback(self, rollback: Rollback) -> "Policy":
+        others = (item for item in self.rollbacks if item.cluster_id != rollback.cluster_id)
+        return replace(self, rollbacks=(*others, rollback))
 
 
 DEFAULT_POLICY = Policy()
+
+
+def restarts_training(settings: FleetSettings, values: Mapping[str, object]) -> bool:
+    return any(values[name] != getattr(settings, name) for name in values.keys() & MODEL_SETTINGS)
+
+
+def find_exceeded_limits(values: Mapping[str, Any]) -> dict[str, int]:
+    return {name: limit for name, limit in SETTING_LIMITS.items() if values.get(name, 0) > limit}

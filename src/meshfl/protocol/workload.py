@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from meshfl.protocol.archive_messages import Archive
-from meshfl.protocol.policy import Directive, Policy
+from meshfl.protocol.policy import LinkedDirective, Policy
 from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
@@ -116,4 +116,4 @@ class Platform:
     # Applies the policy of a committed epoch, unless a newer one was applied.
     apply_policy: Callable[["Platform", Policy], None]
     # The verified directives, by ascending sequence number.
-    directives: Mapping[int, Directive]
+    directives: Mapping[int, LinkedDirective]

@@ -14,6 +14,7 @@ from meshfl.protocol.history import Entry, Propose, Provision
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.backups import start_backup_phase
 from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
+from meshfl.simulator.directives import CampaignOperator
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.enrollments import add_enrollments
 from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, plan_light_fleet
@@ -173,11 +174,15 @@ def run_case(simulation: Simulation) -> CaseResult:
     durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
     reconnection, minorities = ReconnectionCheck(simulation), MinorityCheck(simulation)
 
+    operator = CampaignOperator(simulation)
+
     def run_phases() -> bool:
-        simulation.run_until(lambda: injector.is_finished, FAULT_PHASE_ROUNDS * round_seconds)
+        operator.run_fault_phase(FAULT_PHASE_ROUNDS * round_seconds)
         injector.end_faults(simulation.time)
         result.faults_end_time = simulation.time
-        return liveness.run_until_live(LIVENESS_PHASE_ROUNDS * round_seconds)
+        end_time = simulation.time + LIVENESS_PHASE_ROUNDS * round_seconds
+        is_resumed = operator.resume_training(end_time)
+        return is_resumed and liveness.run_until_live(end_time - simulation.time)
 
     try:
         with simulation:

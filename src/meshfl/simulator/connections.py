@@ -34,6 +34,7 @@ class Connections:
             peer: Peer(peer, format_node_name(peer), placement.node_ranges[peer])
             for peer in placement.get_peer_nodes(node)
         }
+        self.boot_count = 0
         self._peers_by_name = {peer.name: peer for peer in self.peers.values()}
         self._node = node
         self._profile = profile
@@ -48,11 +49,13 @@ class Connections:
                 arrival_time = time + self._profile.hop_seconds
                 self._send_event(arrival_time, peer.node, RadioCharges(own_charges))
 
-    def send_frame(self, peer_name: str, data: bytes, time: float) -> None:
+    def send_frame(
+        self, peer_name: str, data: bytes, time: float, target_boot_count: int | None = None
+    ) -> None:
         peer = self._peers_by_name[peer_name]
         if peer.connection_id is None:
             return
-        frame = Frame(peer.connection_id, data)
+        frame = Frame(peer.connection_id, data, self.boot_count, target_boot_count)
         if peer.blocked_frames is None:
             self._transmit_frame(peer, frame, time)
         elif self._profile.radio is None:

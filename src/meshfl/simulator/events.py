@@ -12,6 +12,10 @@ CONTROLLER = -1
 class Frame(Struct, frozen=True, tag=True):
     connection_id: int
     data: bytes
+    # The number of the sender's boot.
+    boot_count: int
+    # Set in a message about signed changes, which is valid for one boot of the receiver.
+    target_boot_count: int | None = None
 
 
 class RadioCharges(Struct, frozen=True, tag=True):
@@ -50,6 +54,10 @@ class Revoke(Struct, frozen=True, tag=True):
     index: int
 
 
+class PostChanges(Struct, frozen=True, tag=True):
+    signed_changes: list[bytes]
+
+
 class WriteDone(Struct, frozen=True, tag=True):
     """The fsync that the node started during its boot number `boot_count` has completed."""
 
@@ -64,6 +72,7 @@ Event = (
     | SetBlockedPeers
     | Enroll
     | Revoke
+    | PostChanges
     | WriteDone
     | NodeAction
 )

@@ -4,6 +4,7 @@ These rules need what only a simulation knows: which devices were revoked, and t
 device that is cut off.
 """
 
+import re
 from collections import Counter
 from itertools import chain, starmap
 
@@ -11,6 +12,16 @@ from pyroaring import BitMap
 
 from meshfl.protocol.history import Commit, Entry, Propose
 from meshfl.simulator.simulation import Simulation
+
+
+def _is_restarted(cluster_id: str, absent_count: int, record: Propose) -> bool:
+    """Return whether a new horizon renames the cluster, which still counts its absent members."""
+    pattern = rf"m\d+-{re.split('[c-]', cluster_id)[-1]}"
+    return any(
+        head.cluster_id != cluster_id and head.round == 0 and head.member_count >= absent_count
+        for head in record.heads
+        if re.fullmatch(pattern, head.cluster_id)
+    )
 
 
 class MinorityCheck:
@@ -91,6 +102,8 @@ class MinorityCheck:
         for head in parent.heads:
             absent_count = absent_counts[head.cluster_id]
             member_count = member_counts[head.cluster_id]
+            if _is_restarted(head.cluster_id, absent_count, record):
+                continue
             if 2 * absent_count >= member_count > 0 and rounds.get(head.cluster_id) != head.round:
                 self.violations.setdefault(
                     "cluster_minority" if head.cluster_id in rounds else "deleted_cluster",

@@ -83,7 +83,7 @@ class SimulatedNode:
         )
         # When a shutdown that has begun ends at the latest.
         self._stop_time: float | None = None
-        self._boot_count = self._message_count = self._device_error_count = 0
+        self._message_count = self._device_error_count = 0
         self._handshake_count = 0
         self._longest_queue_seconds = 0.0
         format_store(self.disk.store, self._specs, first_epoch)
@@ -116,7 +116,9 @@ class SimulatedNode:
             ):
                 self._stop_process("shutdown")
             elif process and (sync_time := process.run_slice(slice_time)) is not None:
-                envelope = self._build_envelope(sync_time, self.number, WriteDone(self._boot_count))
+                envelope = self._build_envelope(
+                    sync_time, self.number, WriteDone(self._connections.boot_count)
+                )
                 heappush(events, envelope)
 
     def record_traffic(self, time: float) -> None:
@@ -141,7 +143,7 @@ class SimulatedNode:
             case Frame():
                 self._queue_input(source, event)
             case WriteDone():
-                if self.process and event.boot_count == self._boot_count:
+                if self.process and event.boot_count == self._connections.boot_count:
                     self.process.sync_write()
                     self._queue_input(source, event)
             case StartNode():
@@ -173,7 +175,7 @@ class SimulatedNode:
 
     def _start_process(self, start: StartNode) -> None:
         self.disk.prepare_start(start, self._time)
-        self._boot_count += 1
+        self._connections.boot_count += 1
         for peer in self._connections.peers.values():
             peer.connection_id = None
         self.process = SimulatedProcess(

@@ -14,6 +14,7 @@ from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.store import WriteBatch
 from meshfl.protocol.workload import Workload
+from meshfl.simulator.changes import SimulatedChanges
 from meshfl.simulator.connections import Connections, Peer
 from meshfl.simulator.costs import MESSAGE_SECONDS, SLICE_SECONDS, KernelCost, MeteredWorkload
 from meshfl.simulator.events import (
@@ -22,6 +23,7 @@ from meshfl.simulator.events import (
     Enroll,
     Event,
     Frame,
+    PostChanges,
     RadioCharges,
     Revoke,
     WriteDone,
@@ -78,6 +80,7 @@ class SimulatedProcess:
             self.medium.host, self.host.link_model = self.host, self.medium
             for peer in connections.peers.values():
                 self._set_connection(peer, RADIO_CONNECTION_ID)
+        self._changes = SimulatedChanges(self.host, store, connections, profile.radio, self._now)
         self.host.start(self._now)
         self._churn = Churn(
             self.host,
@@ -104,6 +107,7 @@ class SimulatedProcess:
         self._churn.advance(now)
         host.advance(now)
         self._churn.advance(now)
+        self._changes.send_messages(now, self._idle_time)
         self._data.reveal_readings(host.newest_epoch)
         if self.medium is None:
             previous_count, self._message_count = self._message_count, host.counters.messages_sent
@@ -137,7 +141,9 @@ class SimulatedProcess:
 
     def _get_timer_time(self) -> float:
         host_deadline, churn_deadline = self.host.next_deadline, self._churn.next_deadline
-        deadline = math.inf if host_deadline is None else host_deadline
+        deadline = min(
+            math.inf if host_deadline is None else host_deadline, self._changes.next_deadline
+        )
         if churn_deadline is not None and churn_deadline < deadline:
             deadline = churn_deadline
         return max(self._idle_time, self._clock.get_reference_time(deadline) + TIMER_SLACK_SECONDS)
@@ -154,7 +160,11 @@ class SimulatedProcess:
         peers = self._connections.peers
         match event:
             case Frame() if event.connection_id == peers[source].connection_id:
-                self.host.receive_frame(peers[source].name, event.data, self._now)
+                self._changes.receive_frame(source, event, self._now)
+                if event.target_boot_count is None:
+                    self.host.receive_frame(peers[source].name, event.data, self._now)
+            case PostChanges():
+                self._changes.add_changes(event.signed_changes, self._now)
             case RadioCharges() if self.medium:
                 self.medium.apply_charges(event.charges, self._now - self._profile.hop_seconds)
             case WriteDone():

@@ -19,9 +19,11 @@ from meshfl.faults.injector import FaultInjector
 from meshfl.host.archive import read_model
 from meshfl.host.host import Host
 from meshfl.protocol.history import Entry
+from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
-from meshfl.simulator.events import CONTROLLER, Enroll, Event, Revoke
+from meshfl.simulator.changes import sign_directive
+from meshfl.simulator.events import CONTROLLER, Enroll, Event, PostChanges, Revoke
 from meshfl.simulator.network import Network
 from meshfl.simulator.node import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
@@ -48,6 +50,8 @@ class Simulation:
         # The devices that exist, and those that were replaced.
         self.device_count = len(placement.device_ids)
         self.revoked_devices = BitMap()
+        # The operator's chain of directives.
+        self.signed_changes: list[bytes] = []
         self.injector = FaultInjector(options.faults, placement, options.seed)
         self.entry_listeners: list[Callable[[Entry], object]] = [self.injector.observe_entry]
         self.action_listeners: list[Callable[[Action], None]] = []
@@ -152,6 +156,11 @@ class Simulation:
             self._send_event(self.time, node, Revoke(index))
         self.device_count -= 1
         self.revoked_devices.add(index)
+
+    def issue_directive(self, node: int, directive: Directive) -> None:
+        """Sign `directive`, and post all changes so far to `node`, which ignores them if down."""
+        self.signed_changes.append(sign_directive(self.signed_changes, directive))
+        self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
 
     def _run_window(self, end_time: float) -> bool:
         """Return False if nothing can happen any more."""

@@ -71,7 +71,8 @@ class NodeCollector(Collector):
             ("epoch", "Newest durable epoch.", epoch.number),
             ("roster_size", "Voters in that epoch.", len(epoch.roster)),
             ("proposers", "Devices that are the root of a tree.", len(self._summary.proposer_ids)),
-            ("device_changes", "Signed changes known.", len(node.changes.signed_changes)),
+            ("device_changes", "Signed changes known.", node.changes.change_count),
+            ("change_conflict", "1 if they conflict.", bool(node.describe_change_conflict())),
             ("loop_lag_seconds", "Delay of the latest timer.", node.transport.loop_lag_seconds),
             ("certificate_expiry_timestamp_seconds", "End of the certificate's validity.", expiry),
         ):

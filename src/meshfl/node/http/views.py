@@ -76,6 +76,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
         proposer_ids=[host.specs[index].device_id for index in host.get_proposers()],
         groups=groups,
         devices=columns if with_devices else None,
+        change_conflict=node.describe_change_conflict(),
         disk_problem=describe_disk_problem(node),
         uptime_seconds=time.monotonic() - node.driver.start_time,
         round_interval_seconds=host.settings.round_interval_seconds,
@@ -156,5 +157,7 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         cut_certificates=msgspec.to_builtins(list(certificates)),
         health=build_fleet_health(node),
         applied_change_count=policy.change_count,
+        applied_change_hash=policy.chain_hash.hex(),
+        change_conflict=node.describe_change_conflict(),
         changed_settings=dict(policy.settings),
     )

@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import CorruptStoreError, InputError
+from meshfl.host.store import Store
 from meshfl.node.config import CHANGES_FILE, read_provisioning_header
 from meshfl.node.heap import trim_heap
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
@@ -26,7 +27,8 @@ class ChangeStore:
     def __init__(self, store: SqliteStore, writer: StoreWriter) -> None:
         self._store, self._writer = store, writer
         self._count = 0
-        self._unstored: dict[bytes, bytes] = {}
+        # None deletes a change of a discarded branch.
+        self._unstored: dict[bytes, bytes | None] = {}
         # A peer downloads one change in many chunks.
         self._cached = -1, b""
         # The bytes of changes that were in memory since the last `release_memory`.
@@ -45,6 +47,10 @@ class ChangeStore:
             self._unstored[_build_key(self._count)] = signed_change
         self._count += 1
         self._handled_bytes += len(signed_change)
+
+    def pop(self) -> None:
+        self._count -= 1
+        self._unstored[_build_key(self._count)], self._cached = None, (-1, b"")
 
     def load_changes(self, config_path: Path) -> Iterator[bytes]:
         """Yield the stored and the provisioned changes, for the caller to verify and append."""
@@ -66,8 +72,9 @@ class ChangeStore:
 
         def forget_stored(result: asyncio.Future[bool]) -> None:
             if not result.cancelled() and result.result():
-                for key in batch:
-                    self._unstored.pop(key, None)
+                for key, value in batch.items():
+                    if self._unstored.get(key) is value:
+                        self._unstored.pop(key, None)
 
         result = self._writer.submit_batch(batch)
         result.add_done_callback(forget_stored)
@@ -101,6 +108,22 @@ def read_provisioned_changes(config_path: Path) -> Sequence[bytes | memoryview]:
         return msgpack.decode(content, type=list[memoryview])
     except (OSError, ValueError, MsgspecError) as error:
         raise InputError(f"cannot read {path}: {error}; restore it") from None
+
+
+def read_stored_changes(store: Store) -> list[bytes]:
+    """Return the changes up to the first that is missing."""
+    signed_changes: list[bytes] = []
+    while signed_change := store.read_value(_build_key(len(signed_changes))):
+        signed_changes.append(signed_change)
+    return signed_changes
+
+
+def build_replacement_batch(
+    store: Store, signed_changes: Sequence[bytes]
+) -> dict[bytes, bytes | None]:
+    """Return the batch after which `store` holds exactly `signed_changes`."""
+    deletions = dict.fromkeys(key for key, _ in store.scan_prefix(CHANGE_KEY_PREFIX))
+    return deletions | {_build_key(n): change for n, change in enumerate(signed_changes)}
 
 
 def _build_key(sequence: int) -> bytes:

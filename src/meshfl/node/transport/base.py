@@ -5,13 +5,14 @@ import logging
 import socket
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Container
-from typing import Protocol
+from typing import Any, Protocol
 
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
+from meshfl.node.transport.change_driver import ChangeDriver
 
 MAX_WARNING_COUNT = 100
 
@@ -37,6 +38,7 @@ class Transport(ABC):
     hop_seconds = 0.002
     # None if frames arrive in order and without loss while a link is up.
     field_links: FieldLinkOptions | None = None
+    change_driver: ChangeDriver[Any]
 
     def __init__(
         self,

@@ -1,205 +1,293 @@
-"""Spreads signed changes over the sessions that exist, without periodic messages.
+"""Spreads signed changes between nodes. Sans-IO: both transports and the simulator drive it.
 
-Every record states its sender's count of changes, so a node that was down or cut off learns that
-it is behind from the first packet that it receives. It then downloads from one peer at a time:
-each REQUEST names a position in the length-prefixed changes, and a CHUNK holds what follows there.
+A *peer* is one session with one boot of a node. Its messages may be lost, repeated or reordered.
 
-A node with news repeats an ANNOUNCEMENT on each session, until the peer's count has caught up or
-an ACKNOWLEDGMENT repeats the announced count. A peer whose certificate gets revoked can download
-the changes up to that one, which makes it stop.
+1. Each side repeats its `Claim`, which describes its chain, until the other acknowledges it. An
+   empty chain needs none, so a fleet without changes sends nothing.
+2. A side whose hash differs from a claimed one adds that position to its own claim. The two claims
+   thus step back to the first change that differs, and both sides know of the conflict.
+3. A side that is behind, or has a lower term, requests one chunk at a time from one peer.
+
+Each peer has at most one claim and one request outstanding, and every message gets at most one
+reply. Nothing is sent once all claims are acknowledged and no peer is ahead.
 """
 
-import asyncio
-import struct
-from collections.abc import Callable
+import math
+from collections.abc import Container, Hashable
 from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from msgspec.structs import replace
 
 from meshfl.errors import ProtocolError
-from meshfl.node.changes import SignedChanges
-from meshfl.node.transport.carrier import Session
-from meshfl.node.transport.field_records import RecordKind, encode_record
-from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES
+from meshfl.node.change_chain import ChangeChain
+from meshfl.node.changes import compute_chain_hash
+from meshfl.node.transport.change_messages import (
+    CHUNK_OVERHEAD_BYTES,
+    EMPTY_CLAIM,
+    PART_OVERHEAD_BYTES,
+    Chunk,
+    Claim,
+    ExchangeMessage,
+    Mismatch,
+    Request,
+    Status,
+    decode_exchange_message,
+    encode_exchange_message,
+)
+from meshfl.protocol.frames import MAX_FRAME_BYTES
 
-# A change's sequence number, and an offset from the start of its length prefix.
-POSITION = struct.Struct(">II")
-LENGTH_BYTES = 4
-CHUNK_BYTES = MAX_DATAGRAM_BYTES - POSITION.size
-# The nth attempt waits n times RETRY_SECONDS. At 10% loss, all attempts fail once in 20,000
-# exchanges; the next packet on that session then resumes the exchange.
-ATTEMPT_COUNT = 6
+# The delay doubles with each unanswered attempt, so a dead peer costs one packet per 15 minutes.
 RETRY_SECONDS = 2.0
+MAX_RETRY_SECONDS = 900.0
+# A download moves to another peer after this many unanswered requests in a row.
+ATTEMPTS_PER_SOURCE = 4
+
+PeerKey = TypeVar("PeerKey", bound=Hashable)
 
 
-@dataclass
-class PeerProgress:
-    # The peer's count, and the highest count of this node that it has acknowledged.
-    change_count: int = 0
-    acknowledged_count: int = 0
-    # Set once the peer is revoked.
+@dataclass(slots=True)
+class RetryTimer:
+    # Infinite while no answer is awaited.
+    deadline: float = math.inf
+    attempt_count: int = 0
+
+    def start_attempt(self, now: float) -> None:
+        delay_seconds = RETRY_SECONDS * 2 ** min(self.attempt_count, 32)
+        self.deadline = now + min(delay_seconds, MAX_RETRY_SECONDS)
+        self.attempt_count += 1
+
+
+@dataclass(slots=True)
+class PeerState:
+    claim: Claim = EMPTY_CLAIM
+    revision: int = 0
+    sent_claim: Claim = EMPTY_CLAIM
+    sent_revision: int = 0
+    is_reply_due: bool = False
+    pending_request: Request | None = None
+    status_timer: RetryTimer = field(default_factory=RetryTimer)
+    request_timer: RetryTimer = field(default_factory=RetryTimer)
+    # Set once the peer is revoked. It may download up to its revocation, which makes it stop.
     visible_count: int | None = None
-    timer: asyncio.TimerHandle | None = None
 
 
-@dataclass
-class Download:
-    session: Session
-    # `buffer` starts with the length prefix of this change.
-    sequence: int
+@dataclass(slots=True)
+class Download(Generic[PeerKey]):
+    source: PeerKey
+    # The next position. `buffer` holds the first `request.offset` bytes of that change.
+    request: Request
     buffer: bytearray = field(default_factory=bytearray)
-    timer: asyncio.TimerHandle | None = None
-
-    def encode_position(self) -> bytes:
-        return POSITION.pack(self.sequence, len(self.buffer))
 
 
-class ChangeExchange:
-    def __init__(
-        self,
-        signed_changes: SignedChanges,
-        receive_change: Callable[[bytes], None],
-        send_record: Callable[[Session, bytes], None],
-    ) -> None:
-        """`receive_change` verifies a change, and appends it to `signed_changes`."""
-        self._signed_changes = signed_changes
-        self._receive_change, self._send_record = receive_change, send_record
-        self._peers: dict[Session, PeerProgress] = {}
-        self._download: Download | None = None
-        self._call_later = asyncio.get_running_loop().call_later
+class ChangeExchange(Generic[PeerKey]):
+    """Call `take_messages` after any other input, after `chain` changes and at `next_deadline`."""
+
+    def __init__(self, chain: ChangeChain, max_message_bytes: int) -> None:
+        self.peers: dict[PeerKey, PeerState] = {}
+        self.chain = chain
+        self._chunk_bytes = max_message_bytes - CHUNK_OVERHEAD_BYTES
+        self._download: Download[PeerKey] | None = None
+
+    @property
+    def next_deadline(self) -> float:
+        deadlines = (
+            min(peer.status_timer.deadline, peer.request_timer.deadline)
+            for peer in self.peers.values()
+        )
+        return min(deadlines, default=math.inf)
 
     @property
     def has_lagging_peer(self) -> bool:
-        return any(peer.change_count < self._get_count(peer) for peer in self._peers.values())
-
-    def has_session(self, session: Session) -> bool:
-        return session in self._peers
-
-    def add_session(self, session: Session) -> None:
-        self._peers[session] = PeerProgress()
-        # The datagrams that the session was dialed for usually make this unnecessary.
-        self._schedule_announcement(session, RETRY_SECONDS)
-
-    def revoke_session(self, session: Session) -> None:
-        self._peers[session].visible_count = len(self._signed_changes)
-        # The peer delays its exit until it hears that this node has the revocation.
-        self._send_acknowledgment(session)
-
-    def remove_session(self, session: Session) -> None:
-        if (peer := self._peers.pop(session, None)) and peer.timer:
-            peer.timer.cancel()
-        if self._download and self._download.session is session:
-            self._restart_download()
-
-    def announce_changes(self) -> None:
-        for session in self._peers:
-            self._schedule_announcement(session, 0)
-
-    def receive_record(
-        self, session: Session, kind: RecordKind, count: int, payload: bytes
-    ) -> None:
-        """Take the count from a record of any kind. On ProtocolError, close `session`."""
-        peer = self._peers[session]
-        peer.change_count = max(peer.change_count, count)
-        if kind == RecordKind.REQUEST:
-            self._send(session, RecordKind.CHUNK, payload + self._read_chunk(peer, payload))
-        elif kind == RecordKind.CHUNK and self._download and self._download.session is session:
-            self._receive_chunk(self._download, payload)
-        if self._download is None and self._is_ahead(peer):
-            self._restart_download()
-        elif kind == RecordKind.ANNOUNCEMENT:
-            self._send_acknowledgment(session)
-        if kind == RecordKind.ACKNOWLEDGMENT:
-            peer.acknowledged_count = max(peer.acknowledged_count, int.from_bytes(payload))
-
-    def _get_count(self, peer: PeerProgress) -> int:
-        return len(self._signed_changes) if peer.visible_count is None else peer.visible_count
-
-    def _is_ahead(self, peer: PeerProgress) -> bool:
-        return peer.visible_count is None and peer.change_count > len(self._signed_changes)
-
-    def _send(self, session: Session, kind: RecordKind, payload: bytes = b"") -> None:
-        count = self._get_count(self._peers[session])
-        self._send_record(session, encode_record(kind, count, payload))
-
-    def _send_acknowledgment(self, session: Session) -> None:
-        self._send(
-            session, RecordKind.ACKNOWLEDGMENT, self._peers[session].change_count.to_bytes(8)
+        return any(
+            peer.claim.change_count < self._get_visible_count(peer) for peer in self.peers.values()
         )
 
-    def _schedule_announcement(
-        self, session: Session, delay_seconds: float, attempt: int = 1
-    ) -> None:
-        peer = self._peers[session]
-        if peer.timer:
-            peer.timer.cancel()
-        peer.timer = self._call_later(delay_seconds, self._send_announcement, session, attempt)
+    def add_peer(self, key: PeerKey) -> None:
+        self.peers[key] = PeerState()
 
-    def _send_announcement(self, session: Session, attempt: int) -> None:
-        peer = self._peers[session]
-        if max(peer.change_count, peer.acknowledged_count) < self._get_count(peer):
-            if attempt < ATTEMPT_COUNT:
-                self._schedule_announcement(session, attempt * RETRY_SECONDS, attempt + 1)
-            self._send(session, RecordKind.ANNOUNCEMENT)
+    def revoke_peer(self, key: PeerKey) -> None:
+        self.peers[key].visible_count = self.chain.change_count
 
-    def _read_chunk(self, peer: PeerProgress, position: bytes) -> bytes:
-        if len(position) != POSITION.size:
-            raise ProtocolError("malformed request for signed changes")
-        first_sequence, offset = POSITION.unpack(position)
-        chunk = b""
-        for sequence in range(first_sequence, self._get_count(peer)):
-            change = self._signed_changes[sequence]
-            for part in (len(change).to_bytes(LENGTH_BYTES), change):
-                chunk += part[offset : offset + CHUNK_BYTES - len(chunk)]
-                offset = max(offset - len(part), 0)
-            if len(chunk) == CHUNK_BYTES:
+    def remove_peer(self, key: PeerKey) -> None:
+        self.peers.pop(key, None)
+        if self._download and self._download.source == key:
+            self._download = None
+
+    def reset_backoff(self, key: PeerKey, now: float) -> bool:
+        """Call this for other traffic from the peer. Return whether a deadline became earlier."""
+        peer, deadline, is_earlier = self.peers[key], now + RETRY_SECONDS, False
+        for timer in (peer.status_timer, peer.request_timer):
+            if deadline < timer.deadline < math.inf:
+                timer.deadline, is_earlier = deadline, True
+        return is_earlier
+
+    def has_claim(self, key: PeerKey) -> bool:
+        """Without one, the other methods take the peer's chain to be empty."""
+        return self.peers[key].revision > 0
+
+    def has_same_chain(self, key: PeerKey) -> bool:
+        return self.peers[key].claim.head_hash == self.chain.head_hash
+
+    def get_conflict(self, key: PeerKey) -> int | None:
+        """Return the first sequence number that differs, if only the operator can resolve that."""
+        claim = self.peers[key].claim
+        mismatch = self._find_mismatch(claim)
+        if mismatch is None or claim.term != self.chain.term:
+            return None
+        is_first = claim.mismatch and claim.mismatch.parent_hash == mismatch.parent_hash
+        return mismatch.sequence if is_first else None
+
+    def may_share_identities(self, key: PeerKey) -> bool:
+        """Return whether the two chains may give one index or node name to different devices."""
+        claim, conflict = self.peers[key].claim, self.get_conflict(key)
+        identity_count = min(claim.identity_count, self.chain.identity_count)
+        return identity_count > (conflict or 0) and self._find_mismatch(claim) is not None
+
+    def receive_message(self, key: PeerKey, data: bytes) -> list[bytes]:
+        """Return the changes to add to the chain. On ProtocolError, close the session."""
+        peer = self.peers[key]
+        match message := decode_exchange_message(data):
+            case Status():
+                return self._receive_status(peer, message)
+            case Request():
+                peer.pending_request = message
+            case Chunk() if self._download and self._download.source == key:
+                return self._receive_chunk(self._download, message)
+        return []
+
+    def take_messages(
+        self, now: float, pushed_keys: Container[PeerKey] = ()
+    ) -> list[tuple[PeerKey, bytes]]:
+        """A new claim for one of `pushed_keys` carries the newest change, whatever its size."""
+        messages: list[tuple[PeerKey, ExchangeMessage | None]] = []
+        for key, peer in self.peers.items():
+            messages.append((key, self._take_status(peer, now, key in pushed_keys)))
+            messages.append((key, self._take_chunk(peer)))
+        if download := self._select_download():
+            timer = self.peers[download.source].request_timer
+            if timer.deadline <= now:
+                timer.start_attempt(now)
+                messages.append((download.source, download.request))
+        return [(key, encode_exchange_message(message)) for key, message in messages if message]
+
+    def _get_visible_count(self, peer: PeerState) -> int:
+        return min(peer.visible_count or self.chain.change_count, self.chain.change_count)
+
+    def _find_mismatch(self, claim: Claim) -> Mismatch | None:
+        """Return this chain's hashes at the lowest position where `claim` has another hash."""
+        hashes, get_hash = [(claim.change_count, claim.head_hash)], self.chain.get_hash
+        if claim.mismatch:
+            sequence = claim.mismatch.sequence
+            hashes[:0] = (sequence, claim.mismatch.parent_hash), (sequence + 1, claim.mismatch.hash)
+        for count, claimed_hash in hashes:
+            if (own_hash := get_hash(count)) and own_hash != claimed_hash:
+                return Mismatch(count - 1, get_hash(count - 1) or b"", own_hash)
+        return None
+
+    def _receive_status(self, peer: PeerState, status: Status) -> list[bytes]:
+        if status.acknowledged_revision == peer.sent_revision:
+            peer.status_timer = RetryTimer()
+        if status.claim is None:
+            return []
+        peer.is_reply_due = True
+        if status.revision > peer.revision:
+            peer.revision, peer.claim = status.revision, status.claim
+        change = status.newest_change
+        if change and compute_chain_hash(self.chain.head_hash, change) == status.claim.head_hash:
+            return [change]
+        return []
+
+    def _take_status(self, peer: PeerState, now: float, is_pushed: bool) -> Status | None:
+        chain, count, newest_change = self.chain, self._get_visible_count(peer), b""
+        claim = Claim(
+            chain.term,
+            count,
+            chain.get_hash(count) or b"",
+            chain.identity_count,
+            self._find_mismatch(peer.claim),
+        )
+        if claim != peer.sent_claim:
+            if is_pushed and peer.claim.change_count < count:
+                newest_change = chain.signed_changes[count - 1]
+            peer.sent_claim, peer.status_timer = claim, RetryTimer(now)
+            peer.sent_revision += 1
+        is_reply_due, peer.is_reply_due = peer.is_reply_due, False
+        if peer.status_timer.deadline > now:
+            return Status(peer.revision) if is_reply_due else None
+        peer.status_timer.start_attempt(now)
+        return Status(peer.revision, peer.sent_revision, claim, newest_change)
+
+    def _take_chunk(self, peer: PeerState) -> Chunk | None:
+        chain, request, peer.pending_request = self.chain, peer.pending_request, None
+        if (
+            request is None
+            or request.term != chain.term
+            or request.parent_hash != chain.get_hash(request.sequence)
+        ):
+            return None
+        parts, offset, free_bytes = [], request.offset, self._chunk_bytes
+        for sequence in range(request.sequence, self._get_visible_count(peer)):
+            if (free_bytes := free_bytes - PART_OVERHEAD_BYTES) <= 0:
                 break
-        return chunk
+            change = chain.signed_changes[sequence]
+            parts.append(change[offset : offset + free_bytes])
+            if offset + free_bytes < len(change):
+                return Chunk(request, parts, is_truncated=True)
+            offset, free_bytes = 0, free_bytes - len(parts[-1])
+        return Chunk(request, parts) if parts else None
 
-    def _restart_download(self) -> None:
-        """End the present download, and start one from any peer that is ahead."""
-        if self._download and self._download.timer:
-            self._download.timer.cancel()
-        self._download = None
-        for session, peer in reversed(self._peers.items()):
-            if self._is_ahead(peer):
-                self._download = Download(session, len(self._signed_changes))
-                self._request_chunk(self._download)
-                return
+    def _plan_first_request(self, peer: PeerState) -> Request | None:
+        """Return None unless this chain must follow that of `peer`."""
+        chain, claim = self.chain, peer.claim
+        mismatch = self._find_mismatch(claim)
+        is_ahead = (claim.term, claim.change_count) > (chain.term, chain.change_count)
+        if peer.visible_count or not is_ahead or (mismatch and claim.term == chain.term):
+            return None
+        if mismatch:
+            return Request(claim.term, mismatch.sequence, mismatch.parent_hash)
+        return Request(claim.term, chain.change_count, chain.head_hash)
 
-    def _request_chunk(self, download: Download, attempt: int = 1) -> None:
-        if download.timer:
-            download.timer.cancel()
-        if attempt > ATTEMPT_COUNT:
-            self._peers[download.session].change_count = len(self._signed_changes)
-            self._restart_download()
-            return
-        delay_seconds = attempt * RETRY_SECONDS
-        download.timer = self._call_later(delay_seconds, self._request_chunk, download, attempt + 1)
-        self._send(download.session, RecordKind.REQUEST, download.encode_position())
+    def _select_download(self) -> Download[PeerKey] | None:
+        """Keep the present download if it is still useful, and no other source is more reliable."""
+        requests = {
+            key: request
+            for key, peer in self.peers.items()
+            if (request := self._plan_first_request(peer))
+        }
+        ranks = {
+            key: self.peers[key].request_timer.attempt_count // ATTEMPTS_PER_SOURCE
+            for key in reversed(requests)
+        }
+        if download := self._download:
+            first, request = requests.get(download.source), download.request
+            if (
+                first
+                and request.term == first.term
+                and request.parent_hash in (first.parent_hash, self.chain.staged_hash)
+                and ranks[download.source] == min(ranks.values())
+            ):
+                return download
+            self.peers[download.source].request_timer.deadline, self._download = math.inf, None
+        if ranks:
+            source = min(ranks, key=ranks.__getitem__)
+            self.peers[source].request_timer.deadline = -math.inf
+            self._download = Download(source, requests[source])
+        return self._download
 
-    def _receive_chunk(self, download: Download, payload: bytes) -> None:
-        if not payload.startswith(download.encode_position()) or len(payload) == POSITION.size:
-            return
-        buffer = download.buffer
-        buffer += payload[POSITION.size :]
-        while len(buffer) >= LENGTH_BYTES and self._download is download:
-            end = LENGTH_BYTES + int.from_bytes(buffer[:LENGTH_BYTES])
-            if end > MAX_FRAME_BYTES:
-                raise ProtocolError(f"a change has {end} bytes; the limit is {MAX_FRAME_BYTES}")
-            if len(buffer) < end:
-                break
-            self._receive_change(bytes(buffer[LENGTH_BYTES:end]))
-            del buffer[:end]
-            download.sequence += 1
-            if download.sequence > len(self._signed_changes):
-                raise ProtocolError("it sent a signed change out of sequence")
-        if self._download is not download:
-            return
-        if download.sequence < len(self._signed_changes):
-            # The operator posted these changes meanwhile.
-            download.sequence = len(self._signed_changes)
-            buffer.clear()
-        if self._is_ahead(self._peers[download.session]):
-            self._request_chunk(download)
-        else:
-            self._send_acknowledgment(download.session)
-            self._restart_download()
+    def _receive_chunk(self, download: Download[PeerKey], chunk: Chunk) -> list[bytes]:
+        request, changes = download.request, []
+        if chunk.request != request or not any(chunk.parts):
+            return []
+        for number, part in enumerate(chunk.parts, 1):
+            download.buffer += part
+            if len(download.buffer) > MAX_FRAME_BYTES:
+                raise ProtocolError(f"a signed change exceeds {MAX_FRAME_BYTES} bytes")
+            if number < len(chunk.parts) or not chunk.is_truncated:
+                changes.append(bytes(download.buffer))
+                download.buffer = bytearray()
+                parent_hash = compute_chain_hash(request.parent_hash, changes[-1])
+                request = Request(request.term, request.sequence + 1, parent_hash)
+        download.request = replace(request, offset=len(download.buffer))
+        self.peers[download.source].request_timer = RetryTimer(-math.inf)
+        return changes

@@ -70,6 +70,9 @@ class Connection(asyncio.Protocol):
         # None on an accepted connection.
         self.dialed_name = dialed_name
         self.connection_id = b""
+        # From the peer's GREETING and its newest OPEN frame.
+        self.greeted_change_count: int | None = None
+        self.opened_id: bytes | None = None
         self.silent_ticks = 0
         self.close_reason = "the connection was closed"
         self.is_refused = False
@@ -78,11 +81,11 @@ class Connection(asyncio.Protocol):
         self.drops_output = self.drops_input = False
         self._listener = listener
         self._decoder = FrameDecoder()
-        self._is_open = False
+        self.is_open = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._is_open = True
+        self.is_open = True
         try:
             self.certificate = parse_certificate(transport.get_extra_info("peercert"))
             self._listener.admit_connection(self)
@@ -90,40 +93,40 @@ class Connection(asyncio.Protocol):
             self.refuse_peer(str(error))
 
     def data_received(self, data: bytes) -> None:
-        if self.drops_input or not self._is_open:
+        if self.drops_input or not self.is_open:
             return
         self.silent_ticks = 0
         try:
             for kind, payload in self._decoder.decode_frames(data):
-                if self._is_open and kind != FrameKind.KEEPALIVE:
+                if self.is_open and kind != FrameKind.KEEPALIVE:
                     self._listener.receive_frame(self, kind, payload)
         except ProtocolError as error:
             self.refuse_peer(f"{self.certificate.name}: {error}")
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._is_open = False
+        self.is_open = False
         self.closed.set()
         self._listener.remove_connection(self)
 
     def send_frame(self, kind: FrameKind, payload: bytes = b"") -> None:
-        if self._is_open and not self.drops_output:
+        if self.is_open and not self.drops_output:
             self._transport.write(encode_frame(kind, payload))
             if self._transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
                 self.abort(f"the send buffer exceeded {MAX_SEND_BUFFER_BYTES} bytes")
 
     def send_mtu_probe(self) -> None:
         """Fill one TCP segment. No later frame arrives if the path drops packets of that size."""
-        if self._is_open and not self._transport.is_closing():
+        if self.is_open and not self._transport.is_closing():
             connected_socket = self._transport.get_extra_info("socket")
             segment_bytes = connected_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
             self.send_frame(FrameKind.KEEPALIVE, bytes(segment_bytes))
 
     def refuse_peer(self, reason: str) -> None:
         """Ignore further input, and close the connection once queued frames are sent."""
-        self._is_open, self.is_refused, self.close_reason = False, True, reason
+        self.is_open, self.is_refused, self.close_reason = False, True, reason
         self._transport.close()
 
     def abort(self, reason: str) -> None:
-        if self._is_open:
-            self._is_open, self.close_reason = False, reason
+        if self.is_open:
+            self.is_open, self.close_reason = False, reason
             self._transport.abort()

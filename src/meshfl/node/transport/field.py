@@ -38,12 +38,12 @@ from meshfl.node.transport.carrier import (
     IPV6_HEADER_BYTES,
     Session,
 )
-from meshfl.node.transport.change_exchange import ChangeExchange
+from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.dtls_carrier import DtlsCarrier
 from meshfl.node.transport.field_records import RecordKind, decode_record, encode_record
 from meshfl.node.transport.tls_carrier import TlsCarrier
-from meshfl.protocol.frames import WIRE_FORMAT_VERSION
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, WIRE_FORMAT_VERSION
 
 # After simultaneous dials, the two nodes may each send on another session.
 SESSIONS_PER_PEER = 2
@@ -124,9 +124,10 @@ class FieldTransport(Transport):
         protocol_name = hashlib.sha256(self._encoded_terms).digest()[:8]
         carrier_class = DtlsCarrier if config.transport is TransportName.DTLS else TlsCarrier
         self._carrier = carrier_class(credentials, protocol_name, self)
-        self._exchange = ChangeExchange(
-            changes.signed_changes, listener.receive_change, self._send_control_record
+        self.change_driver = ChangeDriver(
+            changes, MAX_DATAGRAM_BYTES, listener.receive_change, self._send_change_message
         )
+        self._exchange = self.change_driver.exchange
         is_ipv6 = parse_address(config.mesh_listen).is_ipv6
         self._ip_header_bytes = IPV6_HEADER_BYTES if is_ipv6 else IPV4_HEADER_BYTES
         # Bytes of discarded datagrams, which the host has counted as sent.
@@ -166,7 +167,7 @@ class FieldTransport(Transport):
         record = encode_record(RecordKind.HOST, len(self._changes.signed_changes), frame)
         peer = self._get_peer(name)
         if peer.sessions:
-            session = peer.sessions[-1]
+            session = min(reversed(peer.sessions), key=self._exchange.may_share_identities)
             session.send_record(record)
             peer.record_request()
             if peer.is_unanswered():
@@ -175,7 +176,7 @@ class FieldTransport(Transport):
             self._hold_record(peer, record)
 
     def broadcast_change(self, signed_change: bytes) -> None:
-        self._exchange.announce_changes()
+        self.change_driver.schedule_messages()
 
     def apply_access_rules(self) -> None:
         previous_addresses = self._addresses
@@ -207,7 +208,7 @@ class FieldTransport(Transport):
         peer.sessions.append(session)
         peer.record_answer()
         self._unreachable_names.discard(peer.name)
-        self._exchange.add_session(session)
+        self.change_driver.add_session(session)
         while peer.held_records:
             session.send_record(peer.held_records.popleft())
         if len(peer.sessions) > SESSIONS_PER_PEER:
@@ -224,15 +225,19 @@ class FieldTransport(Transport):
             kind, change_count, payload = decode_record(record)
             if not session.channel.has_agreed_protocol:
                 self._reject_terms(payload)
-            if self._exchange.has_session(session):
-                self._exchange.receive_record(session, kind, change_count, payload)
-                if kind == RecordKind.HOST:
+            if session not in self._exchange.peers:
+                return
+            if kind == RecordKind.CHANGE:
+                self.change_driver.receive_message(session, payload)
+            elif kind == RecordKind.HOST:
+                self.change_driver.reset_backoff(session)
+                if not self._may_share_identities(session, change_count):
                     self._receive_frame(session, change_count, payload)
         except ProtocolError as error:
             self._refuse_session(session, f"{name}: {error}")
 
     def remove_session(self, session: Session) -> None:
-        self._exchange.remove_session(session)
+        self.change_driver.remove_session(session)
         peer = self._peers.get(session.certificate.name) if session.is_established else None
         if peer and session in peer.sessions:
             peer.sessions.remove(session)
@@ -301,6 +306,14 @@ class FieldTransport(Transport):
             self.count_packet(self._carrier.packet_overhead_bytes + len(record))
             session.send_record(record)
 
+    def _send_change_message(self, session: Session, message: bytes) -> None:
+        self._send_control_record(session, encode_record(RecordKind.CHANGE, 0, message))
+
+    def _may_share_identities(self, session: Session, change_count: int) -> bool:
+        if change_count and not self._exchange.has_claim(session):
+            return self._changes.identity_count > 0
+        return self._exchange.may_share_identities(session)
+
     def _receive_frame(self, session: Session, change_count: int, frame: bytes) -> None:
         name = session.certificate.name
         if name in self._addresses and not self._changes.is_revoked(session.certificate):
@@ -336,7 +349,7 @@ class FieldTransport(Transport):
     def _revoke_session(self, peer: Peer, session: Session) -> None:
         self.record_refusal(f"the certificate of {peer.name} is revoked")
         peer.sessions.remove(session)
-        self._exchange.revoke_session(session)
+        self._exchange.revoke_peer(session)
         asyncio.get_running_loop().call_later(REVOCATION_GRACE_SECONDS, session.close)
 
     async def _pass_on_own_revocation(self) -> None:

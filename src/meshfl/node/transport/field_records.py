@@ -13,11 +13,8 @@ class RecordKind(IntEnum):
     HOST = 0
     # The sender's wire format and settings. Every release must keep this record's encoding.
     INCOMPATIBLE = 1
-    # See change_exchange.
-    ANNOUNCEMENT = 2
-    ACKNOWLEDGMENT = 3
-    REQUEST = 4
-    CHUNK = 5
+    # A message of change_exchange.
+    CHANGE = 2
 
 
 def encode_record(kind: RecordKind, change_count: int, payload: bytes = b"") -> bytes:

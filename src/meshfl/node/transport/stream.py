@@ -4,7 +4,7 @@ Each node dials every peer and sends only on the connection that it dialed. A li
 of connections, so it is up only while the `[peers]` entries of both nodes work.
 
 1. The acceptor sends a GREETING. The dialer answers with its own, which holds a random connection
-   identifier, and with the signed changes that the acceptor lacks.
+   identifier. The connection joins the link once both ends have exchanged their signed changes.
 2. A node that has both connections echoes the inbound one's identifier in an OPEN frame.
 3. The link is up when the node receives the identifier of its present outbound connection.
 
@@ -35,6 +35,7 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.base import LinkListener, Transport
+from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.node.transport.dialing import Resolver, dial_any_address
@@ -52,6 +53,8 @@ MAX_TIMEOUT_TICKS = 5 * TICKS_PER_TIMEOUT
 MIN_REDIAL_SECONDS = 0.05
 MAX_REDIAL_SECONDS = 1.0
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
+# One chunk of signed changes. At 1 Mbit/s, it arrives before its request is repeated.
+CHANGE_MESSAGE_BYTES = 200_000
 # The delay between the dials of a name's IP addresses that RFC 8305 recommends.
 NEXT_ADDRESS_SECONDS = 0.25
 
@@ -89,6 +92,12 @@ class StreamTransport(Transport):
         self._links: dict[str, Link] = {}
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._connections: set[Connection] = set()
+        self.change_driver = ChangeDriver[Connection](
+            changes,
+            CHANGE_MESSAGE_BYTES,
+            listener.receive_change,
+            lambda connection, message: connection.send_frame(FrameKind.CHANGE, message),
+        )
         self._resolver = Resolver()
         self._timeout_ticks = float(TICKS_PER_TIMEOUT)
 
@@ -118,9 +127,8 @@ class StreamTransport(Transport):
             link.outbound.send_frame(FrameKind.HOST, frame)
 
     def broadcast_change(self, signed_change: bytes) -> None:
-        for link in self._links.values():
-            if link.outbound:
-                link.outbound.send_frame(FrameKind.CHANGE, signed_change)
+        # Peers get the change before any frame that depends on it.
+        self.change_driver.send_messages([link.outbound for link in self._links.values()])
 
     def apply_access_rules(self) -> None:
         for connection in list(self._connections):
@@ -128,6 +136,8 @@ class StreamTransport(Transport):
                 self._check_identity(connection.certificate, connection.dialed_name)
             except ProtocolError as error:
                 connection.refuse_peer(str(error))
+            else:
+                self._update_attachment(connection)
         peers = self._changes.get_peers(self._config.name, self._config.peers).items()
         for peer in self._dialers.keys() - peers:
             self._dialers.pop(peer).cancel()
@@ -156,16 +166,14 @@ class StreamTransport(Transport):
         if kind == FrameKind.HOST and connection is link.inbound:
             if link.is_up:
                 self._listener.receive_frame(link.name, payload)
-        elif kind == FrameKind.OPEN and connection is link.inbound:
-            if link.outbound and payload == link.outbound.connection_id and not link.is_up:
-                link.is_up = True
-                self._unreachable_names.discard(link.name)
-                logger.info("link to %s is up", link.name)
-                self._connect_peer(connection.certificate)
-        elif kind == FrameKind.CHANGE:
-            self._listener.receive_change(payload)
-        elif kind == FrameKind.GREETING and connection not in (link.inbound, link.outbound):
-            self._attach_connection(link, connection, self._decode_greeting(payload))
+        elif kind == FrameKind.GREETING and connection.greeted_change_count is None:
+            self._receive_greeting(connection, self._decode_greeting(payload))
+        elif kind == FrameKind.CHANGE and connection.greeted_change_count is not None:
+            self.change_driver.receive_message(connection, payload)
+            self._update_attachment(connection)
+        elif kind == FrameKind.OPEN and connection.greeted_change_count is not None:
+            connection.opened_id = payload
+            self._open_link(link)
         else:
             raise ProtocolError(f"unexpected {kind.name} frame")
 
@@ -175,6 +183,7 @@ class StreamTransport(Transport):
         if connection not in self._connections:
             return
         self._connections.remove(connection)
+        self.change_driver.remove_session(connection)
         link = self._get_link(connection.certificate.name)
         if connection is link.outbound:
             link.outbound = None
@@ -217,24 +226,55 @@ class StreamTransport(Transport):
         check_compatibility(self._config.settings, greeting.wire_format_version, peer_settings)
         return greeting
 
-    def _attach_connection(self, link: Link, connection: Connection, greeting: Greeting) -> None:
-        self._close_link(link, "the peer reconnected")
+    def _receive_greeting(self, connection: Connection, greeting: Greeting) -> None:
+        connection.greeted_change_count = greeting.change_count
         if connection.dialed_name is None:
-            replaced, link.inbound = link.inbound, connection
             connection.connection_id = greeting.connection_id
-            link.redial.set()
         else:
-            replaced, link.outbound = link.outbound, connection
             connection.connection_id = secrets.token_bytes(8)
             connection.send_mtu_probe()
             self._send_greeting(connection)
-            signed_changes = self._changes.signed_changes
-            for sequence in range(len(signed_changes))[greeting.change_count :]:
-                connection.send_frame(FrameKind.CHANGE, signed_changes[sequence])
+        self.change_driver.add_session(connection)
+        self._update_attachment(connection)
+
+    def _update_attachment(self, connection: Connection) -> None:
+        """Conflicting changes keep a link down only if two devices could share an identity."""
+        exchange, link = self.change_driver.exchange, self._get_link(connection.certificate.name)
+        count = connection.greeted_change_count
+        if (
+            count is None
+            or not connection.is_open
+            or (count and not exchange.has_claim(connection))
+        ):
+            return
+        has_conflict = exchange.get_conflict(connection) is not None
+        is_attached = connection in (link.inbound, link.outbound)
+        if has_conflict and exchange.may_share_identities(connection):
+            if is_attached:
+                connection.abort("the signed changes conflict")
+        elif not is_attached and (has_conflict or exchange.has_same_chain(connection)):
+            self._attach_connection(link, connection)
+
+    def _attach_connection(self, link: Link, connection: Connection) -> None:
+        self._close_link(link, "the peer reconnected")
+        if connection.dialed_name is None:
+            replaced, link.inbound = link.inbound, connection
+            link.redial.set()
+        else:
+            replaced, link.outbound = link.outbound, connection
         if replaced:
             replaced.abort("a newer connection replaced it")
         if link.outbound and link.inbound:
             link.outbound.send_frame(FrameKind.OPEN, link.inbound.connection_id)
+            self._open_link(link)
+
+    def _open_link(self, link: Link) -> None:
+        inbound, outbound = link.inbound, link.outbound
+        if inbound and outbound and inbound.opened_id == outbound.connection_id and not link.is_up:
+            link.is_up = True
+            self._unreachable_names.discard(link.name)
+            logger.info("link to %s is up", link.name)
+            self._connect_peer(inbound.certificate)
 
     def _close_link(self, link: Link, reason: str) -> None:
         if link.is_up:

@@ -1,0 +1,81 @@
+"""The running nodes through which the operator reads and publishes signed changes."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from http import HTTPStatus
+from itertools import accumulate
+
+from msgspec import json
+
+from meshfl.admin.registry import OperatorState
+from meshfl.client.node import CHANGES_PATH, NodeClient, NodeError
+from meshfl.client.schema import CHANGE_PAGE_BYTES, ChangePage
+from meshfl.node import config as files
+from meshfl.node.credentials import hash_certificate
+
+GATEWAY_COUNT = 16
+
+
+@dataclass(frozen=True)
+class Gateway:
+    """Methods raise NodeError."""
+
+    client: NodeClient
+    # The node's chain when it was reached.
+    head: ChangePage
+
+    def count_common_changes(self, chain_hashes: Sequence[bytes]) -> int:
+        """Return the length of the prefix that the node shares with a chain."""
+
+        def differs_at(count: int) -> bool:
+            page = self.client.get_changes(count, limit=0)
+            return page.parent_hash != chain_hashes[count].hex()
+
+        limit = min(len(chain_hashes) - 1, self.head.change_count)
+        if limit == 0 or not differs_at(limit):
+            return limit
+        return bisect_left(range(1, limit), True, key=differs_at)
+
+    def download_changes(self, start: int) -> list[bytes]:
+        changes: list[bytes] = []
+        while page := self.client.get_changes(start + len(changes)).changes:
+            changes += page
+        return changes
+
+    def upload_changes(self, changes: Sequence[bytes], start: int) -> None:
+        offsets = [0, *accumulate(map(len, changes))]
+        while True:
+            stop = max(bisect_right(offsets, offsets[start] + CHANGE_PAGE_BYTES) - 1, start + 1)
+            try:
+                self.client.send_request("POST", CHANGES_PATH, json.encode(changes[start:stop]))
+            except NodeError as error:
+                # The node refuses another branch until the change of its higher term arrives.
+                if error.status != HTTPStatus.BAD_REQUEST or stop >= len(changes):
+                    raise
+            if (start := stop) >= len(changes):
+                return
+
+
+def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:
+    """Return some running nodes of this fleet, in the order of `urls` or else of nodes.json."""
+    urls = urls or [entry.api_url for entry in state.entries]
+    token = files.decode_file(state.state_directory / files.API_TOKEN_FILE, bytes.decode).strip()
+    ca_file = state.state_directory / files.CA_CERTIFICATE_FILE
+    authority_hash = hash_certificate(state.authority.encode_certificate().decode())
+
+    def reach_node(client: NodeClient) -> Gateway | None:
+        try:
+            head = client.get_changes(0, limit=0)
+        except NodeError:
+            return None
+        return Gateway(client, head) if head.authority_hash == authority_hash else None
+
+    urls = list(dict.fromkeys(urls))
+    with ThreadPoolExecutor(GATEWAY_COUNT) as executor:
+        for start in range(0, len(urls), GATEWAY_COUNT):
+            group = [NodeClient(url, token, ca_file) for url in urls[start : start + GATEWAY_COUNT]]
+            if gateways := list(filter(None, executor.map(reach_node, group))):
+                return gateways
+    return []

@@ -1,0 +1,65 @@
+"""Edits of a registry's nodes, for the copy that issues a change and for those that adopt it."""
+
+from msgspec import Raw, Struct, msgpack
+from msgspec.structs import replace
+
+from meshfl.admin.placement import format_node_name
+from meshfl.admin.registry import NodeRecord, OperatorState, Registry
+from meshfl.admin.sites import Site
+from meshfl.node.addresses import parse_address
+from meshfl.node.config import CONFIG_FILE, NodeEntry
+
+
+class NewNode(Struct, frozen=True, array_like=True):
+    """What a change must add for another copy to rebuild the record of a node that it created."""
+
+    public_key: bytes
+    serial: int
+    failure_domain: int
+    api_port: int
+
+
+def describe_new_node(record: NodeRecord) -> NewNode:
+    api_port = parse_address(record.config.api_listen).port
+    return NewNode(record.public_key, record.serial, record.config.failure_domain, api_port)
+
+
+def has_remote_api(registry: Registry) -> bool:
+    return registry.nodes[0].entry.api_url.startswith("https:")
+
+
+def adjust_device_count(record: NodeRecord, change: int) -> NodeEntry:
+    record.entry = replace(record.entry, device_count=record.entry.device_count + change)
+    return record.entry
+
+
+def move_node(record: NodeRecord, site: Site) -> None:
+    record.config = replace(
+        record.config,
+        failure_domain=site.failure_domain,
+        mesh_listen=str(site.mesh_address.get_listen_address()),
+        api_listen=str(site.api_address.get_listen_address()),
+    )
+    record.entry = replace(record.entry, api_url=site.api_url, mesh_address=str(site.mesh_address))
+
+
+def add_node(state: OperatorState, site: Site) -> NodeRecord:
+    nodes = state.registry.nodes
+    name = format_node_name(len(nodes))
+    record = NodeRecord(
+        config=replace(nodes[0].config, name=name, peers={}),
+        entry=NodeEntry(
+            name, str(state.state_directory / name / CONFIG_FILE), "", "", device_count=0
+        ),
+        initial_devices=(0, 0),
+        initial_specs=Raw(msgpack.encode([])),
+        serial=state.registry.allocate_serial(),
+    )
+    nodes.append(record)
+    move_node(record, site)
+    return record
+
+
+def assign_new_directory(state: OperatorState, record: NodeRecord) -> None:
+    config_path = state.state_directory / f"{record.entry.name}.{record.serial}" / CONFIG_FILE
+    record.entry = replace(record.entry, config=str(config_path))

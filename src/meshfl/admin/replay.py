@@ -1,0 +1,133 @@
+"""Makes a registry follow the signed changes that another copy of it has issued."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from meshfl.admin.node_records import (
+    NewNode,
+    add_node,
+    adjust_device_count,
+    assign_new_directory,
+    describe_new_node,
+    has_remote_api,
+    move_node,
+)
+from meshfl.admin.registry import NodeRecord, OperatorState
+from meshfl.admin.sites import Site
+from meshfl.errors import ProtocolError
+from meshfl.node.addresses import LOOPBACK_HOST, Address, parse_address
+from meshfl.node.changes import (
+    CertificateRevocation,
+    DeviceRevocation,
+    Enrollment,
+    SingleChange,
+    open_change,
+    skip_verification,
+    split_change,
+)
+from meshfl.node.config import parse_node_number
+from meshfl.protocol.settings import DeviceSpec
+
+
+def adopt_changes(state: OperatorState, signed_changes: Sequence[bytes]) -> None:
+    """Verify and apply the changes that follow those of `state`. The caller saves the registry."""
+    registry, hosts = state.registry, state.registry.map_device_hosts()
+    change_log = registry.build_change_log()
+    for signed_change in signed_changes:
+        change = open_change(signed_change, state.authority.verify_signature)
+        if change.sequence != len(registry.changes) or not change_log.add_change(signed_change):
+            raise ProtocolError(f"signed change {change.sequence} does not follow its predecessor")
+        registry.changes.append(signed_change)
+        encoded = getattr(change, "new_nodes", b"")
+        new_nodes = msgpack.decode(encoded, type=dict[int, NewNode]) if encoded else {}
+        for single_change in split_change(change, None):
+            _apply_change(state, single_change, new_nodes, hosts)
+
+
+def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
+    """Undo all but the first `kept_count` changes. Return the node directories that they wrote."""
+    registry, hosts = state.registry, state.registry.map_device_hosts()
+    config_paths = {record.entry.config for record in registry.nodes}
+    changes = [
+        single_change
+        for signed_change in registry.changes
+        for single_change in split_change(open_change(signed_change, skip_verification), None)
+    ]
+    specs = [change.spec for change in changes if isinstance(change, Enrollment)]
+    for record in registry.nodes:
+        specs += msgpack.decode(record.initial_specs, type=list[DeviceSpec])
+    device_ids = {spec.index: spec.device_id for spec in specs}
+    while changes and changes[-1].sequence >= kept_count:
+        match changes.pop():
+            case Enrollment(spec=spec):
+                registry.device_ids.pop()
+                hosts[spec.index].enrolled_devices.pop()
+                adjust_device_count(hosts[spec.index], -1)
+            case DeviceRevocation(index=index):
+                registry.device_ids[index] = device_ids[index]
+                adjust_device_count(hosts[index], 1)
+            case CertificateRevocation(node=name, has_successor=True):
+                _restore_predecessor(state, registry.nodes[parse_node_number(name)])
+    while not (registry.nodes[-1].enrolled_devices or range(*registry.nodes[-1].initial_devices)):
+        registry.nodes.pop()
+    del registry.changes[kept_count:]
+    config_paths -= {record.entry.config for record in registry.nodes}
+    return [Path(path).parent for path in config_paths]
+
+
+def _restore_predecessor(state: OperatorState, record: NodeRecord) -> None:
+    # Release 0.2 kept no predecessor.
+    record.public_key = b""
+    if record.predecessors:
+        config, entry, record.public_key = record.predecessors.pop()
+        record.config = replace(config, settings=record.config.settings)
+        record.entry = entry.relocate(state.state_directory)
+
+
+def _apply_change(
+    state: OperatorState,
+    change: SingleChange,
+    new_nodes: dict[int, NewNode],
+    hosts: dict[int, NodeRecord],
+) -> None:
+    registry = state.registry
+    match change:
+        case Enrollment(spec=spec):
+            number = parse_node_number(change.node)
+            if number == len(registry.nodes):
+                _adopt_node(state, number, change.addresses[change.node], new_nodes.get(number))
+            record = hosts[spec.index] = registry.nodes[number]
+            record.enrolled_devices.append(spec.index)
+            adjust_device_count(record, 1)
+            registry.device_ids.append(spec.device_id)
+        case DeviceRevocation(index=index):
+            registry.device_ids[index] = None
+            adjust_device_count(hosts[index], -1)
+        case CertificateRevocation():
+            registry.last_serial = max(registry.last_serial, change.minimum_serial)
+            if change.has_successor:
+                number = parse_node_number(change.node)
+                record = registry.nodes[number]
+                record.save_predecessor()
+                address = change.new_address or record.entry.mesh_address
+                _adopt_node(state, number, address, new_nodes.get(number))
+                record.serial = change.minimum_serial
+                assign_new_directory(state, record)
+
+
+def _adopt_node(state: OperatorState, number: int, address: str, node: NewNode | None) -> None:
+    """Add or update a node. A change of release 0.2 lacks `node`, so its key stays unknown."""
+    registry, mesh_address = state.registry, parse_address(address)
+    is_new = number == len(registry.nodes)
+    if node is None:
+        node = replace(describe_new_node(registry.nodes[-1 if is_new else number]), public_key=b"")
+        node = replace(node, failure_domain=node.failure_domain + is_new)
+    api_host = mesh_address.host if has_remote_api(registry) else LOOPBACK_HOST
+    site = Site(mesh_address, Address(api_host, node.api_port), node.failure_domain)
+    record = add_node(state, site) if is_new else registry.nodes[number]
+    move_node(record, site)
+    record.public_key, record.serial = node.public_key, node.serial
+    registry.last_serial = max(registry.last_serial, node.serial)

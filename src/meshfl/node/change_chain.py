@@ -1,0 +1,112 @@
+"""The hash chain of signed changes.
+
+Two copies of the operator's directory can sign different changes with one sequence number. A chain
+never mixes such branches, and never leaves its own for another of the same *term*. The operator
+ends a conflict with a change of a higher term. A chain stages the other branch in memory, and
+adopts it in one step when that signed change arrives.
+"""
+
+from collections.abc import Callable
+
+from meshfl.node.changes import (
+    Change,
+    SignedChanges,
+    compute_chain_hash,
+    issues_identity,
+    open_change,
+)
+
+
+class ChangeChain:
+    def __init__(
+        self,
+        verify_signature: Callable[[bytes, bytes], None],
+        signed_changes: SignedChanges | None = None,
+    ) -> None:
+        """`signed_changes` must be empty. The default keeps them in memory."""
+        self.signed_changes: SignedChanges = [] if signed_changes is None else signed_changes
+        self.term = 0
+        # The length of the chain up to its newest change that issues an identity.
+        self.identity_count = 0
+        self._verify_signature = verify_signature
+        # By the number of changes that each covers.
+        self._hashes = [b""]
+        # The staged changes follow the first `_fork_count` ones of the chain.
+        self._staged_changes: list[bytes] = []
+        self._fork_count = 0
+        self.staged_hash: bytes | None = None
+
+    @property
+    def change_count(self) -> int:
+        return len(self._hashes) - 1
+
+    @property
+    def head_hash(self) -> bytes:
+        return self._hashes[-1]
+
+    def get_hash(self, change_count: int) -> bytes | None:
+        """Return the hash of the first `change_count` changes, or None if the chain is shorter."""
+        return self._hashes[change_count] if change_count < len(self._hashes) else None
+
+    def add_change(self, signed_change: bytes) -> Change | None:
+        """Verify a change. Return it if it became the head, which it does at most once."""
+        change = open_change(signed_change, self._verify_signature)
+        sequence, staged_count = change.sequence, self._fork_count + len(self._staged_changes)
+        if sequence == staged_count and _has_parent(change, self.staged_hash):
+            return self._stage_change(change, signed_change)
+        parent_hash = self.get_hash(sequence)
+        if not _has_parent(change, parent_hash):
+            return None
+        if sequence == self.change_count:
+            self._append_change(change, signed_change)
+            return change
+        if self._contains_change(sequence, signed_change):
+            return None
+        self._staged_changes, self._fork_count, self.staged_hash = [], sequence, parent_hash
+        return self._stage_change(change, signed_change)
+
+    def is_conflicting(self, signed_change: bytes) -> bool:
+        """Return whether the change is known to lie on another branch."""
+        sequence = open_change(signed_change, self._verify_signature).sequence
+        if sequence > self.change_count:
+            return signed_change in self._staged_changes[-1:]
+        return not self._contains_change(sequence, signed_change)
+
+    def _contains_change(self, sequence: int, signed_change: bytes) -> bool:
+        expected_hash = compute_chain_hash(self._hashes[sequence], signed_change)
+        return self.get_hash(sequence + 1) == expected_hash
+
+    def _stage_change(self, change: Change, signed_change: bytes) -> Change | None:
+        assert self.staged_hash is not None
+        self._staged_changes.append(signed_change)
+        self.staged_hash = compute_chain_hash(self.staged_hash, signed_change)
+        if change.term <= self.term:
+            return None
+        staged_changes, self._staged_changes, self.staged_hash = self._staged_changes, [], None
+        while len(self.signed_changes) > self._fork_count:
+            self.signed_changes.pop()
+        self._clear_state()
+        for sequence in range(self._fork_count):
+            kept = self.signed_changes[sequence]
+            self._apply_change(open_change(kept, self._verify_signature), kept)
+        for staged in staged_changes:
+            self._append_change(open_change(staged, self._verify_signature), staged)
+        return change
+
+    def _append_change(self, change: Change, signed_change: bytes) -> None:
+        self.signed_changes.append(signed_change)
+        self._apply_change(change, signed_change)
+
+    def _clear_state(self) -> None:
+        """Undo all calls of `_apply_change`."""
+        self._hashes, self.term, self.identity_count = [b""], 0, 0
+
+    def _apply_change(self, change: Change, signed_change: bytes) -> None:
+        self._hashes.append(compute_chain_hash(self.head_hash, signed_change))
+        self.term = change.term
+        if issues_identity(change):
+            self.identity_count = self.change_count
+
+
+def _has_parent(change: Change, chain_hash: bytes | None) -> bool:
+    return chain_hash is not None and change.parent_hash in (None, chain_hash)

@@ -1,0 +1,65 @@
+"""The requests that read and deliver signed changes."""
+
+import sys
+from typing import Annotated
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from meshfl.client import schema
+from meshfl.client.node import CHANGES_PATH
+from meshfl.errors import InputError, StorageError
+from meshfl.node.assembly import Node
+from meshfl.node.credentials import hash_certificate
+from meshfl.node.http.requests import build_json, parse_query, read_body
+
+
+class ChangeQuery(Struct):
+    start: Annotated[int, Meta(ge=0)] = 0
+    limit: Annotated[int, Meta(ge=0)] = sys.maxsize
+
+
+class ChangeHandlers:
+    def __init__(self, node: Node) -> None:
+        self._node, self._changes = node, node.changes
+
+    def build_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(CHANGES_PATH, self._get_changes),
+            web.post(CHANGES_PATH, self._post_changes),
+        ]
+
+    async def _get_changes(self, request: web.Request) -> web.Response:
+        query, changes = parse_query(request, ChangeQuery), self._changes
+        signed_changes, byte_count = [], 0
+        for sequence in range(query.start, changes.change_count)[: query.limit]:
+            signed_changes.append(changes.signed_changes[sequence])
+            if (byte_count := byte_count + len(signed_changes[-1])) >= schema.CHANGE_PAGE_BYTES:
+                break
+        parent_hash = changes.get_hash(query.start)
+        page = schema.ChangePage(
+            fleet_id=self._node.config.settings.fleet_id,
+            authority_hash=hash_certificate(self._node.credentials.authority_pem),
+            term=changes.term,
+            change_count=changes.change_count,
+            conflict=self._node.describe_change_conflict(),
+            parent_hash=None if parent_hash is None else parent_hash.hex(),
+            changes=signed_changes,
+        )
+        return build_json(page)
+
+    async def _post_changes(self, request: web.Request) -> web.Response:
+        has_conflict = False
+        for signed_change in await read_body(request, list[bytes], "a list of base64 strings"):
+            self._node.receive_change(signed_change)
+            # Only the last one counts, since a higher term adopts the changes before it.
+            has_conflict = self._changes.is_conflicting(signed_change)
+            await self._node.driver.request_gate.wait_for_turn()
+        if has_conflict:
+            raise InputError(
+                "another change has that sequence number, because another copy of the state "
+                "directory issued it; run `meshfl device publish`"
+            )
+        if not await self._node.store_changes():
+            raise StorageError("the changes were not stored: the disk is full or failing")
+        return build_json(schema.ChangeReceipt(self._changes.change_count))

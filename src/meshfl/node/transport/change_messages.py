@@ -1,0 +1,75 @@
+"""The messages of meshfl.node.transport.change_exchange."""
+
+from typing import Annotated
+
+from msgspec import Meta, MsgspecError, msgpack
+
+from meshfl.errors import ProtocolError
+from meshfl.node.changes import CHAIN_HASH_BYTES
+from meshfl.protocol.wire import Count, WireStruct
+
+# Upper bounds of what the encoding adds to a Chunk, and to each of its parts.
+CHUNK_OVERHEAD_BYTES = 56
+PART_OVERHEAD_BYTES = 5
+
+ChainHash = Annotated[bytes, Meta(max_length=CHAIN_HASH_BYTES)]
+
+
+class Mismatch(WireStruct, frozen=True):
+    """The chains differ at or before change `sequence`. The sender's hashes before and after it."""
+
+    sequence: Count
+    parent_hash: ChainHash
+    hash: ChainHash
+
+
+class Claim(WireStruct, frozen=True):
+    """The attributes of the sender's ChangeChain."""
+
+    term: Count
+    change_count: Count
+    head_hash: ChainHash
+    identity_count: Count = 0
+    mismatch: Mismatch | None = None
+
+
+EMPTY_CLAIM = Claim(0, 0, b"")
+
+
+class Status(WireStruct, frozen=True, tag=0):
+    """Revisions number the claims of one direction of a session. Only a claim gets a reply."""
+
+    acknowledged_revision: Count
+    revision: Count = 0
+    claim: Claim | None = None
+    newest_change: bytes = b""
+
+
+class Request(WireStruct, frozen=True, tag=1):
+    """Asks for the changes from byte `offset` of change `sequence` on."""
+
+    # A receiver whose chain has other values ignores the request.
+    term: Count
+    sequence: Count
+    parent_hash: ChainHash
+    offset: Count = 0
+
+
+class Chunk(WireStruct, frozen=True, tag=2):
+    request: Request
+    # Each part ends a change, except the last one if `is_truncated`.
+    parts: list[bytes]
+    is_truncated: bool = False
+
+
+ExchangeMessage = Status | Request | Chunk
+
+encode_exchange_message = msgpack.Encoder().encode
+_DECODER: msgpack.Decoder[ExchangeMessage] = msgpack.Decoder(ExchangeMessage)
+
+
+def decode_exchange_message(data: bytes) -> ExchangeMessage:
+    try:
+        return _DECODER.decode(data)
+    except (MsgspecError, UnicodeDecodeError, RecursionError):
+        raise ProtocolError("malformed message about signed changes") from None

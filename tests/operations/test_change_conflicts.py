@@ -1,0 +1,167 @@
+"""Two copies of the state directory, against real nodes."""
+
+import shutil
+
+import pytest
+from msgspec import json
+
+from meshfl import api
+from meshfl.admin.life_cycle import NewDevice, enroll_devices
+from meshfl.admin.publishing import ChangeConflictError, open_fleet_change
+from meshfl.admin.registry import read_registry
+from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.node.config import read_node_list
+from meshfl.node.options import ExitCode
+from tests.support.commands import run_command
+from tests.support.running_fleet import get_metric
+from tests.support.waiting import wait_until
+
+
+def copy_state(fleet):
+    ignored = shutil.ignore_patterns("node-*")
+    return shutil.copytree(fleet.state, fleet.directory / "copy", ignore=ignored)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def run_device_command(state, *arguments):
+    result = run_command("device", *arguments, "--state", state)
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def list_device_ids(fleet, node):
+    return {device.device_id for device in fleet.get_client(node).list_devices()}
+
+
+def isolate_last_node(fleet, is_isolated):
+    names = ["node-0", "node-1"] * is_isolated
+    fleet.send_command(2, BlockPeers(names, names))
+    if is_isolated:
+        wait_until(lambda: fleet.get_client(2).list_devices()[0].state != "training")
+
+
+def test_an_older_copy_catches_up_before_it_signs(create_fleet):
+    fleet = create_fleet(6, 2)
+    fleet.start_node(0)
+    device_ids, copy = read_registry(fleet.state).device_ids, copy_state(fleet)
+    wait_until(fleet.get_client(0).get_fleet)
+    run_device_command(fleet.state, "enroll", "first", "--neighbors", device_ids[0])
+    run_device_command(fleet.state, "replace", device_ids[5], "--whole-node")
+    run_device_command(fleet.state, "revoke", device_ids[4], "--force")
+    files = read_files(copy)
+    with pytest.raises(api.InputError, match="in use"):
+        run_device_command(copy, "enroll", "first", "--neighbors", device_ids[0])
+    assert read_files(copy) == files
+
+    run_device_command(copy, "enroll", "second", "--neighbors", "first")
+    assert "Adopted 1 " in run_device_command(fleet.state, "publish")
+    assert [e.relocate(copy) for e in read_node_list(fleet.state)] == read_node_list(copy)
+    registries = read_registry(fleet.state), read_registry(copy)
+    assert all(r.device_ids[4:] == [None, device_ids[5], "first", "second"] for r in registries)
+    for own, other in zip(*(registry.nodes for registry in registries), strict=True):
+        assert (own.public_key, own.serial) == (other.public_key, other.serial)
+        assert own.config.failure_domain == other.config.failure_domain
+
+
+def test_the_loser_of_a_race_changes_nothing(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.start_node(0)
+    device_id, copy = fleet.get_device_id(0), copy_state(fleet)
+    registry = read_files(copy / "operator")
+    with pytest.raises(api.MeshflError, match="undone"), open_fleet_change(copy) as change:
+        enroll_devices(change.state, [NewDevice("loser", [device_id])])
+        run_device_command(fleet.state, "enroll", "winner", "--neighbors", device_id)
+    assert read_files(copy / "operator") == registry
+    assert len(read_node_list(copy)) == 1 and not (copy / "node-1").exists()
+
+
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_an_offline_enrollment_with_a_taken_identity_never_joins(create_fleet, transport):
+    fleet = create_fleet(3, 3, "uniform", transport)
+    device_ids, copy = read_registry(fleet.state).device_ids, copy_state(fleet)
+    run_device_command(fleet.state, "enroll", "first", "--neighbors", device_ids[0])
+    run_device_command(copy, "enroll", "second", "--neighbors", device_ids[0])
+    run_device_command(copy, "replace", device_ids[1])
+    run_device_command(copy, "revoke", device_ids[2], "--force")
+    for node in range(3):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(0, 1, 2)
+    run_device_command(fleet.state, "publish")
+    fleet.start_node(3, config=copy / "node-3/node.toml")
+    client = fleet.get_client(0)
+    assert "node-3" in wait_until(lambda: client.get_summary().change_conflict)
+    fleet.wait_for_new_version(0, 1, 2)
+    assert client.get_fleet().roster_size == 3
+    with pytest.raises(api.NodeError, match="another change has that sequence number"):
+        client.send_request("POST", "/v1/changes", json.encode(read_registry(copy).changes))
+    files = read_files(copy / "operator")
+    with pytest.raises(ChangeConflictError):
+        api.set_frozen(copy, True)
+    assert read_files(copy / "operator") == files
+
+    fleet.kill_nodes(3)
+    run_device_command(copy, "publish", "--keep", "fleet")
+    assert [e.relocate(copy) for e in read_node_list(fleet.state)] == read_node_list(copy)
+    assert read_registry(copy).device_ids == [*device_ids, "first"]
+    fleet.start_node(3, config=copy / "discarded-0-node-3/node.toml")
+    assert fleet.wait_for_exit(3) == ExitCode.REVOKED
+    assert get_metric(client, "meshfl_change_conflict") == 0
+
+
+def test_changes_on_both_sides_of_a_cut_are_reported_until_one_side_is_kept(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    copy, device_ids = copy_state(fleet), list_device_ids(fleet, 2)
+    majority_url, minority_url = (fleet.get_entry(node).api_url for node in (0, 2))
+    clients = [fleet.get_client(node) for node in range(3)]
+    isolate_last_node(fleet, True)
+    assert api.set_frozen(copy, True, urls=[minority_url], wait_seconds=0) is None
+    run_device_command(copy, "revoke", min(device_ids), "--url", minority_url)
+    assert api.set_settings(fleet.state, {"gossip_steps": 2}, urls=[majority_url])
+    isolate_last_node(fleet, False)
+    wait_until(lambda: all(client.get_fleet().change_conflict for client in clients))
+    fleet.wait_for_new_version(0, 1, 2)
+    assert "signed changes conflict" in run_command("status", "--state", fleet.state).output
+    with pytest.raises(ChangeConflictError):
+        api.set_frozen(copy, True, urls=[minority_url])
+
+    run_device_command(fleet.state, "publish", "--keep", "local", "--url", majority_url)
+    wait_until(lambda: list_device_ids(fleet, 2) == device_ids)
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.stop_node(2)
+    fleet.start_node(2)
+    fleet.wait_for_new_version(0, 1, 2)
+    assert clients[2].get_changes().changes == read_registry(fleet.state).changes
+    assert not any(client.get_fleet().change_conflict for client in clients)
+    assert api.set_frozen(fleet.state, True, urls=[minority_url]).clusters[0].frozen
+    fleet.check_histories()
+
+
+def test_recover_from_older_backups_keeps_later_changes_and_reuses_no_cluster_name(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    revoked_id, copy = fleet.get_device_id(0), copy_state(fleet)
+    for node in range(3):
+        run_command("backup", fleet.get_entry(node).config, "--output", fleet.directory / str(node))
+    run_device_command(fleet.state, "revoke", revoked_id)
+    api.set_settings(fleet.state, {"horizon": 8})
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.kill_nodes(0, 1, 2)
+    for node in range(3):
+        shutil.rmtree(fleet.get_directory(node) / "data")
+        shutil.move(fleet.directory / str(node), fleet.get_directory(node) / "data")
+    assert run_command("recover", "--state", fleet.state).exit_code == 0
+    fleet.start_all()
+    assert revoked_id not in list_device_ids(fleet, 0)
+    assert {len(forecast.load_kw) for forecast in fleet.get_client(0).list_forecasts()} == {8}
+
+    with pytest.raises(api.InputError, match="predates"):
+        api.set_frozen(copy, True)
+    assert "Adopted 2 " in run_device_command(copy, "publish")
+    epoch = api.set_settings(copy, {"horizon": 2})
+    assert epoch.clusters[0].cluster_id == f"g{epoch.fleet_id[:8]}-m3-1"
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.check_histories()
