@@ -8,6 +8,7 @@ from meshfl.client.schema import FleetHealth, FleetInfo
 from meshfl.client.status import (
     FleetStatus,
     NodeStatus,
+    describe_change_conflict,
     describe_expiring_certificates,
     format_names,
 )
@@ -56,6 +57,8 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     print(f"Fleet {fleet.fleet_id}: epoch {fleet.epoch}, {fleet.roster_size:,} voters")
     print(f"Nodes: {available_count} of {len(status.nodes)} available")
     print(f"Devices on these nodes: {format_counts(status.state_counts)}")
+    if conflict := describe_change_conflict(status):
+        print(f"Warning: {conflict}")
     if fleet.changed_settings:
         print("Changed settings:", *(f"{k}={v}" for k, v in fleet.changed_settings.items()))
     for cluster in fleet.clusters:

@@ -104,8 +104,8 @@ def list_alarms(status: FleetStatus) -> list[str]:
         if entry.state == "paused" and entry.reason not in node_names:
             node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
     alarms = [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
-    if conflicting := [node for node in status.nodes if node.change_conflict]:
-        alarms.append(f"{conflicting[0].name}: {conflicting[0].change_conflict}")
+    if conflict := describe_change_conflict(status):
+        alarms.append(conflict)
     if status.fleet and (health := status.fleet.health):
         if health.failing_disk_count:
             names = [device.device_id for device in health.worst_devices if device.failing_disk]
@@ -118,6 +118,11 @@ def list_alarms(status: FleetStatus) -> list[str]:
         if warning := describe_expiring_certificates(health):
             alarms.append(f"whole fleet: {warning}")
     return alarms
+
+
+def describe_change_conflict(status: FleetStatus) -> str | None:
+    conflicts = (f"{n.name}: {n.change_conflict}" for n in status.nodes if n.change_conflict)
+    return next(conflicts, None)
 
 
 def describe_expiring_certificates(health: FleetHealth) -> str | None:
