@@ -28,7 +28,7 @@ def test_round_trips_of_an_orphan_whose_neighbors_all_refuse(has_field_links, ex
 
 def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_election():
     def build_beacon(tree_id, term):
-        return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 1, 0, 0, (), is_pending=False)
+        return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
 
     port, parent, orphan = Mock(has_field_links=True, index=0), 1, 2
     spec = DeviceSpec(0, "leaf", (parent, orphan), 5, uplinks=(parent,))

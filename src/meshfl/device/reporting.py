@@ -1,5 +1,6 @@
 """Describes a device's state to local clients."""
 
+from meshfl.consensus.forks import ForkState
 from meshfl.consensus.majority import count_required_members
 from meshfl.device.device import Device
 from meshfl.protocol.records import WITNESS_COUNT
@@ -8,11 +9,17 @@ from meshfl.protocol.status import DeviceStatus, State
 
 def build_status(device: Device, job_error: str | None, disk_problem: str | None) -> DeviceStatus:
     """`job_error` describes an exception in one of the device's own computations."""
-    replica = device.replica
+    replica, forks = device.replica, device.forks
+    fork_reason = None if forks is None else forks.reason
+    if forks is not None and forks.state is ForkState.HALTED:
+        return DeviceStatus("paused", fork_reason, None, None, None, None, has_fork=True)
     epoch = cluster_id = None
     if replica.member_state is not None:
         epoch, cluster_id = replica.member_state.head.number, replica.member_state.cluster_id
     state, reason = _describe_state(device)
+    if fork_reason is not None:
+        state = state if replica.rival is None else "paused"
+        reason = "; ".join(filter(None, (fork_reason, reason)))
     if disk_problem is not None:
         state, reason = (
             "paused",
@@ -33,6 +40,7 @@ def build_status(device: Device, job_error: str | None, disk_problem: str | None
         replica.served_model,
         has_own_cluster,
         stale_reason,
+        has_fork=fork_reason is not None,
     )
 
 

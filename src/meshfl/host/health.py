@@ -1,5 +1,7 @@
 """Assesses a host's devices for the fleet's health, and keeps the newest total for its clients."""
 
+import logging
+from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -7,6 +9,11 @@ from meshfl.protocol.health import STATES, DeviceProblem, Health
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
+
+# The devices of a host report the same few descriptions of a fork, in any order.
+RECENT_FORK_COUNT = 8
+
+_logger = logging.getLogger(__name__)
 
 
 class HealthReport(NamedTuple):
@@ -23,9 +30,25 @@ class HostHealth:
             status.stale_reason
         )
         self.is_certificate_expiring: Callable[[], bool] = lambda: False
+        self.has_duplicate: Callable[[], bool] = lambda: False
         self._get_status = get_status
         # By device, the count of epochs and of sent bytes at its previous assessment.
         self._traffic_marks: dict[int, tuple[int, int]] = {}
+        self._logged_forks: deque[str] = deque(maxlen=RECENT_FORK_COUNT)
+        # The devices that know of a fork.
+        self.forked_devices: set[int] = set()
+        # Of the device that last reported on a fork; None if none has.
+        self.is_halted: bool | None = None
+
+    def record_fork(self, index: int, description: str | None, is_halted: bool) -> None:
+        self.is_halted = is_halted
+        if description is None:
+            self.forked_devices.discard(index)
+            return
+        self.forked_devices.add(index)
+        if description not in self._logged_forks:
+            self._logged_forks.append(description)
+            _logger.error("%s", description)
 
     def assess_device(
         self, spec: DeviceSpec, head: Epoch, sent_bytes: int, is_relay: bool, has_failing_disk: bool
@@ -39,6 +62,7 @@ class HostHealth:
         is_idle, is_stale = status.state != "training", self.is_stale(spec.index, status)
         counts = [0] * len(STATES) + [int(lag_rounds > 0), int(is_stale), int(has_failing_disk)]
         counts.append(int(self.is_certificate_expiring()))
+        counts.append(int(status.has_fork or self.has_duplicate()))
         counts[state_index := STATES.index(status.state)] = 1
         severity = has_failing_disk, lag_rounds, is_idle, is_stale
         epoch_count = head.record.ancestor_count

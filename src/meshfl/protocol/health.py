@@ -14,7 +14,7 @@ from meshfl.protocol.status import State
 from meshfl.protocol.wire import Count, WireStruct
 
 STATES: tuple[State, ...] = get_args(State)
-COUNT_NAMES = (*STATES, "lagging", "stale", "failing_disk", "expiring_certificate")
+COUNT_NAMES = (*STATES, "lagging", "stale", "failing_disk", "expiring_certificate", "fork")
 # Each entry costs every device about 15 bytes up and 15 bytes down the tree.
 MAX_WORST_COUNT = 5
 MAX_RELAY_COUNT = 3

@@ -10,6 +10,7 @@ and 80 and up in cluster_messages.
 from meshfl.protocol.archive_messages import ArchiveMessage
 from meshfl.protocol.cluster_messages import ClusterMessage
 from meshfl.protocol.mesh_messages import MeshMessage
+from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import RoundMessage
 from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.wire import WireStruct
@@ -23,6 +24,22 @@ class LinkDown(WireStruct, frozen=True, tag=18):
     """Sent by hosts, not devices: the source device stopped."""
 
 
+class ForkNotice(WireStruct, frozen=True, tag=60):
+    """The sender has met a record of another chain; see meshfl.device.forks."""
+
+    head: Bundle
+    rival: Bundle | None
+    # The sender uses this link for nothing else.
+    is_isolated: bool
+
+
 Message = (
-    MeshMessage | RoundMessage | ClusterMessage | ArchiveMessage | SealMessage | LinkUp | LinkDown
+    MeshMessage
+    | RoundMessage
+    | ClusterMessage
+    | ArchiveMessage
+    | SealMessage
+    | ForkNotice
+    | LinkUp
+    | LinkDown
 )

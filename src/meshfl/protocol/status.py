@@ -22,3 +22,5 @@ class DeviceStatus(Struct, frozen=True):
     has_own_cluster: bool = False
     # Why the served version may be older than its cluster's newest, or than the round interval.
     stale_reason: str | None = None
+    # `reason` reports a fork of the chain.
+    has_fork: bool = False

@@ -1,0 +1,137 @@
+"""Forks that no quorum rule can prevent are reported on both sides, and one chain continues."""
+
+import pytest
+
+from meshfl.consensus import proposer
+from meshfl.consensus.forks import is_conflicting
+from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
+from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
+from meshfl.protocol.history import Decide, Serve
+from meshfl.simulator.light_fleet import LightFleet
+from tests.support.simulated_fleet import (
+    check_promises,
+    collect_entries,
+    cut_off_nodes,
+    start_simulation,
+)
+
+ROUND_SECONDS = {"lan": 2.0, "wisun-150": 300.0}
+DISTRICT = (0, 1, 2, 3)
+
+pytestmark = [
+    pytest.mark.parametrize("profile", ROUND_SECONDS),
+    pytest.mark.parametrize("seed", [2]),
+]
+
+
+def start_fleet(profile, seed):
+    fleet = LightFleet(20, 5, group_count=1, round_interval_seconds=ROUND_SECONDS[profile])
+    return start_simulation(fleet, profile, seed)
+
+
+def run_rounds(simulation, round_count, event_type=Decide):
+    seconds = round_count * simulation.plan.settings.round_interval_seconds
+    return collect_entries(simulation, seconds, event_type)
+
+
+def restart_nodes(simulation, nodes, disk):
+    for node in nodes:
+        simulation.apply_action(StopNode(node, "crash"))
+    run_rounds(simulation, 1)
+    for node in nodes:
+        simulation.apply_action(StartNode(node, disk))
+
+
+def list_statuses(simulation, nodes):
+    hosts = [simulation.get_hosts()[node] for node in nodes]
+    return [host.get_status(index) for host in hosts for index in host.specs]
+
+
+def grow_roster(simulation, snapshot_round):
+    """Copy the disks of DISTRICT, and then make it a minority."""
+    run_rounds(simulation, snapshot_round)
+    for node in DISTRICT:
+        simulation.apply_action(SnapshotDisk(node, 0))
+    run_rounds(simulation, 2)
+    for site in list(simulation.plan.placement.node_ranges[4]) * 5:
+        simulation.enroll_device(site)
+    run_rounds(simulation, 20)
+
+
+def check_resolution(simulation, winners, losers):
+    """Check the state after a heal, that the halt is durable, and that blank disks end it."""
+    assert all(s.reason.startswith("halted: fork") for s in list_statuses(simulation, losers))
+    assert not any(status.serving for status in list_statuses(simulation, losers))
+    loser_names = [f"node-{node}" for node in losers]
+    served = [e for e in simulation.entries if e.node in loser_names and type(e.event) is Serve]
+    highest_version = max(entry.event.version for entry in served)
+    decisions = run_rounds(simulation, 4)
+    assert decisions
+    assert all(e.node not in loser_names and e.event.epoch > highest_version for e in decisions)
+    reasons = [s.reason for s in list_statuses(simulation, winners) if s.has_fork]
+    assert reasons
+    assert all(reason.startswith("fork: a neighbor is on a superseded") for reason in reasons)
+
+    cut_off_nodes(simulation, losers)
+    restart_nodes(simulation, losers, "same")
+    assert not any(entry.node in loser_names for entry in run_rounds(simulation, 6))
+    assert all(s.reason.startswith("halted: fork") for s in list_statuses(simulation, losers))
+    cut_off_nodes(simulation, ())
+    for node in losers:
+        restart_nodes(simulation, [node], "empty")
+        run_rounds(simulation, 2)
+    run_rounds(simulation, 6)
+    for status in list_statuses(simulation, (*winners, *losers)):
+        assert (status.state, status.reason) == ("training", None)
+        assert status.serving.version > highest_version
+
+
+def test_old_disks_of_a_whole_earlier_roster_ask_their_other_neighbors(profile, seed):
+    with start_fleet(profile, seed) as simulation:
+        run_rounds(simulation, 1)
+        for index in simulation.plan.placement.node_ranges[4]:
+            simulation.revoke_device(index)
+        grow_roster(simulation, 3)
+        cut_off_nodes(simulation, DISTRICT)
+        restart_nodes(simulation, DISTRICT, "old")
+        simulation.run_for(2)
+        cut_off_nodes(simulation, ())
+        run_rounds(simulation, 8)
+        assert all(status.state == "training" for status in simulation.get_statuses().values())
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("snapshot_round", [0, 3])
+def test_the_newer_roster_continues_after_a_fork_behind_a_cut(profile, seed, snapshot_round):
+    with start_fleet(profile, seed) as simulation:
+        grow_roster(simulation, snapshot_round)
+        cut_off_nodes(simulation, DISTRICT)
+        restart_nodes(simulation, DISTRICT, "old")
+        run_rounds(simulation, 10)
+        assert is_conflicting(*(simulation.get_hosts()[node].newest_epoch for node in (0, 4)))
+        cut_off_nodes(simulation, ())
+        run_rounds(simulation, 6)
+        check_resolution(simulation, (4,), DISTRICT)
+
+
+def test_one_of_two_chains_with_a_majority_each_continues(profile, seed, monkeypatch):
+    sides = [(0, 1), (2, 3)]
+    with start_fleet(profile, seed) as simulation:
+        copied = simulation.plan.placement.node_ranges[4]
+        copied_votes = [encode_vote(index, VoterStatus.CONFIRMED) for index in copied]
+
+        def count_with_copies(vote_set, *rosters):
+            return count_votes(
+                merge_vote_sets([*copied_votes, *filter(None, [vote_set])]), *rosters
+            )
+
+        run_rounds(simulation, 4)
+        simulation.apply_action(StopNode(4, "crash"))
+        monkeypatch.setattr(proposer, "count_votes", count_with_copies)
+        cut_off_nodes(simulation, sides[0])
+        run_rounds(simulation, 10)
+        assert is_conflicting(*(simulation.get_hosts()[node].newest_epoch for node in (0, 2)))
+        cut_off_nodes(simulation, ())
+        run_rounds(simulation, 6)
+        sides.sort(key=lambda side: -simulation.get_hosts()[side[0]].newest_epoch.number)
+        check_resolution(simulation, *sides)
