@@ -26,6 +26,12 @@ def count_pixels(browser, color):
     return browser.execute_script(COUNT_PIXELS_SCRIPT, color)
 
 
+def search_device(browser, text):
+    search = browser.find_element("name", "device")
+    search.clear()
+    search.send_keys(f"{text}\n")
+
+
 @contextmanager
 def open_dashboard(browser, *options):
     """Yield the server's process once the page shows the first snapshot."""

@@ -16,7 +16,7 @@ from selenium.webdriver.support.select import Select
 from meshfl.dashboard.devices import DeviceTable
 from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions
-from tests.operations.dashboard_page import count_pixels, get_text, open_dashboard
+from tests.operations.dashboard_page import count_pixels, get_text, open_dashboard, search_device
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes, build_summary
 from tests.support.browser import start_browser
 from tests.support.waiting import wait_until
@@ -28,12 +28,6 @@ FIRST_CLUSTER_COLOR, PROBLEM_COLOR, UNREACHABLE_COLOR = 0x4269D0, 0xD7191C, 0xD0
 def browser():
     with start_browser() as driver:
         yield driver
-
-
-def search_device(browser, text):
-    search = browser.find_element("name", "device")
-    search.clear()
-    search.send_keys(f"{text}\n")
 
 
 def test_page_follows_tls_nodes_through_a_full_disk_into_a_stop(browser, create_fleet):

@@ -23,7 +23,7 @@ def test_merge_adds_counts_and_keeps_the_worst_in_any_grouping():
     parts = [
         Health(
             (1,) * 8,
-            (DeviceProblem(index == 0, index, False, False, 0, f"d{index}"),),
+            (DeviceProblem(index == 0, index, 0, False, 0, f"d{index}"),),
             ((index, f"d{index}"),),
         )
         for index in range(20)

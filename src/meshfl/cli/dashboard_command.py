@@ -41,7 +41,7 @@ def run_dashboard(
     else:
         fleet = open_fleet(fleet_directory)
         devices = DeviceTable(fleet.device_ids, fleet.positions)
-    serve_dashboard(FleetMonitor(client, devices), port)
+    serve_dashboard(FleetMonitor(client, devices, has_all_nodes=not urls), port)
 
 
 def find_fleet_directory(state_directory: Path) -> Path | None:

@@ -3,15 +3,10 @@
 from collections.abc import Mapping, Sequence
 
 from meshfl.cli import client_options as options
+from meshfl.client.alarms import list_alarms, list_notices
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
-from meshfl.client.schema import FleetHealth, FleetInfo
-from meshfl.client.status import (
-    FleetStatus,
-    NodeStatus,
-    describe_change_conflict,
-    describe_expiring_certificates,
-    format_names,
-)
+from meshfl.client.schema import ClusterInfo, FleetHealth, FleetInfo
+from meshfl.client.status import FleetStatus, NodeStatus, format_names
 from meshfl.errors import MeshflError
 
 MAX_ROW_COUNT = 16
@@ -38,7 +33,7 @@ def run_status(
         print_clusters(status, status.fleet)
         print_waiting(status)
         print_nodes(status)
-        if status.fleet.health:
+        if status.fleet.health and not status.health_outdated:
             print_health(status.fleet.health)
 
 
@@ -57,15 +52,12 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
     print(f"Fleet {fleet.fleet_id}: epoch {fleet.epoch}, {fleet.roster_size:,} voters")
     print(f"Nodes: {available_count} of {len(status.nodes)} available")
     print(f"Devices on these nodes: {format_counts(status.state_counts)}")
-    if conflict := describe_change_conflict(status):
-        print(f"Warning: {conflict}")
     if fleet.changed_settings:
         print("Changed settings:", *(f"{k}={v}" for k, v in fleet.changed_settings.items()))
-    for cluster in fleet.clusters:
-        if (rollback := cluster.rollback) and rollback.state != "committed":
-            print(
-                f"Rollback of {cluster.cluster_id} to version {rollback.version}: {rollback.state}"
-            )
+    for alarm in list_alarms(status)[:MAX_ROW_COUNT]:
+        print(f"Warning: {alarm}")
+    for notice in list_notices(fleet):
+        print(notice)
     options.print_table(
         ("Cluster", "Members", "Round", "Version", "Validation loss", "Serving head", "Devices"),
         [
@@ -75,12 +67,21 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
                 cluster.round,
                 cluster.version if cluster.round else None,
                 None if cluster.validation_loss is None else f"{cluster.validation_loss:.4f}",
-                f"{status.activity[cluster.cluster_id].serving_head_count:,}",
-                format_counts(status.activity[cluster.cluster_id].state_counts),
+                *describe_activity(status, cluster),
             )
             for cluster in fleet.clusters
         ],
     )
+
+
+def describe_activity(status: FleetStatus, cluster: ClusterInfo) -> tuple[str, str]:
+    """Return the columns "Serving head" and "Devices"."""
+    activity, prefix = status.activity[cluster.cluster_id], "frozen; " if cluster.frozen else ""
+    counts = dict(activity.state_counts)
+    if (unknown_count := cluster.member_count - sum(counts.values())) > 0:
+        counts["unknown"] = unknown_count
+    serving = f"{activity.serving_head_count:,}" if activity.state_counts else "unknown"
+    return serving, prefix + format_counts(counts)
 
 
 def print_waiting(status: FleetStatus) -> None:
@@ -126,10 +127,8 @@ def print_health(health: FleetHealth) -> None:
         f"Problems: {health.lagging_count:,} lagging, {health.stale_count:,} stale, "
         f"{health.failing_disk_count:,} with a failing disk"
     )
-    if warning := describe_expiring_certificates(health):
-        print(f"Warning: {warning}")
     options.print_table(
-        ("Worst device", "State", "Rounds behind", "Stale", "Disk"),
+        ("Worst device", "State", "Rounds behind", "Stale", "Disk", "Cause"),
         [
             (
                 d.device_id,
@@ -137,6 +136,7 @@ def print_health(health: FleetHealth) -> None:
                 d.lag_rounds,
                 "yes" if d.stale else "no",
                 "failing" if d.failing_disk else "ok",
+                d.cause,
             )
             for d in health.worst_devices
         ],

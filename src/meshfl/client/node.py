@@ -9,7 +9,7 @@ from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import TypeVar
-from urllib.parse import SplitResult, quote, urlsplit
+from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 import msgspec
 
@@ -158,10 +158,13 @@ class NodeClient:
     def get_served_model(self, device_id: str) -> bytes:
         return self.send_request("GET", f"{build_device_path(device_id)}/model")
 
-    def list_versions(self, *, limit: int | None = None) -> list[SavedVersion]:
-        """Return the versions saved on this node, or only the newest `limit` of them."""
-        query = "" if limit is None else f"?limit={limit}"
-        return self._get_json(f"/v1/versions{query}", list[SavedVersion])
+    def list_versions(
+        self, *, limit: int | None = None, cluster_id: str | None = None
+    ) -> list[SavedVersion]:
+        """Return the versions saved on this node. Each given argument narrows them."""
+        values = {"limit": limit, "cluster_id": cluster_id}
+        query = urlencode({name: value for name, value in values.items() if value is not None})
+        return self._get_json(f"/v1/versions?{query}".rstrip("?"), list[SavedVersion])
 
     def get_model(self, model_hash: str) -> bytes:
         """Return a saved model as a safetensors file, checked against `model_hash`."""

@@ -37,6 +37,7 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
         {"type": "integer", "minimum": 0},
     ),
     "start": ("Sequence number of the first change", {"type": "integer", "minimum": 0}),
+    "cluster_id": ("Return only the versions of this cluster", {"type": "string"}),
     "include_unsaved": (
         "Add committed versions that this node does not know to be saved",
         {"type": "boolean", "default": False},
@@ -108,7 +109,7 @@ OPERATIONS = (
         "Saved versions on this node, oldest first",
         list[schema.SavedVersion],
         INVALID_QUERY,
-        query=("limit", "include_unsaved"),
+        query=("limit", "include_unsaved", "cluster_id"),
     ),
     Operation(
         "getModel",

@@ -8,6 +8,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from meshfl.protocol.health import Cause
 from meshfl.protocol.status import State
 
 Timestamp = Annotated[datetime, Meta(tz=True)]
@@ -111,13 +112,14 @@ class ClusterInfo(Struct, frozen=True):
 
 
 class ProblemDevice(Struct, frozen=True):
-    """A device that does not train, lags its cluster, is stale, or has a failing disk."""
+    """A device that has a failing disk, lags its cluster, or has a `cause`. A freeze is none."""
 
     device_id: str
     state: State
     lag_rounds: int
     stale: bool
     failing_disk: bool
+    cause: Cause = "none"
 
 
 class Relay(Struct, frozen=True):

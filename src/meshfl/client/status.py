@@ -6,11 +6,13 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec import Struct
 
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import DeviceGroup, FleetHealth, FleetInfo, NodeSummary
+from meshfl.client.schema import DeviceGroup, FleetInfo, NodeSummary
+from meshfl.protocol.health import compute_health_interval
+from meshfl.protocol.status import NO_QUORUM, describe_freeze
 
 MAX_NAME_COUNT = 3
-# Churn of 5% an hour keeps about 1% of the devices out of each round.
-ABSENT_ALARM_FRACTION = 0.05
+# A slow round may delay the fleet's health by this long.
+HEALTH_GRACE_SECONDS = 30.0
 
 
 class NodeStatus(Struct, frozen=True):
@@ -33,6 +35,8 @@ class WaitingDevices(Struct):
     device_count: int
     cluster_ids: list[str]
     node_names: list[str]
+    # The devices are paused, and not by a freeze alone.
+    is_fault: bool = False
 
 
 class ClusterActivity(Struct, frozen=True):
@@ -50,6 +54,8 @@ class FleetStatus(Struct, frozen=True):
     activity: dict[str, ClusterActivity]
     waiting: list[WaitingDevices]
     nodes: list[NodeStatus]
+    # `fleet.health` describes the past only.
+    health_outdated: bool = False
 
 
 def count_states(groups: Iterable[DeviceGroup]) -> dict[str, int]:
@@ -75,7 +81,7 @@ def count_activity(fleet: FleetInfo, groups: list[DeviceGroup]) -> dict[str, Clu
 
 
 def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[WaitingDevices]:
-    """Return paused devices first, then the largest sets."""
+    """Return faults first, then the largest sets."""
     by_reason = defaultdict(list)
     for name, groups in groups_by_node.items():
         for group in groups:
@@ -88,50 +94,21 @@ def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[Waitin
             device_count=sum(group.device_count for _, group in pairs),
             cluster_ids=sorted({group.cluster_id for _, group in pairs if group.cluster_id}),
             node_names=list(dict.fromkeys(name for name, _ in pairs)),
+            is_fault=state == "paused" and reason != describe_freeze(pairs[0][1].cluster_id),
         )
         for (state, reason), pairs in by_reason.items()
     ]
-    return sorted(waiting, key=lambda entry: (entry.state != "paused", -entry.device_count))
+    return sorted(waiting, key=lambda entry: (not entry.is_fault, -entry.device_count))
 
 
-def list_alarms(status: FleetStatus) -> list[str]:
-    """Return one line for each cause that needs an operator, with the nodes that it affects."""
-    node_names = defaultdict(list)
-    for node in status.nodes:
-        if cause := node.disk_problem or (node.error and f"unavailable: {node.error}"):
-            node_names[cause].append(node.name)
-    for entry in status.waiting:
-        if entry.state == "paused" and entry.reason not in node_names:
-            node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
-    alarms = [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
-    if conflict := describe_change_conflict(status):
-        alarms.append(conflict)
-    if status.fleet and (health := status.fleet.health):
-        if health.failing_disk_count:
-            names = [device.device_id for device in health.worst_devices if device.failing_disk]
-            alarms.append(
-                f"whole fleet: the disk of {health.failing_disk_count:,} devices is failing, "
-                f"such as {', '.join(names[:MAX_NAME_COUNT])}"
-            )
-        if health.absent_count > ABSENT_ALARM_FRACTION * status.fleet.roster_size:
-            alarms.append(f"whole fleet: {health.absent_count:,} devices missed the last round")
-        if warning := describe_expiring_certificates(health):
-            alarms.append(f"whole fleet: {warning}")
-    return alarms
-
-
-def describe_change_conflict(status: FleetStatus) -> str | None:
-    conflicts = (f"{n.name}: {n.change_conflict}" for n in status.nodes if n.change_conflict)
-    return next(conflicts, None)
-
-
-def describe_expiring_certificates(health: FleetHealth) -> str | None:
-    if not health.expiring_certificate_count:
-        return None
-    return (
-        f"the certificates of {health.expiring_certificate_count:,} devices expire within 30 days; "
-        "run `meshfl device renew`"
-    )
+def is_health_outdated(fleet: FleetInfo, summaries: Sequence[NodeSummary]) -> bool:
+    """Return whether the nodes have lost the quorum, or missed reports, since their last one."""
+    reasons = [g.reason or "" for s in summaries for g in s.groups if g.state != "stopped"]
+    if fleet.health is None or all(NO_QUORUM in reason for reason in reasons):
+        return fleet.health is not None
+    round_seconds = max(summary.round_interval_seconds for summary in summaries)
+    interval_seconds = round_seconds + compute_health_interval(fleet.roster_size)
+    return fleet.health.age_seconds > 2 * interval_seconds + HEALTH_GRACE_SECONDS
 
 
 def format_names(names: Sequence[str]) -> str:
@@ -143,7 +120,7 @@ def format_names(names: Sequence[str]) -> str:
 def build_status(
     summaries: Mapping[NodeClient, NodeSummary | NodeError], fleet: FleetInfo | None
 ) -> FleetStatus:
-    nodes = []
+    nodes, current = [], []
     groups_by_node = {}
     for node, summary in summaries.items():
         if isinstance(summary, NodeError):
@@ -152,6 +129,7 @@ def build_status(
             error = f"fleet_id is {summary.fleet_id}: another fleet, or a previous generation"
             nodes.append(NodeStatus(summary.name, node.url, error, summary.epoch))
         else:
+            current.append(summary)
             groups_by_node[summary.name] = summary.groups
             counts = count_states(summary.groups)
             nodes.append(
@@ -168,4 +146,11 @@ def build_status(
             )
     groups = [group for node_groups in groups_by_node.values() for group in node_groups]
     activity = count_activity(fleet, groups) if fleet else {}
-    return FleetStatus(fleet, count_states(groups), activity, list_waiting(groups_by_node), nodes)
+    return FleetStatus(
+        fleet,
+        count_states(groups),
+        activity,
+        list_waiting(groups_by_node),
+        nodes,
+        health_outdated=fleet is not None and is_health_outdated(fleet, current),
+    )

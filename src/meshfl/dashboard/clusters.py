@@ -1,9 +1,14 @@
 """What the nodes have stored about each cluster: its newest versions and its typical day."""
 
+from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
+from functools import cache
+from itertools import islice
 
 import safetensors.numpy
 from msgspec import Struct
+from msgspec.structs import replace
 
 from meshfl.client.fleet import Summaries, sort_by_epoch
 from meshfl.client.node import NodeClient, NodeError
@@ -11,6 +16,7 @@ from meshfl.client.schema import ClusterInfo, FleetInfo, NodeSummary, SavedVersi
 from meshfl.learning.linear import decode_profile
 
 MAX_CHAIN_LENGTH = 48
+MAX_SEARCHED_NODES_PER_POLL = 4
 
 
 class ChainLink(Struct, frozen=True):
@@ -18,6 +24,7 @@ class ChainLink(Struct, frozen=True):
     round: int
     model_hash: str
     validation_loss: float | None
+    # Empty if no queried node has witnessed the version. It may still be saved on others.
     witnesses: list[str]
 
 
@@ -29,43 +36,60 @@ class ClusterDetails(Struct, frozen=True):
     model_hash: str = ""
 
 
-def fetch_details(
-    fleet: FleetInfo, summaries: Summaries, known: dict[str, ClusterDetails]
-) -> dict[str, ClusterDetails]:
-    """Ask one node of each cluster. A cluster without a responding node keeps what is `known`."""
-    sources = find_sources(summaries)
-    versions: dict[NodeClient, list[SavedVersion]] = {}
-    details = {}
-    for cluster in fleet.clusters:
-        previous = known.get(cluster.cluster_id, ClusterDetails())
-        typical_days, model_hash, saved = previous.typical_days, previous.model_hash, []
-        if cluster.cluster_id in sources:
-            node, served_hash = sources[cluster.cluster_id]
+class ClusterTracker:
+    def __init__(self) -> None:
+        # Each update replaces the dictionary, so that a snapshot can keep it.
+        self.details: dict[str, ClusterDetails] = {}
+        self._searched_nodes: dict[str, set[NodeClient]] = defaultdict(set)
+
+    def update_details(self, fleet: FleetInfo, summaries: Summaries) -> None:
+        """Ask one node of each cluster. A cluster without a responding node keeps its details."""
+        sources = find_sources(summaries)
+        limit = MAX_CHAIN_LENGTH * len(fleet.clusters)
+        list_newest_versions = cache(lambda node: node.list_versions(limit=limit))
+        updated = {}
+        for cluster in fleet.clusters:
+            details, saved = self.details.get(cluster.cluster_id, ClusterDetails()), []
+            # A node without members may have witnessed the cluster's versions.
+            nodes = sources[cluster.cluster_id] or dict.fromkeys(summaries, cluster.model_hash)
+            for node, served_hash in islice(nodes.items(), 1):
+                with suppress(NodeError):
+                    saved = list_newest_versions(node)
+                    if served_hash not in ("", details.model_hash):
+                        typical_days = read_typical_days(node.get_model(served_hash))
+                        details = ClusterDetails(details.chain, typical_days, served_hash)
+            chain = self._complete_chain(
+                extend_chain(details.chain, cluster, saved), cluster, [*nodes, *summaries]
+            )
+            updated[cluster.cluster_id] = replace(details, chain=chain)
+        self.details = updated
+
+    def _complete_chain(
+        self, chain: list[ChainLink], cluster: ClusterInfo, nodes: Iterable[NodeClient]
+    ) -> list[ChainLink]:
+        """Ask each of `nodes` once for missing versions, which may be old or saved elsewhere."""
+        searched = self._searched_nodes[cluster.cluster_id]
+        for node in islice((n for n in nodes if n not in searched), MAX_SEARCHED_NODES_PER_POLL):
+            # The head may not be saved yet.
+            saved_count = sum(bool(link.witnesses) for link in chain[:-1])
+            if saved_count >= min(cluster.round, MAX_CHAIN_LENGTH) - 1:
+                break
+            searched.add(node)
             with suppress(NodeError):
-                if node not in versions:
-                    versions[node] = node.list_versions(
-                        limit=MAX_CHAIN_LENGTH * len(fleet.clusters)
-                    )
-                saved = versions[node]
-                if served_hash != model_hash:
-                    typical_days, model_hash = (
-                        read_typical_days(node.get_model(served_hash)),
-                        served_hash,
-                    )
-        chain = extend_chain(previous.chain, cluster, saved)
-        details[cluster.cluster_id] = ClusterDetails(chain, typical_days, model_hash)
-    return details
+                saved = node.list_versions(limit=MAX_CHAIN_LENGTH, cluster_id=cluster.cluster_id)
+                chain = extend_chain(chain, cluster, saved)
+        return chain
 
 
-def find_sources(summaries: Summaries) -> dict[str, tuple[NodeClient, str]]:
-    """Return, by cluster, the most current node that serves a model of it, and the hash."""
-    sources: dict[str, tuple[NodeClient, str]] = {}
+def find_sources(summaries: Summaries) -> dict[str, dict[NodeClient, str]]:
+    """Return, by cluster, the nodes that serve a model of it and its hash, most current first."""
+    sources: dict[str, dict[NodeClient, str]] = defaultdict(dict)
     for node in sort_by_epoch(summaries):
         summary = summaries[node]
         assert isinstance(summary, NodeSummary)
         for group in summary.groups:
             if group.serving:
-                sources.setdefault(group.serving.cluster_id, (node, group.serving.model_hash))
+                sources[group.serving.cluster_id].setdefault(node, group.serving.model_hash)
     return sources
 
 

@@ -11,6 +11,9 @@ from meshfl.client.schema import FleetInfo, NodeSummary, Serving
 
 # The browser receives indexes into this tuple.
 STATES = (
+    # No queried node hosts the device.
+    "unknown",
+    # Its node is queried, and does not respond.
     "unreachable",
     "training",
     "paused",
@@ -73,9 +76,16 @@ class DeviceTable:
         self._table = np.zeros(len(self.device_ids), ROW_TYPE)
 
     def update_rows(
-        self, summaries: Sequence[NodeSummary], fleet: FleetInfo | None, now: float
+        self,
+        summaries: Sequence[NodeSummary],
+        fleet: FleetInfo | None,
+        now: float,
+        unseen_state: str = "unknown",
     ) -> None:
-        """Devices absent from `summaries` are unreachable, and keep their cluster and version."""
+        """Devices of nodes absent from `summaries` are unreachable, and keep their other columns.
+
+        Devices that no node has listed yet get `unseen_state`.
+        """
         if fleet:
             self._head_rounds = {cluster.cluster_id: cluster.round for cluster in fleet.clusters}
         intervals = [summary.round_interval_seconds for summary in summaries]
@@ -83,13 +93,17 @@ class DeviceTable:
         period_count = (now - self._period_start_time) / self.traffic_period_seconds
         if period_count >= 2:
             self._table["period_sent"] = 0
-        self._table["state"] = STATES.index("unreachable")
+        nodes, states = self._table["node"], self._table["state"]
+        responding = [intern_name(self._node_indexes, summary.name) for summary in summaries]
+        states[:] = STATES.index("unreachable")
+        states[nodes == 0] = STATES.index(unseen_state)
+        states[np.isin(nodes, responding)] = STATES.index("unknown")
         for summary in summaries:
             self._update_node(summary)
         if period_count >= 1:
             self._period_start_time = now
             self._table["sent"], self._table["period_sent"] = self._table["period_sent"], 0
-        is_reachable = self._table["state"] != STATES.index("unreachable")
+        is_reachable = self._table["state"] > STATES.index("unreachable")
         self._table["sent"] *= is_reachable
         sent_bytes = self._table["sent"][is_reachable]
         self.mean_sent_bytes = float(sent_bytes.mean()) if len(sent_bytes) else 0.0

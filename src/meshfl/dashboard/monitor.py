@@ -7,10 +7,11 @@ import time
 from msgspec import Struct
 from msgspec.structs import replace
 
+from meshfl.client.alarms import list_alarms, list_notices
 from meshfl.client.fleet import FleetClient
 from meshfl.client.schema import FleetInfo, NodeSummary
-from meshfl.client.status import FleetStatus, list_alarms
-from meshfl.dashboard.clusters import ClusterDetails, fetch_details
+from meshfl.client.status import FleetStatus
+from meshfl.dashboard.clusters import ClusterDetails, ClusterTracker
 from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView
 
 MIN_POLL_INTERVAL_SECONDS = 2.0
@@ -24,6 +25,7 @@ BUSIEST_DEVICE_COUNT = 8
 class Snapshot(Struct, frozen=True):
     status: FleetStatus
     alarms: list[str]
+    notices: list[str]
     # The last known epoch, which outlasts `status.fleet` when no node responds.
     fleet: FleetInfo | None
     details: dict[str, ClusterDetails]
@@ -41,11 +43,13 @@ class Snapshot(Struct, frozen=True):
 class FleetMonitor:
     """Sends requests only while a page asks for snapshots. State changes on the event loop."""
 
-    def __init__(self, client: FleetClient, devices: DeviceTable) -> None:
+    def __init__(self, client: FleetClient, devices: DeviceTable, *, has_all_nodes: bool) -> None:
+        """`has_all_nodes` says that `client` queries every node of the fleet."""
+        self._has_all_nodes = has_all_nodes
         self.devices = devices
         self._client = client
         self._fleet: FleetInfo | None = None
-        self._details: dict[str, ClusterDetails] = {}
+        self._clusters = ClusterTracker()
         self._snapshot: Snapshot | None = None
         self._poll: asyncio.Task[None] | None = None
         self._poll_start_time = self._expiry_time = -math.inf
@@ -65,17 +69,21 @@ class FleetMonitor:
 
     async def _update_snapshot(self) -> None:
         try:
-            status, summaries, self._details = await asyncio.to_thread(self._poll_nodes)
+            status, summaries = await asyncio.to_thread(self._poll_nodes)
         finally:
             self._poll = None
         devices, now = self.devices, time.monotonic()
-        devices.update_rows(summaries, status.fleet, now)
+        has_outage = self._has_all_nodes and any(node.error for node in status.nodes)
+        devices.update_rows(
+            summaries, status.fleet, now, "unreachable" if has_outage else "unknown"
+        )
         self._fleet = status.fleet or self._fleet
         self._snapshot = Snapshot(
             status=status,
             alarms=list_alarms(status),
+            notices=list_notices(self._fleet) if self._fleet else [],
             fleet=self._fleet,
-            details=self._details,
+            details=self._clusters.details,
             busiest_devices=devices.list_busiest(BUSIEST_DEVICE_COUNT),
             mean_sent_bytes=devices.mean_sent_bytes,
             traffic_period_seconds=devices.traffic_period_seconds,
@@ -86,18 +94,15 @@ class FleetMonitor:
         interval_seconds = len(devices.rows) / MAX_POLLED_DEVICES_PER_SECOND
         self._expiry_time = now + max(MIN_POLL_INTERVAL_SECONDS, interval_seconds)
 
-    def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary], dict[str, ClusterDetails]]:
+    def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary]]:
         summaries = self._client.get_summaries(with_devices=True)
         status = self._client.get_status(summaries)
         if status.fleet is None:
-            return status, [], self._details
+            return status, []
         current = {
             node: summary
             for node, summary in summaries.items()
             if isinstance(summary, NodeSummary) and summary.fleet_id == status.fleet.fleet_id
         }
-        return (
-            status,
-            list(current.values()),
-            fetch_details(status.fleet, {**current}, self._details),
-        )
+        self._clusters.update_details(status.fleet, {**current})
+        return status, list(current.values())

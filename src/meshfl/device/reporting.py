@@ -4,7 +4,7 @@ from meshfl.consensus.forks import ForkState
 from meshfl.consensus.majority import count_required_members
 from meshfl.device.device import Device
 from meshfl.protocol.records import WITNESS_COUNT
-from meshfl.protocol.status import DeviceStatus, State
+from meshfl.protocol.status import NO_QUORUM, DeviceStatus, State, describe_freeze
 
 
 def build_status(device: Device, job_error: str | None, disk_problem: str | None) -> DeviceStatus:
@@ -61,7 +61,7 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
         waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
     if durable.head.record.policy.is_cluster_frozen(durable.cluster_id):
-        return "paused", f"cluster {durable.cluster_id} is frozen until `meshfl fleet resume`"
+        return "paused", describe_freeze(durable.cluster_id)
     entry = durable.head.record.clusters[durable.head.cluster_indexes[durable.cluster_id]]
     required_count = count_required_members(entry.member_count)
     if entry.answered_count is not None and entry.answered_count < required_count:
@@ -81,7 +81,7 @@ def _describe_missing_quorum(device: Device) -> str | None:
         return "blank disk: waiting for 1 neighbor to send the newest epoch"
     if shortfall := device.tree.shortfall:
         cause = " after unplanned restarts" if shortfall[1] > roster_size // 2 + 1 else ""
-        counts = f"no quorum: {shortfall[0]} voters present, {shortfall[1]} required"
+        counts = f"{NO_QUORUM}: {shortfall[0]} voters present, {shortfall[1]} required"
         remedy = "start or reconnect more nodes"
         if not device.get_head().partition:
             return f"{counts}; {remedy}, or if they are not installed run `meshfl fleet start`"

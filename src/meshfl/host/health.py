@@ -2,13 +2,13 @@
 
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from meshfl.protocol.health import STATES, DeviceProblem, Health
+from meshfl.protocol.health import CAUSES, STATES, Cause, DeviceProblem, Health
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.protocol.status import DeviceStatus
+from meshfl.protocol.status import DeviceStatus, describe_freeze
 
 # The devices of a host report the same few descriptions of a fork, in any order.
 RECENT_FORK_COUNT = 8
@@ -22,12 +22,23 @@ class HealthReport(NamedTuple):
     arrival_time: float
 
 
+def select_cause(status: DeviceStatus, stale_causes: Collection[str]) -> Cause:
+    """A freeze is no cause, or it would displace all faults from the list of the worst devices."""
+    if status.state == "paused" and status.reason != describe_freeze(status.cluster_id):
+        return "paused"
+    if "stuck_sensor" in stale_causes:
+        return "stuck_sensor"
+    if "old_readings" in stale_causes:
+        return "old_readings"
+    return "none" if status.state in ("training", "paused") else "waiting"
+
+
 class HostHealth:
     def __init__(self, get_status: Callable[[int], DeviceStatus | None]) -> None:
         self.newest_report: HealthReport | None = None
         # Takes a device's index and status. A driver with a wall clock also checks the readings.
-        self.is_stale: Callable[[int, DeviceStatus], bool] = lambda _, status: bool(
-            status.stale_reason
+        self.find_stale_causes: Callable[[int, DeviceStatus], Collection[str]] = lambda _, status: (
+            ("model",) if status.stale_reason else ()
         )
         self.is_certificate_expiring: Callable[[], bool] = lambda: False
         self.has_duplicate: Callable[[], bool] = lambda: False
@@ -59,18 +70,21 @@ class HostHealth:
         if serving is not None and serving.cluster_id in head.cluster_indexes:
             entry = head.record.clusters[head.cluster_indexes[serving.cluster_id]]
             lag_rounds = max(entry.head.round - serving.round, 0)
-        is_idle, is_stale = status.state != "training", self.is_stale(spec.index, status)
+        stale_causes = self.find_stale_causes(spec.index, status)
+        is_stale = bool(stale_causes)
         counts = [0] * len(STATES) + [int(lag_rounds > 0), int(is_stale), int(has_failing_disk)]
         counts.append(int(self.is_certificate_expiring()))
         counts.append(int(status.has_fork or self.has_duplicate()))
         counts[state_index := STATES.index(status.state)] = 1
-        severity = has_failing_disk, lag_rounds, is_idle, is_stale
+        severity = has_failing_disk, lag_rounds, CAUSES.index(select_cause(status, stale_causes))
         epoch_count = head.record.ancestor_count
         marked_count, marked_bytes = self._traffic_marks.get(spec.index, (epoch_count, sent_bytes))
         self._traffic_marks[spec.index] = epoch_count, sent_bytes
         epoch_bytes = (sent_bytes - marked_bytes) // max(epoch_count - marked_count, 1)
         return Health(
             tuple(counts),
-            (DeviceProblem(*severity, state_index, spec.device_id),) if any(severity) else (),
+            (DeviceProblem(*severity, is_stale, state_index, spec.device_id),)
+            if any(severity)
+            else (),
             ((epoch_bytes, spec.device_id),) if is_relay and epoch_bytes else (),
         )

@@ -92,7 +92,7 @@ class Node:
         flush_functions = [recorder.flush for recorder in self._recorders]
         self.driver = HostDriver(self.host, self.state_writer, flush_functions)
         if forecasting := self.forecasting:
-            self.host.health.is_stale = self._is_stale
+            self.host.health.find_stale_causes = self._find_stale_causes
             self.driver.is_pacing = lambda: forecasting.workload.is_pacing()
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
@@ -226,10 +226,10 @@ class Node:
     def _has_write_failure(self) -> bool:
         return self.state_writer.is_failing or self.readings_writer.is_failing
 
-    def _is_stale(self, index: int, status: DeviceStatus) -> bool:
+    def _find_stale_causes(self, index: int, status: DeviceStatus) -> list[str]:
         assert self.forecasting is not None
         sensor = self.forecasting.workload.get_sensor_status(index)
-        return bool(find_stale_causes(status, sensor, self.config.settings, time.time()))
+        return list(find_stale_causes(status, sensor, self.config.settings, time.time()))
 
     def _find_own_revocation(self) -> RevokedError | None:
         if not self.changes.is_revoked(self.credentials.certificate):

@@ -6,7 +6,7 @@ holds counts and identifiers, never a reading or a forecast, and no protocol dec
 
 from collections.abc import Sequence
 from heapq import nlargest
-from typing import Annotated, get_args
+from typing import Annotated, Literal, get_args
 
 from msgspec import Meta
 
@@ -18,6 +18,13 @@ COUNT_NAMES = (*STATES, "lagging", "stale", "failing_disk", "expiring_certificat
 # Each entry costs every device about 15 bytes up and 15 bytes down the tree.
 MAX_WORST_COUNT = 5
 MAX_RELAY_COUNT = 3
+# In order of severity. "waiting" is any other state than training, except for a freeze.
+Cause = Literal["none", "waiting", "old_readings", "stuck_sensor", "paused"]
+CAUSES: tuple[Cause, ...] = get_args(Cause)
+# Every round gathers the fleet's health, unless rounds are closer together than the sum of these
+# times. That bounds its share of the time of nodes that host thousands of devices.
+MIN_INTERVAL_SECONDS = 2.0
+INTERVAL_SECONDS_PER_VOTER = 0.001
 
 
 class DeviceProblem(WireStruct, frozen=True, order=True):
@@ -25,8 +32,7 @@ class DeviceProblem(WireStruct, frozen=True, order=True):
 
     has_failing_disk: bool
     lag_rounds: Count
-    # The state is not "training".
-    is_idle: bool
+    cause_index: Annotated[int, Meta(ge=0, lt=len(CAUSES))]
     is_stale: bool
     state_index: Annotated[int, Meta(ge=0, lt=len(STATES))]
     device_id: str
@@ -40,6 +46,10 @@ class Health(WireStruct, frozen=True):
     worst: Annotated[tuple[DeviceProblem, ...], Meta(max_length=MAX_WORST_COUNT)]
     # The bytes that each sent per epoch since its previous report, and its identifier.
     relays: Annotated[tuple[tuple[Count, str], ...], Meta(max_length=MAX_RELAY_COUNT)]
+
+
+def compute_health_interval(voter_count: int) -> float:
+    return MIN_INTERVAL_SECONDS + INTERVAL_SECONDS_PER_VOTER * voter_count
 
 
 def merge_health(parts: Sequence[Health]) -> Health:

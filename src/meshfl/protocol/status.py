@@ -7,6 +7,8 @@ from msgspec import Struct
 from meshfl.protocol.records import Version
 
 State = Literal["bootstrapping", "recovering", "insufficient_history", "training", "paused"]
+# Starts the reason of a device whose side of the mesh cannot decide an epoch.
+NO_QUORUM = "no quorum"
 # In the other states a device may have missed versions.
 CURRENT_STATES = ("training", "insufficient_history")
 
@@ -24,3 +26,8 @@ class DeviceStatus(Struct, frozen=True):
     stale_reason: str | None = None
     # `reason` reports a fork of the chain.
     has_fork: bool = False
+
+
+def describe_freeze(cluster_id: str | None) -> str:
+    """Return the reason of a device that is paused by the operator, and by no fault."""
+    return f"cluster {cluster_id} is frozen until `meshfl fleet resume`"

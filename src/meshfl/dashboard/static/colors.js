@@ -14,9 +14,10 @@ const STATE_COLORS = {
   insufficient_history: 0xa463f2,
   stopped: 0x24292f,
   unreachable: 0xd0d5db,
+  unknown: 0xe9e2d0,
 };
-// These states replace the cluster's color, so that an outage shows in the default mode.
-const OUTAGE_STATES = ["paused", "stopped", "unreachable"];
+// These states replace the cluster's color, so that they show in the default mode.
+const MARKED_STATES = ["paused", "stopped", "unreachable", "unknown"];
 const LOAD_BINS = [
   { maxTenths: 10, label: "up to the mean", color: 0xc6dbef },
   { maxTenths: 20, label: "up to 2×", color: 0x6baed6 },
@@ -34,7 +35,7 @@ export function getClusterColor(snapshot, clusterId) {
 const describeState = (state) => ({
   label: state,
   color: STATE_COLORS[state],
-  layer: state === "training" ? 0 : 1,
+  layer: ["training", "unknown"].includes(state) ? 0 : 1,
 });
 
 // Each mode returns its legend and every device's index into it. Where devices overlap, the highest
@@ -45,13 +46,13 @@ export const COLOR_MODES = {
     const legend = [
       ...current.map((id) => ({ label: id, color: getClusterColor(snapshot, id) })),
       { label: "no current cluster", color: NO_CLUSTER_COLOR },
-      ...OUTAGE_STATES.map(describeState),
+      ...MARKED_STATES.map(describeState),
     ];
     const byCluster = snapshot.cluster_ids.map((id) =>
       current.includes(id) ? current.indexOf(id) : undefined,
     );
     const byState = snapshot.states.map((state) =>
-      OUTAGE_STATES.includes(state) ? current.length + 1 + OUTAGE_STATES.indexOf(state) : undefined,
+      MARKED_STATES.includes(state) ? current.length + 1 + MARKED_STATES.indexOf(state) : undefined,
     );
     const indexes = clusters.map(
       (cluster, row) => byState[states[row]] ?? byCluster[cluster] ?? current.length,

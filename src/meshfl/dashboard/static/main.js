@@ -2,7 +2,7 @@
 
 import { COLOR_MODES } from "./colors.js";
 import { DeviceMap } from "./map.js";
-import { renderLegend, renderPanels, renderSelection, setContent } from "./panels.js";
+import { describeMissingDevice, renderLegend, renderPanels, renderSelection, setContent } from "./panels.js";
 
 // Their sum bounds the time until the page shows that its server is frozen or cut off.
 const POLL_INTERVAL_SECONDS = 2;
@@ -41,7 +41,7 @@ async function selectDevice(path, shouldCenter = false) {
   selectedRow = device?.row ?? null;
   map.selectRow(selectedRow, shouldCenter && device !== null);
   if (device) renderSelection(device);
-  else setContent("selection", "No device has this ID.");
+  else setContent("selection", describeMissingDevice(snapshot));
 }
 
 async function refreshSelection() {
@@ -65,7 +65,8 @@ function showAlarms(staleReason) {
   const textContent = alarms.join("\n");
   Object.assign(document.getElementById("alert"), { textContent, hidden: !textContent });
   document.body.classList.toggle("stale", staleReason !== null);
-  setContent("cluster-age", staleReason ? "stale: as last known" : "");
+  const label = staleReason ? "stale: as last known" : "";
+  for (const id of ["cluster-age", "health-staleness"]) setContent(id, label);
 }
 
 // Returns the reason why the page is stale, or null.

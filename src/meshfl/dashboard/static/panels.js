@@ -5,6 +5,7 @@ import { getClusterColor } from "./colors.js";
 
 const SHOWN_VERSION_COUNT = 5;
 const OVERLOAD_RATIO = 5;
+const NO_NODE_TEXT = "Unknown: no node responds.";
 
 const formatCount = (count) => count.toLocaleString("en");
 const sumValues = (counts) => Object.values(counts).reduce((total, count) => total + count, 0);
@@ -89,15 +90,19 @@ function createDayChart(days) {
 function createChain(chain) {
   const links = chain.slice(-SHOWN_VERSION_COUNT).map((link) => {
     const isSaved = link.witnesses.length > 0;
-    const durability = isSaved ? `saved on ${link.witnesses.join(", ")}` : "committed";
+    const durability = isSaved
+      ? `saved on ${link.witnesses.join(", ")}`
+      : "committed; whether it is saved is unknown, since no queried node lists it";
     const title = `version ${link.version}\nmodel ${link.model_hash}\n${durability}`;
     const className = isSaved ? "version saved" : "version";
-    return createElement("span", { className, title }, link.round);
+    return createElement("span", { className, title }, link.round, isSaved ? "" : "?");
   });
   return createElement("span", { className: "chain" }, ...links);
 }
 
-function renderOverview({ fleet, status: { nodes, state_counts } }) {
+function renderOverview({ fleet, status }) {
+  const { nodes, state_counts } = status;
+  const formatState = (state) => (status.fleet ? formatCount(state_counts[state] ?? 0) : "unknown");
   const figures = {
     Fleet: fleet?.fleet_id,
     Epoch: fleet?.epoch,
@@ -105,13 +110,24 @@ function renderOverview({ fleet, status: { nodes, state_counts } }) {
     "Nodes available": `${nodes.filter((node) => !node.error).length} of ${nodes.length}`,
     Voters: fleet && formatCount(fleet.roster_size),
     "Devices reporting": formatCount(sumValues(state_counts)),
-    Training: formatCount(state_counts.training ?? 0),
-    Paused: formatCount(state_counts.paused ?? 0),
+    Training: formatState("training"),
+    Paused: formatState("paused"),
   };
   const items = Object.entries(figures).map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
   );
   setContent("overview", ...items);
+}
+
+function countMembers({ status }, cluster) {
+  const counts = status.activity[cluster.cluster_id]?.state_counts ?? {};
+  const unknown = cluster.member_count - sumValues(counts);
+  return unknown > 0 ? { ...counts, unknown } : counts;
+}
+
+function createPolicyLabels({ frozen, rollback }) {
+  const texts = [frozen && "frozen", rollback && `rollback to version ${rollback.version}: ${rollback.state}`];
+  return texts.filter(Boolean).map((text) => createElement("span", { className: "policy" }, text));
 }
 
 function renderClusters(snapshot) {
@@ -121,11 +137,11 @@ function renderClusters(snapshot) {
       createColorLabel(getClusterColor(snapshot, cluster.cluster_id), cluster.cluster_id),
       createLines(
         formatCount(cluster.member_count),
-        createStateCounts(snapshot.status.activity[cluster.cluster_id]?.state_counts ?? {}),
+        createStateCounts(countMembers(snapshot, cluster)),
       ),
       createDayChart(typical_days),
       createLossChart(chain),
-      createLines(cluster.round ? cluster.version : null, createChain(chain)),
+      createLines(cluster.round ? cluster.version : null, createChain(chain), ...createPolicyLabels(cluster)),
       cluster.conductance?.toFixed(3),
     ];
   });
@@ -137,16 +153,17 @@ function renderClusters(snapshot) {
   renderTable("clusters", headers, rows, emptyText);
 }
 
-function renderWaiting({ waiting }) {
+function renderWaiting({ waiting, fleet }) {
   const rows = waiting.map((entry) => [
-    markProblem(entry.state, entry.state === "paused"),
+    markProblem(entry.state, entry.is_fault),
     formatCount(entry.device_count),
     formatNames(entry.cluster_ids, 24),
     formatNames(entry.node_names, 3),
     entry.reason,
   ]);
   const headers = ["State", "Devices", "Clusters", "Nodes", "Reason"];
-  renderTable("waiting", headers, rows, "No reporting device is paused or waiting.");
+  const emptyText = fleet ? "No reporting device is paused or waiting." : NO_NODE_TEXT;
+  renderTable("waiting", headers, rows, emptyText);
 }
 
 function renderBridges({ busiest_devices, mean_sent_bytes, traffic_period_seconds: seconds }) {
@@ -191,10 +208,16 @@ function renderNodes({ nodes }) {
   renderTable("nodes", ["Node", "Epoch", "Devices", "Problem"], rows, "");
 }
 
-function renderHealth({ fleet }) {
-  const health = fleet?.health;
+function renderHealth({ fleet, health_outdated }) {
+  for (const id of ["health-age", "worst-devices", "relays"]) setContent(id);
+  if (!fleet) return setContent("health", NO_NODE_TEXT);
+  const { health } = fleet;
   if (!health) return setContent("health", "The next round will gather the fleet's health.");
-  setContent("health-age", `merged over the mesh ${health.age_seconds.toFixed(0)} s before the update`);
+  const age = formatCount(Math.round(health.age_seconds));
+  if (health_outdated) {
+    return setContent("health", `Unknown: no report has reached the queried nodes for ${age} s.`);
+  }
+  setContent("health-age", `merged over the mesh ${age} s before the update`);
   const counts = Object.entries({ ...health.state_counts, absent: health.absent_count });
   setContent(
     "health",
@@ -208,8 +231,10 @@ function renderHealth({ fleet }) {
     device.lag_rounds,
     device.stale ? "yes" : "no",
     markProblem(device.failing_disk ? "failing" : "ok", device.failing_disk),
+    device.cause,
   ]);
-  renderTable("worst-devices", ["Worst device", "State", "Rounds behind", "Stale", "Disk"], rows, "");
+  const headers = ["Worst device", "State", "Rounds behind", "Stale", "Disk", "Cause"];
+  renderTable("worst-devices", headers, rows, "");
   const relays = health.busiest_relays.map(
     (relay) => `${relay.device_id} (${formatBytes(relay.bytes_per_round)})`,
   );
@@ -218,7 +243,9 @@ function renderHealth({ fleet }) {
 
 export function renderPanels(snapshot) {
   renderOverview(snapshot);
-  renderHealth(snapshot);
+  const textContent = snapshot.notices.join("\n");
+  Object.assign(document.getElementById("notice"), { textContent, hidden: !textContent });
+  renderHealth(snapshot.status);
   renderClusters(snapshot);
   renderWaiting(snapshot.status);
   renderBridges(snapshot);
@@ -243,14 +270,26 @@ function describeServing({ serving, cluster_id, lag_rounds }) {
   return `serves version ${serving.version}${origin} (${position})`;
 }
 
+export function describeMissingDevice(snapshot) {
+  const { fleet, nodes, state_counts } = snapshot?.status ?? {};
+  if (fleet?.epoch >= 0 && sumValues(state_counts) >= fleet.roster_size && !nodes.some((node) => node.error)) {
+    return "No device has this ID.";
+  }
+  return "Unknown: no node that responds hosts this ID. It may be on another node.";
+}
+
 export function renderSelection(device) {
+  const name = createElement("strong", {}, device.device_id);
+  if (device.state === "unknown") {
+    return setContent("selection", name, ": unknown, since no node that responds hosts it");
+  }
+  if (!device.node) return setContent("selection", name, `: ${device.state}`);
   const details = [
-    device.state,
+    device.state === "unreachable" ? "unreachable; as last known" : device.state,
     device.cluster_id && `cluster ${device.cluster_id}`,
     describeServing(device),
     device.node,
     `recently sent ${formatBytes(device.sent_bytes)} (${device.load_ratio.toFixed(1)}× the mean)`,
   ];
-  const name = createElement("strong", {}, device.device_id);
   setContent("selection", name, `: ${details.filter(Boolean).join(", ")}`);
 }

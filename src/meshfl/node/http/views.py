@@ -16,7 +16,7 @@ from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.export import build_saved_version, describe_version
 from meshfl.node.storage.store import SqliteStore, StorePage
-from meshfl.protocol.health import COUNT_NAMES, STATES
+from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import DeviceSpec
 
@@ -94,14 +94,19 @@ def describe_disk_problem(node: Node) -> str | None:
 
 
 async def iterate_version_pages(
-    store: SqliteStore, gate: RequestGate, include_unsaved: bool, limit: int
+    store: SqliteStore, gate: RequestGate, include_unsaved: bool, limit: int, cluster_id: str | None
 ) -> AsyncIterator[list[schema.SavedVersion]]:
     """Yield the newest `limit` versions. The newest page comes first; each page is ascending."""
     page = StorePage(store, VERSION_PAGE_SIZE)
     while limit and (versions := list_versions(page)):
         oldest = versions[0].version
         page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
-        selected = [stored for stored in versions if stored.witnesses or include_unsaved][-limit:]
+        selected = [
+            stored
+            for stored in versions
+            if (stored.witnesses or include_unsaved)
+            and cluster_id in (None, stored.version.cluster_id)
+        ][-limit:]
         limit -= len(selected)
         yield [build_saved_version(stored) for stored in selected]
         await gate.wait_for_listing_turn()
@@ -123,7 +128,12 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
         failing_disk_count=counts["failing_disk"],
         worst_devices=[
             schema.ProblemDevice(
-                p.device_id, STATES[p.state_index], p.lag_rounds, p.is_stale, p.has_failing_disk
+                p.device_id,
+                STATES[p.state_index],
+                p.lag_rounds,
+                p.is_stale,
+                p.has_failing_disk,
+                CAUSES[p.cause_index],
             )
             for p in health.worst
         ],

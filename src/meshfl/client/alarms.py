@@ -1,0 +1,67 @@
+"""The lines that head `meshfl status` and the dashboard: faults, then the operator's actions."""
+
+from collections import defaultdict
+
+from meshfl.client.schema import FleetHealth, FleetInfo
+from meshfl.client.status import MAX_NAME_COUNT, FleetStatus, format_names
+
+# Churn of 5% an hour keeps about 1% of the devices out of each round.
+ABSENT_ALARM_FRACTION = 0.05
+
+
+def list_alarms(status: FleetStatus) -> list[str]:
+    """Return one line for each cause that needs an operator, outages first."""
+    node_names = defaultdict(list)
+    for node in status.nodes:
+        if cause := node.disk_problem or (node.error and f"unavailable: {node.error}"):
+            node_names[cause].append(node.name)
+    paused = [entry for entry in status.waiting if entry.is_fault]
+    for entry in paused:
+        if entry.reason not in node_names:
+            node_names[f"{entry.device_count:,} paused: {entry.reason}"] = entry.node_names
+    alarms = [f"{format_names(names)}: {cause}" for cause, names in node_names.items()]
+    alarms += [f"{n.name}: {n.change_conflict}" for n in status.nodes if n.change_conflict][:1]
+    if status.fleet is None or (health := status.fleet.health) is None:
+        return alarms
+    if status.health_outdated:
+        return [
+            *alarms,
+            f"whole fleet: unknown; the last report is {health.age_seconds:,.0f} s old",
+        ]
+    if health.absent_count > ABSENT_ALARM_FRACTION * status.fleet.roster_size:
+        alarms.insert(0, f"whole fleet: {health.absent_count:,} devices missed the last round")
+    faults = describe_fleet_faults(health, include_paused=not paused)
+    return alarms + [f"whole fleet: {text}" for text in faults]
+
+
+def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[str]:
+    faults, worst = [], health.worst_devices
+    if health.failing_disk_count:
+        names = [device.device_id for device in worst if device.failing_disk]
+        faults.append((f"the disk of {health.failing_disk_count:,} devices is failing", names))
+    names = [d.device_id for d in worst if d.cause == "paused" and not d.failing_disk]
+    if names and include_paused:
+        faults.append(("a fault has paused devices", names))
+    if names := [device.device_id for device in worst if device.cause == "stuck_sensor"]:
+        faults.append(("sensors may be stuck", names))
+    lines = [f"{text}, such as {', '.join(names[:MAX_NAME_COUNT])}" for text, names in faults]
+    if health.expiring_certificate_count:
+        lines.append(
+            f"the certificates of {health.expiring_certificate_count:,} devices expire within "
+            "30 days; run `meshfl device renew`"
+        )
+    return lines
+
+
+def list_notices(fleet: FleetInfo) -> list[str]:
+    """Describe the freeze and each cluster's newest rollback, which any node knows."""
+    notices = []
+    if frozen_ids := [cluster.cluster_id for cluster in fleet.clusters if cluster.frozen]:
+        names = "all clusters" if len(frozen_ids) == len(fleet.clusters) else ", ".join(frozen_ids)
+        notices.append(f"Frozen until `meshfl fleet resume`: {names}")
+    for cluster in fleet.clusters:
+        if rollback := cluster.rollback:
+            notices.append(
+                f"Rollback of {cluster.cluster_id} to version {rollback.version}: {rollback.state}"
+            )
+    return notices
