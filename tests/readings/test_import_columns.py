@@ -24,6 +24,7 @@ def build_series(header, values, minutes=60):
     ("header", "row", "flags", "expected"),
     [
         ("Wirkenergie Wh (A+)", "500", "", 1),
+        ("K Wh", "2", "", 4),
         ("energyWh", "500", "", 1),
         ("Usage in kilowatt-hours", "2", "", 4),
         ("Verbrauch in Kilowattstunden", "2", "", 4),
@@ -70,6 +71,66 @@ def test_columns_of_several_meters(tmp_path, header, flags, expected):
 
 
 @pytest.mark.parametrize(
+    "names",
+    [
+        ["Gas Works", "Mill Lane", "Solar Farm 1", "m3"],
+        ["Gas Works", "Power Station"],
+        ["Day Nursery", "Oak Road"],
+        ["Feeder E", "Feeder N", "Feeder W"],
+        ["MW Depot", "Mill Lane", "Oak Road"],
+        ["T1", "T2", "T3", "T4", "T5"],
+        ["m1", "m3"],
+    ],
+)
+@pytest.mark.parametrize(
+    ("suffix", "load"), [("", 3), (" (kWh)", 6), ("\u00a0\uff08K Wh\uff09", 6), (" (W) (W)", 0.003)]
+)
+def test_meter_names_may_resemble_quantities(tmp_path, names, suffix, load):
+    text = build_table(";".join(name + suffix for name in names), ";".join("3" * len(names)))
+    assert import_csv(tmp_path, text, UTC) == [
+        row for name in names for row in build_rows(name, START, 30, [load] * 2)
+    ]
+
+
+@pytest.mark.parametrize(
+    "spelling",
+    ["Café\u00a0Sud", "Café  Sud", "Cafe\u0301 Sud", "\ufeffCafé Sud\u200b", "Café Sud\0"],
+)
+def test_equivalent_spellings_are_one_meter(tmp_path, spelling):
+    tables = {
+        "devices": f"device_id\n{spelling}\nrelay\n",
+        "links": f"source,target\n{spelling},relay\n",
+        "labels": f"device_id,label\n{spelling},shop\n",
+    }
+    flags = UTC
+    for name, content in tables.items():
+        (tmp_path / f"{name}.csv").write_text(content, "utf-8")
+        flags += f" --{name} {tmp_path / name}.csv"
+    text = f"meter,time,kW\n{spelling},2024-02-20 00:00,1\nCafé Sud,2024-02-20 00:30,2\n"
+    assert import_csv(tmp_path, text, flags) == build_rows("Café Sud", START, 30, [1, 2])
+    assert "Café Sud,shop" in (tmp_path / "fleet/labels.csv").read_text("utf-8")
+
+
+@pytest.mark.parametrize("empty_minute", [1, 6, 15, 18])
+@pytest.mark.parametrize("row_count", [3, 4, 6])
+def test_empty_row_between_steps_keeps_the_interval(tmp_path, empty_minute, row_count):
+    text = build_series("kWh", [2] * row_count, 30) + f"2024-02-20T00:{empty_minute:02},\n"
+    assert import_csv(tmp_path, text, UTC) == build_rows("export", START, 30, [4] * row_count)
+
+
+def test_empty_rows_on_the_grid_show_the_interval(tmp_path):
+    rows = import_csv(tmp_path, build_series("kWh", [2, "", 2, "", 2], 15), UTC)
+    assert rows == build_rows("export", START, 30, [8] * 3)
+
+
+def test_interval_changes_in_a_short_file(tmp_path):
+    times = ["00:00", "01:00", "02:00", "03:00", "03:15", "03:30", "03:45"]
+    lines = [f"2024-02-20 {time},{4 if time < '03' else 1}" for time in times]
+    rows = import_csv(tmp_path, "\n".join(["time,kWh", *lines[:3], ",", *lines[3:]]), UTC)
+    assert [load for *_, load in rows] == [4] * 7
+
+
+@pytest.mark.parametrize(
     ("header", "rows", "flags"),
     [
         ("Kind;Value", ["Active Import (kWh);2", "Active Export (kWh);0,5"], ""),
@@ -91,11 +152,14 @@ def test_channels_are_netted(tmp_path, header, rows, flags):
     [
         ("Total_active_power;Voltage;Sub_metering_1", ["1;230;0"], "--value-column"),
         ("Moc;Napięcie", ["1;230"], "--value-column"),
+        ("North;South;Outdoor temperature", ["1;2;9"], "--meter-columns"),
+        ("Power total;Solar yield;Irradiance", ["1;2;9"], "--meter-columns"),
         ("Voltage (V)", ["230"], "--value-column"),
         ("P L1 (W);P L2 (W)", ["1;2"], "--value-column"),
         ("Delivered (kWh);Received (kWh)", ["1;2"], "--subtract-column"),
         ("Tüketim (kWh);Üretim (kWh)", ["1;2"], "--meter-columns"),
         ("Import kWh;Export kWh;Solar kWh", ["1;2;3"], "--subtract-column"),
+        ("V;A;W", ["230;9;2000"], "--value-column"),
         ("U;I;P;Q", ["230;9;2;1"], "--value-column"),
         ("Power (mW)", ["2000"], "--value-column"),
         ("Channel;kW", ["Peak usage;4", "Peak surplus;1"], "--subtract-channel"),

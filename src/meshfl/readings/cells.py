@@ -1,5 +1,6 @@
 """Converts columns of a table to text, numbers and instants."""
 
+import unicodedata
 from contextlib import suppress
 from datetime import datetime
 
@@ -18,6 +19,14 @@ NULL_WORDS = (
 NO_TIMESTAMP = np.iinfo(np.int64).min
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+# NUL, soft hyphen, zero-width space, direction marks, word joiner and byte-order mark.
+_INVISIBLE_CHARACTERS = dict.fromkeys([0, 0xAD, 0x200B, 0x200E, 0x200F, 0x2060, 0xFEFF])
+
+
+def normalize_identifier(text: str) -> str:
+    """Return one spelling for texts that differ only in white space or Unicode composition."""
+    return " ".join(unicodedata.normalize("NFC", text.translate(_INVISIBLE_CHARACTERS)).split())
 
 
 def parse_text(column: pa.Array) -> pa.Array:

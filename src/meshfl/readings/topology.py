@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -13,13 +13,15 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.cells import parse_numbers, parse_text
+from meshfl.readings.cells import encode_text, normalize_identifier, parse_numbers, parse_text
 from meshfl.readings.tables import open_named_columns, write_csv
 
 _SUMMARY_LABEL = re.compile(
     r"(grand |sub-?)?(totals?|totale|totaal|sum|summe|gesamt|gesamtergebnis|average|count):?",
     re.IGNORECASE,
 )
+
+ColumnParser = Callable[[pa.Array], pa.Array]
 
 
 def find_summary_label(names: Iterable[str]) -> str | None:
@@ -36,12 +38,20 @@ def refuse_summary_row(unused_device_ids: Iterable[str], missing_data: str) -> N
         )
 
 
-def read_devices(path: Path) -> tuple[list[str], NDArray[np.float64] | None]:
+def parse_normalized_identifiers(column: pa.Array) -> pa.Array:
+    """Parse the identifiers of a file to import. Those of a fleet directory are read verbatim."""
+    texts, indexes = encode_text(column)
+    return pa.array(map(normalize_identifier, texts), pa.string()).take(indexes)
+
+
+def read_devices(
+    path: Path, parse_ids: ColumnParser = parse_text
+) -> tuple[list[str], NDArray[np.float64] | None]:
     """Return the identifiers, and the positions if every device has one."""
     table, columns = open_named_columns(path, "device_id")
     axes = [index for name in "xy" if (index := table.find_column(name)) is not None]
     identifiers, *coordinates = table.read_columns(columns + axes)
-    identifiers = parse_text(identifiers)
+    identifiers = parse_ids(identifiers)
     is_present = compute.not_equal(identifiers, "")
     device_ids: list[str] = identifiers.filter(is_present).to_pylist()
     if not device_ids:
@@ -57,12 +67,14 @@ def read_devices(path: Path) -> tuple[list[str], NDArray[np.float64] | None]:
     return device_ids, positions if np.isfinite(positions).all() else None
 
 
-def read_links(path: Path, device_ids: Sequence[str]) -> NDArray[np.int64]:
+def read_links(
+    path: Path, device_ids: Sequence[str], parse_ids: ColumnParser = parse_text
+) -> NDArray[np.int64]:
     """Return each undirected link once, as a pair of ascending rows. Self-links are dropped."""
     table, columns = open_named_columns(path, "source", "target")
     find_rows = partial(compute.index_in, value_set=pa.array(device_ids, pa.string()))
     with ThreadPoolExecutor(len(columns)) as executor:
-        texts = list(executor.map(parse_text, table.read_columns(columns)))
+        texts = list(executor.map(parse_ids, table.read_columns(columns)))
         rows = pa.concat_arrays(list(executor.map(find_rows, texts))).fill_null(-1).to_numpy()
     endpoints = pa.chunked_array(texts)
     is_blank = np.asarray(compute.equal(endpoints, "")).reshape(2, -1).all(axis=0)
@@ -80,11 +92,16 @@ def read_links(path: Path, device_ids: Sequence[str]) -> NDArray[np.int64]:
     return np.column_stack(np.divmod(keys, len(device_ids)))
 
 
-def read_labels(path: Path, device_ids: Sequence[str], column: str = "label") -> list[str | None]:
+def read_labels(
+    path: Path,
+    device_ids: Sequence[str],
+    column: str = "label",
+    parse_ids: ColumnParser = parse_text,
+) -> list[str | None]:
     """Return each device's label. In a table of two columns, the second may have any name."""
     table, columns = open_named_columns(path, "device_id")
     columns.append(1 - columns[0] if len(table.names) == 2 else table.require_column(column))
-    identifiers, labels = (parse_text(array).to_pylist() for array in table.read_columns(columns))
+    identifiers, labels = (parse_ids(array).to_pylist() for array in table.read_columns(columns))
     label_by_id = dict(zip(identifiers, labels, strict=True))
     return [label_by_id.get(device_id) or None for device_id in device_ids]
 

@@ -8,7 +8,11 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.channels import net_channels
-from meshfl.readings.importing.intervals import IntervalLocator, apply_interval_changes
+from meshfl.readings.importing.intervals import (
+    IntervalLocator,
+    apply_interval_changes,
+    measure_series_interval,
+)
 from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.records import (
     EMPTY_VALUES,
@@ -21,7 +25,7 @@ from meshfl.readings.importing.records import (
 from meshfl.readings.importing.registers import convert_totals, resembles_register
 from meshfl.readings.importing.units import ENERGY_UNITS, KILO_FACTORS, MissingUnit
 from meshfl.readings.outliers import describe_outliers, find_outliers
-from meshfl.readings.series import MAX_LOAD_KW, measure_interval
+from meshfl.readings.series import MAX_LOAD_KW
 from meshfl.readings.time_zones import format_timestamp
 
 
@@ -37,7 +41,7 @@ class Cleaner:
         pending = self._select_series(dict(self._readings.take_series()))
         given_interval = (self._options.interval_minutes or 0) * 60
         intervals = {
-            key: given_interval or key.interval_seconds or measure_interval(series.seconds)
+            key: given_interval or key.interval_seconds or measure_series_interval(series)
             for key, series in pending.items()
         }
         usual_interval = median_low(list(filter(None, intervals.values())) or [0])

@@ -21,6 +21,7 @@ from meshfl.readings.tables import MissingHeaderError, write_csv
 from meshfl.readings.time_zones import infer_zone
 from meshfl.readings.topology import (
     find_summary_label,
+    parse_normalized_identifiers,
     read_devices,
     read_labels,
     read_links,
@@ -123,7 +124,7 @@ def _write_mesh(
 ) -> None:
     device_ids, positions = meter_ids, None
     if options.devices_path:
-        device_ids, positions = read_devices(options.devices_path)
+        device_ids, positions = read_devices(options.devices_path, parse_normalized_identifiers)
         if missing := set(meter_ids).difference(device_ids):
             raise InputError(
                 f"{options.devices_path} lacks {len(missing)} of the meters, "
@@ -138,7 +139,7 @@ def _write_mesh(
         if extra_count := len(device_ids) - len(meter_ids):
             readings.add_note(f"{extra_count} of the listed devices have no readings.")
     if options.links_path:
-        links = read_links(options.links_path, device_ids)
+        links = read_links(options.links_path, device_ids, parse_normalized_identifiers)
         if (part_count := label_components(len(device_ids), links).max() + 1) > 1:
             readings.add_note(
                 f"The given mesh has {part_count} disconnected parts; training starts only in a "
@@ -156,7 +157,9 @@ def _write_mesh(
         )
     write_topology(directory, device_ids, positions, links)
     if options.labels_path:
-        labels = read_labels(options.labels_path, device_ids)
+        labels = read_labels(
+            options.labels_path, device_ids, parse_ids=parse_normalized_identifiers
+        )
         write_csv(directory / "labels.csv", {"device_id": device_ids, "label": labels})
         if unlabeled_count := labels.count(None):
             readings.add_note(f"{unlabeled_count} devices have no label in {options.labels_path}.")

@@ -7,10 +7,12 @@ from meshfl.errors import InputError
 from meshfl.readings.importing.local_time import Localized, Localizer
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.records import Clock, RawReadings, RawSeries, SeriesKey
-from meshfl.readings.series import DAY_SECONDS
+from meshfl.readings.series import DAY_SECONDS, measure_interval
 
 # This many equal distances in a row are a change of the meter's interval, and not gaps.
 _MIN_INTERVAL_RUN = 12
+# In a short series, a quarter of the distances suffice, but no fewer than this.
+_MIN_SHORT_INTERVAL_RUN = 3
 
 
 class IntervalLocator:
@@ -125,6 +127,26 @@ class IntervalLocator:
         )
 
 
+def measure_series_interval(series: RawSeries) -> int | None:
+    """Return the interval in seconds. An empty row between two steps does not shorten it."""
+    interval = measure_interval(series.seconds)
+    has_value = ~np.isnan(series.values)
+    if has_value.all():
+        return interval
+    value_interval = measure_interval(series.seconds[has_value])
+    if not (interval and value_interval) or interval == value_interval:
+        return interval
+    # Rows without a value show a finer interval only if it divides most of the coarser steps.
+    fine_seconds = _count_distances(series.seconds, interval) * interval
+    coarse_seconds = _count_distances(series.seconds[has_value], value_interval) * value_interval
+    is_subdivided = value_interval % interval == 0 and 2 * fine_seconds > coarse_seconds
+    return interval if is_subdivided else value_interval
+
+
+def _count_distances(seconds: NDArray[np.int64], distance: int) -> int:
+    return int((np.diff(np.sort(seconds)) == distance).sum())
+
+
 def apply_interval_changes(
     intervals: NDArray[np.int64], seconds: NDArray[np.int64], is_end: bool
 ) -> None:
@@ -133,7 +155,8 @@ def apply_interval_changes(
     ordered = ordered[np.diff(ordered, prepend=-1) != 0]
     distances = np.diff(ordered)
     starts = np.flatnonzero(np.diff(distances, prepend=0))
-    starts = starts[np.diff(starts, append=len(distances)) >= _MIN_INTERVAL_RUN]
+    min_run = np.clip(len(distances) // 4, _MIN_SHORT_INTERVAL_RUN, _MIN_INTERVAL_RUN)
+    starts = starts[np.diff(starts, append=len(distances)) >= min_run]
     if len(set(distances[starts].tolist())) > 1:
         runs = np.searchsorted(ordered[starts], seconds, "left" if is_end else "right") - 1
         intervals[:] = distances[starts][np.maximum(runs, 0)]

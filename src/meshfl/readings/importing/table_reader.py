@@ -8,7 +8,13 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.cells import NO_TIMESTAMP, check_present, encode_text, parse_text
+from meshfl.readings.cells import (
+    NO_TIMESTAMP,
+    check_present,
+    encode_text,
+    normalize_identifier,
+    parse_text,
+)
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.layouts import detect_layout
 from meshfl.readings.importing.numbers import NumberParser
@@ -63,6 +69,11 @@ class TableReader:
         unused = sorted(set(range(len(self._table.names))).difference(columns))
         if names := [name for index in unused if (name := self._table.names[index])]:
             self._readings.add_note(f"Unused columns: {', '.join(map(repr, names))}.")
+        if names := [repr(self._table.names[index]) for index in layout.values.homonyms]:
+            self._readings.add_note(
+                f"Taken as names of meters, not as quantities or units: {', '.join(names)} "
+                "(--ignore-column)."
+            )
         for arrays in self._table.read_chunks(columns):
             chunk: Chunk = dict(zip(columns, arrays, strict=True))
             chunk[None] = pa.repeat("", len(arrays[0]))
@@ -169,17 +180,22 @@ class TableReader:
         keys = []
         for index in indexes:
             header = self._table.names[index]
-            meter = strip_unit_suffix(header) if values.are_meters else device_cell
+            meter = normalize_identifier(header if values.are_meters else device_cell)
+            meter = strip_unit_suffix(meter) if values.are_meters else meter
             column = header if len(indexes) > 1 and not values.are_meters else ""
+            suffix = header.removeprefix(strip_unit_suffix(header))
+            quantity = suffix if index in values.homonyms else header
             key = SeriesKey(
                 source=self._table.display_name,
-                device_id=meter or self._export.default_device_id,
-                channel=Channel(channel_cell, column, index in values.subtracted),
-                unit=self._find_stated_unit(unit_cell, channel_cell, header),
+                device_id=meter or normalize_identifier(self._export.default_device_id),
+                channel=Channel(
+                    normalize_identifier(channel_cell), column, index in values.subtracted
+                ),
+                unit=self._find_stated_unit(unit_cell, channel_cell, quantity),
                 label=times.label,
                 interval_seconds=self._interval,
                 counts_from_midnight=bool(times.offsets or times.numbered_seconds),
-                is_named_register=has_word(header, REGISTER_WORDS),
+                is_named_register=has_word(quantity, REGISTER_WORDS),
             )
             keys.append(key)
         return keys

@@ -37,7 +37,9 @@ _LATIN_LETTERS = str.maketrans("кМВч", "kMWh", "т")
 _UNIT_SYMBOL = re.compile(
     r"(?i:(?<![^\W_])[km]?wh?(?![^\W_])|[km]wh?$|[km]wh)|(?<=[a-z]{2})[kKM]?W[hH]?(?![a-z\d])"
 )
-_SUFFIX_PATTERN = re.compile(r"\s*[(\[][km]?wh?[)\]]$|[_ ][km]wh?$", re.IGNORECASE)
+_SUFFIX_PATTERN = re.compile(
+    r"(\s*[(\[\uff08](k\s?|m)?wh?[)\]\uff09])+$|[_\s][km]wh?$", re.IGNORECASE
+)
 # "mW" may be milliwatts, or megawatts in the wrong case.
 _OTHER_UNIT = re.compile(
     r"(?<![^\W_])([km]?varh?|[km]vah?|gwh?|hz|m[3³]|therms?|ccf|(?-i:mWh?))(?![^\W_])"
@@ -52,7 +54,8 @@ def find_unit(text: str) -> Unit | None:
     """Return the unit that a text such as "KWH/hh", "load_kw" or "in kilowatt-hours" names."""
     text = _CYRILLIC_UNIT.sub(lambda match: match[0].translate(_LATIN_LETTERS), text)
     text = _SPELLED_UNIT.sub(lambda m: f" {m[1] or m[2] or ''}w{'h' if m[3] else ''} ", text)
-    text = re.sub(r"(?i)\b([km]?w)[ .·*-]h\b", r"\1h", text)
+    text = re.sub(r"(?i)\b([km]?w)[\s.·*-]h\b", r"\1h", text)
+    text = re.sub(r"(?i)(?<![^\W_])k[\s_](?=wh\b)", "k", text)
     # Energy per hour is power.
     text = re.sub(r"(?i)wh\s*/\s*h\b", "w", text)
     # In "Feeder W (kWh)", the longest symbol is the unit.

@@ -8,13 +8,21 @@ from meshfl.readings.importing.headers import Columns
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.importing.units import find_unit, names_other_quantity, strip_unit_suffix
-from meshfl.readings.importing.vocabulary import Direction, find_direction, fold_name, has_word
+from meshfl.readings.importing.vocabulary import (
+    Direction,
+    find_direction,
+    fold_name,
+    has_word,
+    split_words,
+)
 
 _VALUE_FLAGS = "--value-column for the load, and --subtract-column for any export"
 # One meter has fewer quantities than this, so more columns are meters despite a name like "Solar".
 _MAX_QUANTITY_COLUMNS = 12
 # A constant column is suspect once another has this many values. In fewer rows, load may repeat.
 _MIN_VARYING_CELLS = 12
+# Among names of meters, a word such as "m3", "W" or "HP" is part of a name. "kW" never is.
+_ABBREVIATION = re.compile(r"(?i)(?<![^\W_])(?!kw|in\b)[a-z][a-z\d]?(?![^\W_])")
 
 
 @dataclass(frozen=True)
@@ -23,6 +31,8 @@ class ValueColumns:
     # The part of `indexes` that is subtracted from the rest.
     subtracted: tuple[int, ...] = ()
     are_meters: bool = False
+    # The meters whose names resemble a quantity or a unit.
+    homonyms: tuple[int, ...] = ()
 
 
 def take_value_columns(
@@ -33,10 +43,10 @@ def take_value_columns(
         added = [i for i in map(columns.get_index, options.value_columns) if i not in subtracted]
         return ValueColumns(list(dict.fromkeys([*added, *subtracted])), subtracted)
     numeric = _find_numeric_columns(columns)
-    if options.has_meter_columns and numeric:
-        return ValueColumns(list(numeric), are_meters=True)
-    if not (has_device_column or subtracted) and _are_meters(columns, numeric):
-        return ValueColumns(list(numeric), are_meters=True)
+    if numeric and (options.has_meter_columns or not (has_device_column or subtracted)):
+        homonyms = _find_homonyms(numeric)
+        if options.has_meter_columns or _are_meters(columns, numeric, homonyms):
+            return ValueColumns(list(numeric), are_meters=True, homonyms=homonyms)
     loads = {
         index: name
         for index, name in numeric.items()
@@ -111,7 +121,43 @@ def _has_constant_identifier(columns: Columns, names: dict[int, str]) -> bool:
     )
 
 
-def _are_meters(columns: Columns, names: dict[int, str]) -> bool:
+def _resembles_quantity(stem: str) -> bool:
+    is_part = has_word(stem, vocabulary.PART_WORDS, vocabulary.STATISTIC_WORDS)
+    return bool(is_part or names_other_quantity(stem) or _names_load(stem) or find_unit(stem))
+
+
+def _is_site_name(stem: str) -> bool:
+    """Return whether `stem` is like "Solar Farm 1", whose last word is no quantity."""
+    *modifiers, noun = [word for word in split_words(stem) if not word.isdigit()] or [""]
+    return (
+        len(noun) > 1
+        and not (_resembles_quantity(noun) or has_word(noun, vocabulary.QUALIFIER_WORDS))
+        and any(has_word(word, vocabulary.SITE_PREFIX_WORDS) for word in modifiers)
+    )
+
+
+def _find_homonyms(names: dict[int, str]) -> tuple[int, ...]:
+    """Return the headers that resemble a quantity, but that their context shows to be meters."""
+    stems = {index: strip_unit_suffix(name) for index, name in names.items()}
+    suspects = {index: stem for index, stem in stems.items() if _resembles_quantity(stem)}
+    families = {re.sub(r"\d+", "0", stem) for i, stem in stems.items() if i not in suspects}
+    homonyms = {
+        index
+        for index, stem in suspects.items()
+        # "m3" beside "m1", or "T1" beside "T5".
+        if re.sub(r"\d+", "0", stem) in families
+        or (_is_site_name(stem) and (families or has_word(stem, vocabulary.SITE_WORDS)))
+    }
+    if 2 * (len(suspects) - len(homonyms)) < len(stems):
+        homonyms.update(
+            index
+            for index, stem in suspects.items()
+            if not _resembles_quantity(_ABBREVIATION.sub("", stem))
+        )
+    return tuple(sorted(homonyms))
+
+
+def _are_meters(columns: Columns, names: dict[int, str], homonyms: tuple[int, ...]) -> bool:
     """Return whether the headers name meters, and not quantities of one meter."""
     if not names or any(_holds_identifier(columns, index) for index in names):
         return False
@@ -119,19 +165,22 @@ def _are_meters(columns: Columns, names: dict[int, str]) -> bool:
     # "Load 1" and "Load 2" are meters, unlike "Load L1" and "Load L2".
     is_numbered = len(stems) > 1 and len({re.sub(r"\d+", "0", stem) for stem in stems}) == 1
     has_one_direction = len(set(map(find_direction, stems))) == 1
+    others = [name for index, name in names.items() if index not in homonyms]
     quantity_count = sum(
         names_other_quantity(name)
         or has_word(name, vocabulary.PART_WORDS, vocabulary.STATISTIC_WORDS)
         or (_names_load(name) and not (is_numbered and has_one_direction))
-        for name in names.values()
+        for name in others
     )
-    if len(names) > _MAX_QUANTITY_COLUMNS and not any(map(names_other_quantity, names.values())):
+    if len(names) > _MAX_QUANTITY_COLUMNS and not any(map(names_other_quantity, others)):
         return 2 * quantity_count < len(names)
     if _are_quantity_symbols(stems) or _has_constant_identifier(columns, names):
         return False
     # A plain word with a unit is more likely a quantity in an unknown language than a meter.
     has_only_words = all(
-        find_unit(name) and not re.search(r"\d|[A-Z]{2}|(\b|_)[A-Za-z]$", stem)
+        find_unit(name)
+        and not has_word(stem, vocabulary.SITE_WORDS)
+        and not re.search(r"\d|[A-Z]{2}|(\b|_)[A-Za-z]$", stem)
         for name, stem in zip(names.values(), stems, strict=True)
     )
     return not quantity_count and not has_only_words and len(set(stems)) == len(stems)

@@ -72,6 +72,14 @@ PART_WORDS = (
     r"l[123]|t[1-4]|phase|fase|(on|off)?peak|shoulder|day|night|dag|nacht|jour|nuit|ht|nt|hp|hc"
     r"|tarif+a?|controlled|cl"
 )
+# These name a quantity, but also begin the names of sites, as in "Gas Works" or "Peak Road".
+SITE_PREFIX_WORDS = "gas|solar|pv|power|energy|day|night|peak|price|flag|reading|production"
+SITE_WORDS = (
+    "works|farm|park|(sub)?station|plant|depot|cent(re|er)|school|club|house|hall|estate"
+    "|road|rd|lane|street|st|avenue|ave|hill|north|south|east|west"
+)
+# After a quantity, these leave it a quantity, as in "Power total".
+QUALIFIER_WORDS = "total|sum|average|today|rate|output|input|yield|used|flow|meter|forecast|ac|dc"
 STATISTIC_WORDS = "min|max|avg|mean"
 REGISTER_WORDS = (
     r"cumul\w*|kumul\w*|ac+umul\w*|register|counter|lifetime|index|\w*(zae?hler|meter|maler)stand"
