@@ -16,7 +16,7 @@ from threadpoolctl import threadpool_limits
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_clusters
+from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_assigned_devices
 from benchmarks.cluster_quality import print_scores
 from benchmarks.nuisance_fleets import draw_fleet, measure_separability
 from meshfl.learning.signature import compute_signatures
@@ -29,9 +29,7 @@ def score_fleet(seed):
         if accuracy <= 0.99 or min_recall < 0.9:
             return None
         clusters = cluster_devices(build_tree(fleet), compute_signatures(fleet.batch, seed))
-    # A device with under two days of readings has no cluster.
-    labels = [label for label, cluster in zip(fleet.labels, clusters, strict=True) if cluster]
-    score = score_clusters(labels, list(filter(None, clusters)))
+    score = score_assigned_devices(fleet.labels, clusters)
     if not score.is_passed:
         print_scores(f"seed {seed}", [score])
     return score

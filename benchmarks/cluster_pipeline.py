@@ -56,6 +56,12 @@ def score_clusters(labels, clusters):
     )
 
 
+def score_assigned_devices(labels, clusters):
+    """Omit the devices with under two days of readings, which have no cluster."""
+    labels = [label for label, cluster in zip(labels, clusters, strict=True) if cluster]
+    return score_clusters(labels, list(filter(None, clusters)))
+
+
 def build_adjacency(fleet, link_weights=1):
     weights = np.ones(len(fleet.links)) * link_weights
     links = sparse.coo_array((weights, fleet.links.T), shape=(len(fleet.device_ids),) * 2)

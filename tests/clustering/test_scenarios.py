@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import pytest
 
+from benchmarks import cluster_changes
 from benchmarks.cluster_pipeline import build_tree, cluster_devices, score_clusters
 from benchmarks.cluster_quality import STATIC_SCENARIOS, run_case
 from meshfl.learning.signature import compute_signatures
@@ -22,3 +23,12 @@ def test_groups_are_found_in_hourly_readings(tmp_path):
     hourly = replace(batch, values=values, first_step=batch.first_step // 4, step_seconds=3600)
     clusters = cluster_devices(build_tree(fleet), compute_signatures(hourly, 0))
     assert score_clusters(fleet.load_labels(), clusters).is_passed
+
+
+@pytest.mark.parametrize(
+    ("scenario", "seed"), [("named-kinds", 1), ("named-kinds", 6), ("nuisance", 3), ("dynamics", 2)]
+)
+def test_changed_and_new_devices_form_no_surplus_cluster(scenario, seed):
+    score = cluster_changes.score_fleet(scenario, seed)
+    assert score.is_passed
+    assert score.cluster_count == 4

@@ -88,6 +88,16 @@ def test_readings_before_a_lasting_change_are_ignored(day_count):
     assert measure_distance(draw_load(), load) < 0.5
 
 
+@pytest.mark.parametrize(
+    "earlier",
+    [draw_load(1) + 0.3 * np.sin(STEPS * 1.1), draw_load(1) + 20, 0.1 * draw_load(1, phase=2) + 9],
+    ids=["dynamics", "level", "level and shape"],
+)
+def test_change_of_any_feature_is_detected(earlier):
+    load = np.where(STEPS[::-1] < 12.5 * 96, draw_load(), earlier)
+    assert measure_distance(draw_load(), load) < 0.5
+
+
 def test_brief_change_keeps_the_earlier_readings():
     load = np.where(STEPS[::-1] < 3 * 96, draw_load(), draw_load(phase=2))
     assert measure_distance(draw_load(), load) > 2

@@ -22,10 +22,22 @@ from meshfl.clustering.coarsening import (
     find_nearest,
     plan_contraction,
 )
-from meshfl.clustering.encoding import MAX_UNCERTAINTY, RESOLUTION, UNCERTAINTY_INDEX, Indexes
+from meshfl.clustering.continuum import ContinuumSplitter
+from meshfl.clustering.encoding import (
+    IMBALANCE_INDEX,
+    MAX_UNCERTAINTY,
+    RESOLUTION,
+    UNCERTAINTY_INDEX,
+    Indexes,
+)
 from meshfl.clustering.parts import Part, PartBuilder, weight_weekly_blocks
-from meshfl.clustering.separation import classify_supernodes, measure_radius, measure_separations
-from meshfl.clustering.spectral import SweepCut, build_graph, build_mass_graph, find_sweep_cut
+from meshfl.clustering.separation import (
+    classify_supernodes,
+    measure_daily_distance,
+    measure_radius,
+    measure_separations,
+)
+from meshfl.clustering.spectral import SweepCut, build_graph, find_sweep_cut
 
 # A version is saved on three members.
 MIN_MEMBER_COUNT = 3
@@ -50,13 +62,12 @@ def find_groups(
     return _Partitioner(records, find_previous).find_groups()
 
 
-def compute_min_side_count(nodes: Supernodes) -> float:
-    """Return the size of a group that has MIN_SIDE_COUNT members in a survey's sample."""
-    return parameters.MIN_SIDE_COUNT * max(1.0, float(nodes.counts.sum()) / parameters.SAMPLE_SIZE)
-
-
 def _get_count(part: Part) -> float:
     return part.count
+
+
+def _is_constant(part: Part) -> bool:
+    return bool(part.mean[UNCERTAINTY_INDEX] > MAX_UNCERTAINTY * RESOLUTION / 2)
 
 
 class _Partitioner:
@@ -81,7 +92,7 @@ class _Partitioner:
     def find_groups(self) -> tuple[Supernodes, Grouping]:
         rows, previous = np.arange(len(self._nodes)), self._previous
         parts = self._split_at_valleys(rows, 1.0)
-        radius = measure_radius(max(parts, key=_get_count))
+        radius = self._measure_largest_radius(parts)
         is_continuum = radius > parameters.MAX_RADIUS
         if (
             previous
@@ -89,17 +100,16 @@ class _Partitioner:
             and radius > parameters.MAX_RADIUS / parameters.HYSTERESIS**2
         ):
             # A continuum has no natural boundaries, so the previous ones stay.
-            is_continuum, parts = True, []
-            for label in np.unique(previous.labels):
-                groups = [self._build_part(rows[previous.labels == label])]
-                # A few dozen members show valleys by chance.
-                if groups[0].count >= parameters.RECUT_SIDE_FACTOR * parameters.MIN_SIDE_COUNT:
-                    groups = self._split_at_valleys(groups[0].rows, parameters.HYSTERESIS**2)
-                parts += self._split_continuum(groups, parameters.HYSTERESIS)
+            clusters = [
+                self._split_at_valleys(rows[previous.labels == label], parameters.HYSTERESIS**2)
+                for label in np.unique(previous.labels)
+            ]
+            is_continuum, parts = True, self._split_continuum(clusters, is_recut=True)
         elif is_continuum:
-            parts = self._split_continuum(parts, 1.0)
+            parts = self._split_continuum([parts], is_recut=False)
         elif previous:
             parts = self._split_at_valleys(rows, parameters.HYSTERESIS)
+        parts = self._join_history_artifacts(parts)
         parts = [part for part in parts if self._is_viable(part)] or [max(parts, key=_get_count)]
         if self._device_count < parameters.SMALL_FLEET_DEVICES:
             self._add_spare_members(parts)
@@ -132,37 +142,56 @@ class _Partitioner:
 
         return split_rows(rows)
 
-    def _split_continuum(self, groups: list[Part], hysteresis: float) -> list[Part]:
-        # The sparse tail of a continuum has valleys by chance, which differ from day to day.
-        largest = max(groups, key=_get_count)
-        joined = [
-            group for group in groups if group is largest or group.count < parameters.MIN_SIDE_COUNT
-        ]
-        groups = [self._join_parts(*joined), *(group for group in groups if group not in joined)]
-        return [part for group in groups for part in self._bisect_part(group, hysteresis)]
+    def _split_continuum(self, clusters: list[list[Part]], *, is_recut: bool) -> list[Part]:
+        """`clusters` holds the groups of each previous cluster, or else of the whole fleet."""
+        splitter = ContinuumSplitter(self._nodes, self._build_part, is_recut=is_recut)
+        joined = [part for groups in clusters for part in splitter.join_fragments(groups)]
+        parts = splitter.bisect_parts(joined)
+        for cut in splitter.cuts:
+            self._record_cut(cut, "heterogeneous")
+        return parts
 
-    def _bisect_part(self, part: Part, hysteresis: float) -> list[Part]:
-        if len(part.rows) == 1 or measure_radius(part) <= parameters.MAX_RADIUS * hysteresis:
-            return [part]
-        min_count = compute_min_side_count(self._nodes)
-        if hysteresis > 1:
-            min_count *= parameters.RECUT_SIDE_FACTOR
-        graph = build_mass_graph(self._nodes, part.spreads.sum())
-        cut = find_sweep_cut(graph, part.rows, self._nodes.counts / min_count)
-        sides = self._build_part(cut.first), self._build_part(cut.second)
-        if min(map(_get_count, sides)) < min_count:
-            return [part]
-        self._record_cut(cut, "heterogeneous")
-        return [result for side in sides for result in self._bisect_part(side, hysteresis)]
+    def _measure_largest_radius(self, parts: list[Part]) -> float:
+        """Return the radius of the largest cluster that `parts` would give."""
+        varying = [part for part in parts if not _is_constant(part)]
+        if varying and sum(part.count > MIN_MEMBER_COUNT for part in varying) < 2:
+            # A kind with few devices can consist of fragments, which one cluster would absorb.
+            return measure_radius(self._join_parts(*varying))
+        return measure_radius(max(parts, key=_get_count))
 
     def _is_viable(self, part: Part) -> bool:
-        is_constant = part.mean[UNCERTAINTY_INDEX] > MAX_UNCERTAINTY * RESOLUTION / 2
         share = (
             parameters.MIN_MEMBER_SHARE / 2
             if self._continues_cluster(part)
             else parameters.MIN_MEMBER_SHARE
         )
-        return not is_constant and part.count >= max(MIN_MEMBER_COUNT, share * self._device_count)
+        is_large = part.count >= max(MIN_MEMBER_COUNT, share * self._device_count)
+        return is_large and not _is_constant(part)
+
+    def _join_history_artifacts(self, parts: list[Part]) -> list[Part]:
+        artifacts = [part for part in parts if self._is_history_artifact(part)]
+        others = [part for part in parts if part not in artifacts and self._is_viable(part)]
+        if not others:
+            return parts
+        for artifact in artifacts:
+            index = int(np.argmin([measure_daily_distance(artifact, other) for other in others]))
+            others[index] = self._join_parts(others[index], artifact)
+        return others
+
+    def _is_history_artifact(self, part: Part) -> bool:
+        """Return whether `part` may differ only in the days of the week that its members lack.
+
+        A part with most of the incomplete histories is more likely a new kind of load.
+        """
+        max_imbalance = parameters.MAX_IMBALANCE * RESOLUTION
+        is_incomplete = self._records.centroids[:, IMBALANCE_INDEX] > max_imbalance
+        incomplete_count = self._records.counts[is_incomplete].sum()
+        return bool(
+            part.mean[IMBALANCE_INDEX] > max_imbalance
+            and 2 * part.count < incomplete_count
+            and incomplete_count < parameters.MAX_INCOMPLETE_SHARE * self._device_count
+            and not (_is_constant(part) or self._continues_cluster(part))
+        )
 
     def _add_spare_members(self, parts: list[Part]) -> None:
         """Join each new cluster of exactly MIN_MEMBER_COUNT members with the nearest other one."""

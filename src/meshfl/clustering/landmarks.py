@@ -20,12 +20,12 @@ from meshfl.clustering.coarsening import (
     find_nearest,
     plan_contraction,
 )
+from meshfl.clustering.continuum import compute_min_side_count
 from meshfl.clustering.encoding import RESOLUTION, Floats
 from meshfl.clustering.grouping import (
     MIN_MEMBER_COUNT,
     Grouping,
     PreviousRule,
-    compute_min_side_count,
     find_groups,
 )
 from meshfl.clustering.summary import Summary

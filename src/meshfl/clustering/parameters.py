@@ -72,6 +72,14 @@ RADIUS_GAIN = 2.0
 # Sampled devices on each side of such a cut. A group with fewer is rare: the sample cannot be
 # trusted to find it.
 MIN_SIDE_COUNT = 16
+# Such cuts end at this many clusters. Twice as many lower the error of real meters by under 0.5%.
+CONTINUUM_CLUSTER_COUNT = 7
+# Sides whose means are farther apart are different kinds of load, which that limit does not join.
+# The halves of one kind of real meter are 1.5 to 2 apart.
+MIN_SIDE_DISTANCE = 2.6
+# In a small fleet, distant sides and those of the first cut need only this share, and this count.
+MIN_SMALL_SIDE_SHARE = 0.1
+MIN_SMALL_SIDE_COUNT = 4
 
 # Clusters
 
@@ -80,6 +88,10 @@ MIN_MEMBER_SHARE = 0.0025
 # In a smaller fleet a new cluster needs a fourth member. Otherwise many devices would be in
 # clusters that a single failure pauses.
 SMALL_FLEET_DEVICES = 100
+# A history with a higher imbalance is incomplete: it lacks two days of the week or more.
+MAX_IMBALANCE = 0.3
+# Under this share of incomplete histories, the complete ones are expected to show every group.
+MAX_INCOMPLETE_SHARE = 0.5
 # Leaves room, under the protocol's limit of 64, for absent clusters that are carried over.
 MAX_CLUSTER_COUNT = 40
 

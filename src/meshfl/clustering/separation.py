@@ -58,8 +58,20 @@ def measure_separations(pairs: Sequence[tuple[Part, Part]]) -> Floats:
 
 def measure_radius(part: Part) -> float:
     """Return the members' root mean square distance from their mean, in units of RESOLUTION."""
-    explained = parameters.RADIUS_GAIN * ~_IS_NOISE * part.mean[UNCERTAINTY_INDEX]
-    return float(np.sqrt((part.spreads / (RESOLUTION**2 + explained**2)).sum()))
+    return _compute_discounted_norm(part.spreads, part.mean[UNCERTAINTY_INDEX])
+
+
+def measure_distance(first: Part, second: Part) -> float:
+    """Return the distance between the parts' means, in the metric of measure_radius."""
+    squares = (first.mean - second.mean)[BEHAVIOR] ** 2 @ BEHAVIOR_MEMBERSHIP
+    uncertainty = (first.mean[UNCERTAINTY_INDEX] + second.mean[UNCERTAINTY_INDEX]) / 2
+    return _compute_discounted_norm(squares, uncertainty)
+
+
+def measure_daily_distance(first: Part, second: Part) -> float:
+    """Return the distance between the parts' means without the blocks that need a whole week."""
+    squares = (first.mean - second.mean)[BEHAVIOR] ** 2 @ BEHAVIOR_MEMBERSHIP
+    return _compute_discounted_norm(squares * ~_IS_WEEKLY, 0.0)
 
 
 def classify_supernodes(nodes: Supernodes, parts: list[Part]) -> Indexes:
@@ -76,6 +88,12 @@ def classify_supernodes(nodes: Supernodes, parts: list[Part]) -> Indexes:
         costs.append(np.log(factor.diagonal()).sum() + tails)
     labels: Indexes = np.argmin(costs, axis=0)
     return labels
+
+
+def _compute_discounted_norm(squares: Floats, uncertainty: float) -> float:
+    """Return the root of the sum of `squares`, by block, less what `uncertainty` explains."""
+    explained = parameters.RADIUS_GAIN * ~_IS_NOISE * uncertainty
+    return float(np.sqrt((squares / (RESOLUTION**2 + explained**2)).sum()))
 
 
 def _compute_history_variances(means: Floats, sketches: Floats) -> Floats:
