@@ -9,6 +9,14 @@ class InputError(MeshflError):
     """A file, option or request is invalid. The message names the cause and the fix."""
 
 
+class FieldError(InputError):
+    """An error that concerns one value of a field, so that a file's reader can name the row."""
+
+    def __init__(self, message: str, field: str, value: str) -> None:
+        super().__init__(message)
+        self.field, self.value = field, value
+
+
 class ProtocolError(MeshflError):
     """A peer sent a malformed or unauthorized frame. The driver closes that connection."""
 

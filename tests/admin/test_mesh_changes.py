@@ -62,6 +62,43 @@ def test_file_from_a_spreadsheet_is_enrolled_completely_or_not_at_all(state, tmp
     }
 
 
+@pytest.mark.parametrize(
+    ("row", "message"),
+    [
+        ("y,absent,node-0,", "no device 'absent'"),
+        ("x,absent,,", "no device 'absent'"),
+        ("y,,node-0,", "neighbor of 'y'"),
+        ("b,a,node-0,", "in use"),
+        (",a,node-0,", "is empty"),
+        ("y,a,node-9,", "no node 'node-9'"),
+        ("x,b,node-2,", "differ in node"),
+        ("y,a,node-0,127.0.0.1:7001", "omit them"),
+        ("y,a,,127.0.0.1", "invalid address"),
+        ("y,a,,127.0.0.1:7001\nz,a,,127.0.0.1:7001", "used twice"),
+        ("y,a,,\nz,a,,127.0.0.1:7001", "each new node's mesh address"),
+    ],
+)
+def test_enrollment_error_names_the_line(state, tmp_path, row, message):
+    path = tmp_path / "new.csv"
+    path.write_text(f'Title\ndevice_id,neighbors,node,address\nx,"a\nc",node-1,\n\n,,,\n{row}\n')
+    with pytest.raises(InputError, match=f"new.csv, line 7: .*{message}"):
+        run_command("device", "enroll", "--from", path, "--state", state)
+    assert not read_registry(state).changes
+
+
+def test_revocation_error_names_the_line(state, tmp_path):
+    (tmp_path / "old.csv").write_text("device_id\nleaf\nabsent\n")
+    with pytest.raises(InputError, match="line 3: the fleet has no device 'absent'"):
+        run_command("device", "revoke", "--from", tmp_path / "old.csv", "--state", state)
+
+
+def test_no_break_space_does_not_split_an_enrolled_device(state, tmp_path):
+    text = "device_id,neighbors\nx\u00a01,a\nx 1,b\ny,x\u00a01;c\n"
+    (tmp_path / "new.csv").write_text(text, "utf-8")
+    run_command("device", "enroll", "--from", tmp_path / "new.csv", "--state", state)
+    assert {"a-x 1", "b-x 1", "x 1-y", "c-y"} <= set(list_links(state))
+
+
 @pytest.mark.parametrize("transport", ["stream", "dtls"])
 def test_running_fleet_grows_moves_a_link_and_shrinks(tmp_path, transport):
     with closing(ProcessFleet(tmp_path, 5, 5, transport=transport)) as fleet:

@@ -1,11 +1,23 @@
 """Reads the files of `meshfl device enroll --from` and `revoke --from`."""
 
 import re
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
+from contextlib import contextmanager
+from itertools import chain, repeat
 from pathlib import Path
+from typing import NamedTuple
 
 from meshfl.admin.life_cycle import NewDevice
-from meshfl.errors import InputError
+from meshfl.errors import FieldError, InputError
+
+
+class _Row(NamedTuple):
+    # The file and line, for error messages.
+    location: str
+    device_id: str
+    neighbors: list[str]
+    node: str
+    address: str
 
 
 def split_identifiers(texts: Iterable[str], known_ids: Container[str | None]) -> list[str]:
@@ -20,39 +32,96 @@ def split_identifiers(texts: Iterable[str], known_ids: Container[str | None]) ->
 
 
 def read_device_ids(path: Path) -> list[str]:
-    return [device_id for (device_id,) in _read_rows(path, ["device_id"], [])]
+    with open_device_ids(path) as device_ids:
+        return device_ids
 
 
-def read_new_devices(path: Path, existing_ids: Iterable[str | None]) -> list[NewDevice]:
-    """A device may have several rows, each with further neighbors."""
+@contextmanager
+def open_device_ids(path: Path) -> Iterator[list[str]]:
+    """Yield the listed identifiers. A FieldError in the block gets the location of its row."""
+    rows = _read_rows(path, ["device_id"], [])
+    with _locate_field_errors(rows):
+        yield [row.device_id for row in rows if row.device_id]
+
+
+@contextmanager
+def open_new_devices(path: Path, existing_ids: Iterable[str | None]) -> Iterator[list[NewDevice]]:
+    """Like open_device_ids. A device may have several rows, each with further neighbors."""
     rows = _read_rows(path, ["device_id", "neighbors"], ["node", "address"])
-    known_ids = {*existing_ids, *(row[0] for row in rows)}
+    rows = _resolve_identifiers(rows, existing_ids)
     devices: dict[str, NewDevice] = {}
-    for device_id, neighbors, node, address in rows:
+    for location, device_id, neighbors, node, address in rows:
         earlier = devices.get(device_id, NewDevice(device_id, []))
         device = devices[device_id] = NewDevice(
             device_id,
-            [*earlier.neighbor_ids, *split_identifiers([neighbors], known_ids)],
+            [*earlier.neighbor_ids, *neighbors],
             earlier.node_name or node or None,
             earlier.address or address or None,
         )
         if node not in ("", device.node_name) or address not in ("", device.address):
-            raise InputError(f"{path}: the rows of {device_id!r} differ in node or address")
-    return list(devices.values())
+            raise InputError(f"{location}: the rows of {device_id!r} differ in node or address")
+    with _locate_field_errors(rows):
+        yield list(devices.values())
 
 
-def _read_rows(
-    path: Path, required_names: list[str], optional_names: list[str]
-) -> list[tuple[str, ...]]:
+def _read_rows(path: Path, required_names: list[str], optional_names: list[str]) -> list[_Row]:
     """Return the rows that are not empty. The cells of an absent optional column are empty."""
     from meshfl.readings.cells import parse_text
     from meshfl.readings.tables import open_named_columns
 
     table, _ = open_named_columns(path, *required_names)
-    indexes = [table.find_column(name) for name in required_names + optional_names]
+    names = required_names + optional_names
+    indexes = [table.find_column(name) if name in names else None for name in _Row._fields[1:]]
     present = [index for index in indexes if index is not None]
     arrays = [parse_text(array).to_pylist() for array in table.read_columns(present)]
     columns = [[""] * len(arrays[0]) if i is None else arrays[present.index(i)] for i in indexes]
-    if not (rows := [row for row in zip(*columns, strict=True) if any(row)]):
+    rows = {number: row for number, row in enumerate(zip(*columns, strict=True), 1) if any(row)}
+    if not any(columns[0]):
         raise InputError(f"{path} lists no devices")
-    return rows
+    if table.delimiter is None:
+        locations = [f"{path}, row {number}" for number in rows]
+    else:
+        locations = [f"{path}, line {number}" for number in table.list_line_numbers(present)]
+    return [
+        _Row(location, device_id, [neighbors], node, address)
+        for location, (device_id, neighbors, node, address) in zip(
+            chain(locations, repeat(str(path))), rows.values(), strict=False
+        )
+    ]
+
+
+def _resolve_identifiers(rows: list[_Row], existing_ids: Iterable[str | None]) -> list[_Row]:
+    """Split the neighbors, and give equivalent identifiers the fleet's spelling or a normal one."""
+    from meshfl.readings.cells import normalize_identifier
+
+    spellings = {device_id: device_id for device_id in existing_ids if device_id}
+    for device_id in list(spellings):
+        spellings.setdefault(normalize_identifier(device_id), device_id)
+
+    def resolve_spelling(text: str) -> str:
+        normalized = normalize_identifier(text)
+        return spellings.get(text) or spellings.get(normalized, normalized)
+
+    known_ids = {*spellings, *(resolve_spelling(row.device_id) for row in rows)}
+    resolved = []
+    for row in rows:
+        neighbors = split_identifiers(map(resolve_spelling, row.neighbors), known_ids)
+        device_id, *neighbor_ids = map(resolve_spelling, [row.device_id, *neighbors])
+        resolved.append(row._replace(device_id=device_id, neighbors=neighbor_ids))
+    return resolved
+
+
+@contextmanager
+def _locate_field_errors(rows: list[_Row]) -> Iterator[None]:
+    try:
+        yield
+    except FieldError as error:
+        matches = [row for row in rows if getattr(row, error.field) == error.value]
+        if error.field == "device_id" and not matches:
+            matches = [row for row in rows if error.value in row.neighbors]
+        elif error.field == "address" and not error.value:
+            hosted_ids = {row.device_id for row in rows if row.node or row.address}
+            matches = [row for row in matches if row.device_id not in hosted_ids]
+        if not matches:
+            raise
+        raise InputError(f"{matches[0].location}: {error}") from None

@@ -32,7 +32,7 @@ from meshfl.admin.registry import (
 )
 from meshfl.admin.sites import Site, plan_sites
 from meshfl.client.status import format_names
-from meshfl.errors import InputError
+from meshfl.errors import FieldError, InputError
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
 from meshfl.node.changes import (
@@ -72,14 +72,14 @@ class FleetIndex:
 
     def find_device(self, device_id: str) -> int:
         if device_id not in self.devices:
-            raise InputError(f"the fleet has no device {device_id!r}, or it is revoked")
+            message = f"the fleet has no device {device_id!r}, or it is revoked"
+            raise FieldError(message, "device_id", device_id)
         return self.devices[device_id]
 
     def find_node(self, name: str) -> NodeRecord:
         if name not in self.nodes:
-            raise InputError(
-                f"the fleet has no node {name!r}; {files.NODE_LIST_FILE} lists the names"
-            )
+            message = f"the fleet has no node {name!r}; {files.NODE_LIST_FILE} lists the names"
+            raise FieldError(message, "node", name)
         return self.nodes[name]
 
 
@@ -90,8 +90,12 @@ def enroll_devices(
     registry, fleet = state.registry, FleetIndex(state.registry)
     specs = _build_specs(fleet, devices, len(registry.device_ids))
     new_addresses = [device.address for device in devices if device.node_name is None]
-    if any(d.node_name and d.address for d in devices) or (api_port and not new_addresses):
-        raise InputError("an address and an API port describe a new node; omit them or the node")
+    message = "an address and an API port describe a new node; omit them or the node"
+    for device in devices:
+        if device.node_name and device.address:
+            raise FieldError(message, "address", device.address)
+    if api_port and not new_addresses:
+        raise InputError(message)
     new_records = [add_node(state, site) for site in _plan_sites(state, new_addresses, api_port)]
     unused_records = iter(new_records)
     for device, spec in zip(devices, specs, strict=True):
@@ -273,9 +277,11 @@ def _build_specs(
         raise InputError(f"the fleet has used all {MAX_DEVICE_COUNT} device indexes")
     for index, (device_id, *_) in enumerate(devices, first_index):
         if not device_id or fleet.devices.setdefault(device_id, index) != index:
-            raise InputError(
+            raise FieldError(
                 f"the device identifier {device_id!r} is empty or in use; "
-                "for new hardware under an existing identifier, use `meshfl device replace`"
+                "for new hardware under an existing identifier, use `meshfl device replace`",
+                "device_id",
+                device_id,
             )
     neighbors: dict[int, set[int]] = defaultdict(set)
     for index, device in enumerate(devices, first_index):
@@ -285,7 +291,8 @@ def _build_specs(
     specs = []
     for index, device in enumerate(devices, first_index):
         if not neighbors[index]:
-            raise InputError(f"name at least one mesh neighbor of {device.device_id!r}")
+            message = f"name at least one mesh neighbor of {device.device_id!r}"
+            raise FieldError(message, "device_id", device.device_id)
         earlier = tuple(sorted(neighbor for neighbor in neighbors[index] if neighbor < index))
         specs.append(DeviceSpec(index, device.device_id, earlier, election_rank=index))
     return specs
@@ -319,9 +326,8 @@ def _plan_sites(
     if len(hosts) < len(addresses) and (
         hosts or not all(parse_address(r.entry.mesh_address).is_loopback for r in others)
     ):
-        raise InputError(
-            "give each new node's mesh address (--address), or an existing node (--node)"
-        )
+        message = "give each new node's mesh address (--address), or an existing node (--node)"
+        raise FieldError(message, "address", "")
     remote_api = has_remote_api(state.registry)
     sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
     owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
@@ -329,7 +335,8 @@ def _plan_sites(
     new_domains = count(1 + max(record.config.failure_domain for record in nodes))
     for number, site in enumerate(sites):
         if (address := str(site.mesh_address)) in owners:
-            raise InputError(f"{address} is the mesh address of {owners[address]}; choose another")
+            message = f"{address} is the mesh address of {owners[address]}; choose another"
+            raise FieldError(message, "address", hosts[number] if hosts else address)
         host = address.rpartition(":")[0] if hosts else address
         sites[number] = site._replace(failure_domain=domains.setdefault(host, next(new_domains)))
     return sites

@@ -6,7 +6,7 @@ from ipaddress import IPv6Address
 from pathlib import Path
 from typing import NamedTuple
 
-from meshfl.errors import InputError
+from meshfl.errors import FieldError, InputError
 from meshfl.node.addresses import (
     LOOPBACK_HOST,
     Address,
@@ -40,13 +40,18 @@ def parse_hosts(text: str) -> list[str]:
 
 
 def _parse_mesh_address(text: str) -> Address:
-    address = parse_address(text)
+    try:
+        address = parse_address(text)
+    except InputError as error:
+        raise FieldError(str(error), "address", text) from None
     # Parsing every address a second time would take 3 s for 400,000 nodes.
     ip_address = parse_ip_address(address.host) if address.host.startswith("fe") else None
     if isinstance(ip_address, IPv6Address) and ip_address.is_link_local and not ip_address.scope_id:
-        raise InputError(
+        raise FieldError(
             f"the link-local address {text} needs the name of the interface through which its "
-            f"neighbors reach it, as in [{address.host}%wpan0]:{address.port}"
+            f"neighbors reach it, as in [{address.host}%wpan0]:{address.port}",
+            "address",
+            text,
         )
     return address
 
@@ -83,5 +88,7 @@ def plan_sites(
     listeners = addresses + [Address(s.mesh_address.host, s.api_address.port) for s in sites]
     address, use_count = Counter(listeners).most_common(1)[0]
     if use_count > 1:
-        raise InputError(f"{address} would be used twice; change --hosts or --api-port")
+        message = f"{address} would be used twice; change an address or --api-port"
+        spellings = dict(zip(addresses, hosts or (), strict=False))
+        raise FieldError(message, "address", spellings.get(address, str(address)))
     return sites

@@ -1,6 +1,7 @@
 """`meshfl device`."""
 
 import shlex
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -57,7 +58,7 @@ def run_enroll(
     urls: UrlOption = None,
 ) -> None:
     """Add devices in one signed change. Their neighbors need no new configuration."""
-    from meshfl.admin.device_files import read_new_devices, split_identifiers
+    from meshfl.admin.device_files import open_new_devices, split_identifiers
     from meshfl.admin.life_cycle import NewDevice, enroll_devices
 
     if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
@@ -65,8 +66,8 @@ def run_enroll(
     with change_fleet(state, urls) as operator:
         known_ids = operator.registry.device_ids
         if path:
-            devices = read_new_devices(path, known_ids)
-            entries = enroll_devices(operator, devices, api_port)
+            with open_new_devices(path, known_ids) as devices:
+                entries = enroll_devices(operator, devices, api_port)
             print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
             if any(device.node_name is None for device in devices):
                 print(f"New nodes are at the end of {state / 'nodes.json'}, in the file's order.")
@@ -119,13 +120,13 @@ def run_revoke(
     urls: UrlOption = None,
 ) -> None:
     """Exclude devices for good. A node's certificate is revoked with its last device."""
-    from meshfl.admin.device_files import read_device_ids
+    from meshfl.admin.device_files import open_device_ids
     from meshfl.admin.life_cycle import revoke_devices
 
     if (device_id is None) == (path is None):
         raise InputError("give either DEVICE_ID or --from FILE")
-    device_ids = read_device_ids(path) if path else [device_id or ""]
-    with change_fleet(state, urls) as operator:
+    selection = open_device_ids(path) if path else nullcontext([device_id or ""])
+    with selection as device_ids, change_fleet(state, urls) as operator:
         entries = revoke_devices(operator, device_ids, force=force)
         if path:
             print(f"Revoked {len(set(device_ids)):,} devices on {len(entries):,} nodes.")

@@ -180,6 +180,20 @@ class TableFile:
             writer.writerow(cells)
         return output.getvalue().encode()
 
+    def list_line_numbers(self, columns: Sequence[int]) -> list[int]:
+        """Return the first line of each CSV row that has text in one of `columns`."""
+        assert self.delimiter is not None
+        with self.path.open("rb") as file:
+            first_line = len(file.read(self.data_offset).splitlines()) + 1
+            lines = io.TextIOWrapper(file, "utf-8", errors="replace", newline="")
+            reader, numbers, number = csv.reader(lines, delimiter=self.delimiter), [], first_line
+            for cells in reader:
+                texts = (cells[index].strip() for index in columns if index < len(cells))
+                if not _is_blank("".join(FORMULA_TEXT.sub(r"\1", text) for text in texts)):
+                    numbers.append(number)
+                number = first_line + reader.line_num
+        return numbers
+
     def build_value_error(self, value: object, problem: str) -> InputError:
         """Return an error that names the first line that has `value` as a cell."""
         location = self.display_name
