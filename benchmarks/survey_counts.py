@@ -30,6 +30,10 @@ def measure_ratios(reaches, case):
         fleet = generate_fleet(directory, device_count, seed=seed, scenario=scenario)
         signatures = pipeline.compute_fleet_signatures(fleet, fleet.get_train_step_count(0.8), seed)
         summary = pipeline.run_convergecast(pipeline.build_tree(fleet), signatures).summary
+    return compute_ratios(reaches, signatures, summary)
+
+
+def compute_ratios(reaches, signatures, summary):
     partition = plan_partition(summary, None)
     clusters = pipeline.assign_devices(partition, signatures)
     counts = [clusters.count(name) for name in decode_partition(partition).cluster_ids]

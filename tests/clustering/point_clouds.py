@@ -19,6 +19,16 @@ def draw_groups(*counts, seed=0):
     return encode_signatures(np.vstack(groups))
 
 
+def draw_wide_kinds(*counts, seed=0):
+    """Return groups that are as wide as a kind of real meter, and 5 to 6 apart."""
+    groups = []
+    for axis, count in enumerate(counts):
+        points = draw_points(count, axis, deviation=0.3, seed=seed)
+        points[:, axis] += 2
+        groups.append(points)
+    return encode_signatures(np.vstack(groups))
+
+
 def summarize_fleet(signatures, fan_out=3, seed=0):
     order = np.random.default_rng(seed).permutation(len(signatures))
     parents = np.full(len(order), -1)

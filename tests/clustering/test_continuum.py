@@ -4,19 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.cluster_pipeline import assign_devices
-from meshfl.clustering.encoding import encode_signatures
 from meshfl.clustering.partition import decode_partition, plan_partition
-from tests.clustering.point_clouds import draw_points, summarize_fleet
-
-
-def draw_wide_kinds(*counts, seed=0):
-    """Return groups that are as wide as a kind of real meter, and 5 to 6 apart."""
-    groups = []
-    for axis, count in enumerate(counts):
-        points = draw_points(count, axis, deviation=0.3, seed=seed)
-        points[:, axis] += 2
-        groups.append(points)
-    return encode_signatures(np.vstack(groups))
+from tests.clustering.point_clouds import draw_wide_kinds, summarize_fleet
 
 
 def assert_one_cluster_per_kind(partition, signatures, counts):

@@ -72,7 +72,7 @@ RADIUS_GAIN = 2.0
 # Sampled devices on each side of such a cut. A group with fewer is rare: the sample cannot be
 # trusted to find it.
 MIN_SIDE_COUNT = 16
-# Such cuts end at this many clusters. Twice as many lower the error of real meters by under 0.5%.
+# Such cuts end at this many clusters. Twice as many lower the error of real meters by up to 0.6%.
 CONTINUUM_CLUSTER_COUNT = 7
 # Sides whose means are farther apart are different kinds of load, which that limit does not join.
 # The halves of one kind of real meter are 1.5 to 2 apart.
