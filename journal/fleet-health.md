@@ -20,3 +20,14 @@ simulator would then run 400,000 of them.
 
 Absent devices are counted, not named: only their indexes are known on the mesh. A side without a
 quorum runs no propose wave, so its figures age, and `age_seconds` shows that.
+
+## A freeze is no fault
+
+The worst devices were first ranked by "does not train", then by "stale". A frozen device is both, so
+after a freeze five arbitrary identifiers displaced a stuck sensor, and one banner line per cluster
+displaced an outage. A new device state would have broken clients that know five. Instead, one ranked
+cause replaces the first flag at the same size on the wire, and a freeze has none. A count of stuck
+sensors was left out, since every count costs each device bytes in each round.
+
+A report's age alone is a poor sign that it is outdated: at 15 minutes a round, a gateway behind a cut
+would show the old counts for half an hour. A lost quorum therefore outdates it at once.

@@ -109,6 +109,8 @@ def test_stall_without_a_quorum_is_a_violation_only_after_the_faults():
     assert verdict.passed
     assert "no epoch follows epoch 3" in verdict.notes[0]
     assert get_rules(verify_entries(entries, faults_end_time=0)) == {"stalled_fleet"}
+    connected = change_events(entries, events.WaveEnd, reply_count=3)
+    assert get_rules(verify_entries(connected)) == {"stalled_fleet"}
 
 
 def test_two_continuations_of_one_history_are_a_clone(tmp_path):

@@ -33,8 +33,8 @@ class NodeReplay:
         self.stop_times: dict[int, float] = {}
         # When the node first committed its newest epoch, or booted.
         self.commit_time, self._newest_epoch = 0.0, -1
-        # The end of the node's last wave, if that was a census.
-        self.census_time = -math.inf
+        # The end time and the reply count of the node's last wave, if that was a census.
+        self.census_time, self.census_count = -math.inf, 0
         self._stopped_confirmed = BitMap()
         self._recent_starts: deque[Entry] = deque()
         self._starting = BitMap()
@@ -263,6 +263,7 @@ class NodeReplay:
 
     def _apply_wave_end(self, entry: Entry, event: history.WaveEnd) -> None:
         self.census_time = entry.time if event.kind == "census" else -math.inf
+        self.census_count = event.reply_count
 
     def _apply_halt(self, entry: Entry, event: history.Halt) -> None:
         self._findings.add_violation("P2", "halted", f"a device halted: {event.reason}", entry)

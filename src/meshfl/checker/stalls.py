@@ -93,8 +93,8 @@ def check_fleet_stall(
 ) -> None:
     """A confirmed majority may not outlive the last epoch by over MAX_LAG_ROUNDS rounds.
 
-    Each node measures that time by its own clock. Without `faults_end_time`, a root that still
-    takes censuses lacks a quorum, so a cut may explain the stall, and it is only noted.
+    Each node measures that time by its own clock. Without `faults_end_time`, the stall is only
+    noted if a root's censuses reach no such majority, since a cut may explain it.
     """
     record = log.records.get(max(log.hashes, default=0))
     if record is None or record.round_interval_seconds is None:
@@ -103,13 +103,15 @@ def check_fleet_stall(
     epoch_seconds = median([abs(end - start) for start, end in pairwise(times)] or [0.0])
     round_seconds = max(record.round_interval_seconds, epoch_seconds)
     timeout_seconds = MIN_FLEET_STALL_SECONDS + (MAX_LAG_ROUNDS + 1) * round_seconds
-    waiting, may_be_cut = BitMap(), False
+    waiting, may_be_cut, reached_count = BitMap(), False, 0
     for replay in replays:
         start_time = replay.commit_time
         if faults_end_time is not None:
             start_time = max(start_time, faults_end_time)
         elif replay.census_time > start_time + record.round_interval_seconds:
             may_be_cut = True
+        if replay.census_time > start_time + timeout_seconds:
+            reached_count = max(reached_count, replay.census_count)
         waiting |= replay.find_confirmed_devices(start_time + timeout_seconds)
     roster = expand_ranges(record.roster)
     if 2 * (waiting_count := len(waiting & roster)) <= len(roster):
@@ -118,7 +120,8 @@ def check_fleet_stall(
         f"no epoch follows epoch {record.epoch}, although {waiting_count:,} of {len(roster):,} "
         f"voters ran for over {timeout_seconds:,.0f} s more"
     )
-    if may_be_cut:
+    reaches_majority = reached_count - (len(roster) - waiting_count) > len(roster) / 2
+    if may_be_cut and not reaches_majority:
         findings.notes.append(f"{message}; unless the mesh was cut, pass --faults-end-time")
     else:
         entry = evidence.proposals.get_entry(record)
