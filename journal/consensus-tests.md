@@ -73,3 +73,18 @@ The link layer repairs the campaign's loss, duplication and reordering, so devic
 With 1% of the messages delayed or lost and 1% duplicated above it, 268 seeds gave no violation of a
 safety rule of P1 to P4. Some counted an update twice or got stuck: weights and liveness do rely on
 exactly-once delivery. `tests/simulator/test_unreliable_delivery.py` keeps the safety part.
+
+## The replica's rules move into the core
+
+Of 12 bugs seeded around the core, 6 passed the campaign and the node tests. The check for the newest
+write existed twice, in the acceptor and in its adapter, each with its own state type. Markers and the
+version floor were beyond the search.
+
+`ReplicaCore` now owns `DurableState`. It has one method per input, because a subclass of `step(event)`
+would dispatch twice. `benchmarks/protocol_calls.py --devices 4000` gave 120.0 calls and 171 us per
+device and epoch before, and 123.2 calls and 167 us after (one run each, on a busy machine). The rule
+that a fresh record's child also confirms had been dead since markers replaced receipts, and is gone.
+
+The search's first check of served versions was vacuous: a voter learned an epoch only from a later
+request, so it never served the last version. Two seeded bugs that survived showed this, and
+`learns_early` fixed it. No kill of a process can show a missing fsync, so that test reads `strace`.

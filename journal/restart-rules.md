@@ -68,3 +68,35 @@ Three changes to the first idea were needed for liveness.
   a proposer that fails to decide its own new record declares that ballot abandoned, and the next
   phase 1 may replace the record. Doing the same for a recovered record gives a fork
   (`abandon_recovered_record`).
+
+## Serving after a planned restart
+
+A node with half of a cluster's members served no model for a whole round interval, with `/readyz` at
+200. The early round that confirmed it gave its cluster no version, since unconfirmed members do not
+train, and the version floor excluded the one on its disk. A node under 3% of the fleet got no early
+round at all.
+
+| Design | Result |
+|---|---|
+| Serve the sealed version on the voucher (`serve_on_voucher`) | The search finds a falling version. A boot that does not reach the holder is confirmed and serves version 2. The sealed disk is restored and vouched for, and serves version 1 |
+| The same, if the holder's own head is in the seal (on paper) | The same counterexample, with a holder that is cut off or paused throughout |
+| A boot serves nothing until it has spent its seal (on paper) | Safe, but a dead holder stops it from serving for good |
+| Ask all provisioned neighbors for their heads (on paper) | Fails with one dead neighbor, and is unsound once a link is added |
+| A census as the quorum read (on paper) | Safe, but it needs a second way to confirm, and the devices would still not train |
+| Keep the sealed version whichever record confirms the boot (`keep_expired_bound`) | The search finds a falling version, after a move |
+| Request the confirming round, and keep the sealed version if the seal lists that record's parent | No violation. Chosen |
+
+So no local evidence suffices, and the price is one round per planned restart. A device that joins a
+cluster which lacked its majority requests another round, which also covers crashes. The restart of a
+root spends its seal, because the next root starts a round at once; the requested round then supplies
+a new version.
+
+## The seal's holder
+
+On field links the seal went to the parent, whose death is silent, so a bare majority stalled after a
+planned restart. A probe before the deposit would have needed two more message steps. Instead each
+link gets its own nonce, and only the first that is acknowledged reaches the disk. Writing the first
+seal optimistically and replacing it later is unsafe: a copy of the disk could hold each of the two.
+
+The simulator had closed a stopping node's connections after a fixed round trip, and so lost
+acknowledgments. The simulated node now closes them when it exits.
