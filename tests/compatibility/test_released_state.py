@@ -39,10 +39,16 @@ class ReleasedFleet(ProcessFleet):
 def replace_ports(state):
     """Substitute free ports of the same length, so that the files keep the released encoding."""
     old_ports = set(PORT_PATTERN.findall((state / "nodes.json").read_bytes()))
-    ports = dict(zip(old_ports, allocate_ports(len(old_ports)), strict=True))
+    ports = dict(
+        zip(old_ports, (b"%d" % port for port in allocate_ports(len(old_ports))), strict=True)
+    )
+    registry = msgspec.msgpack.decode((state / "operator/registry.msgpack").read_bytes())
+    # Signed changes must stay equal to the copies on the nodes' disks.
+    alternatives = [*map(re.escape, registry["changes"]), PORT_PATTERN.pattern]
+    expression = re.compile(b"|".join(alternatives))
     for pattern in ("nodes.json", "operator/registry.msgpack", "*/node.toml"):
         for path in state.glob(pattern):
-            path.write_bytes(PORT_PATTERN.sub(lambda m: b"%d" % ports[m[0]], path.read_bytes()))
+            path.write_bytes(expression.sub(lambda m: ports.get(m[0], m[0]), path.read_bytes()))
 
 
 @pytest.fixture
