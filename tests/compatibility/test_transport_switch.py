@@ -1,4 +1,4 @@
-"""A fleet that release 0.1.0 provisioned switches to DTLS."""
+"""Fleets that were provisioned with the stream transport switch to DTLS."""
 
 from contextlib import closing
 
@@ -35,3 +35,11 @@ def test_upgrade_switches_present_and_future_nodes_to_dtls(tmp_path):
         assert read_config(fleet.get_entry(3).config).transport == "dtls"
         fleet.check_histories()
         assert read_stored_readings(fleet) == fleet.expected["readings"]
+
+
+def test_new_node_follows_a_transport_that_was_edited_by_hand(create_fleet):
+    fleet = create_fleet(3, 3)
+    for path in fleet.state.glob("*/node.toml"):
+        path.write_text(path.read_text().replace('"stream"', '"dtls"'))
+    run_command("device", "enroll", "later", "--state", fleet.state, "--neighbors", "d0000000")
+    assert read_config(fleet.get_entry(3).config).transport == "dtls"

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -19,6 +19,7 @@ from meshfl.admin.authority import (
     generate_key,
 )
 from meshfl.admin.tokens import generate_token
+from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
 from meshfl.node.agreed_settings import select_fixed_settings
@@ -162,6 +163,17 @@ def read_registry(state_directory: Path) -> Registry:
     return decode_file(path, msgpack.Decoder(Registry).decode)
 
 
+def _adopt_edited_transport(registry: Registry) -> None:
+    """Follow an edit of `transport` in node.toml, without which new nodes could not connect."""
+    paths = (record.entry.config for record in registry.nodes if record.entry.device_count)
+    # The operator may have moved the file to its node.
+    with suppress(InputError, StopIteration):
+        transport = files.read_config(next(paths)).transport
+        if transport != registry.nodes[0].config.transport:
+            for record in registry.nodes:
+                record.config = replace(record.config, transport=transport)
+
+
 @contextmanager
 def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
     """Lock and read the operator's files. The caller saves its changes with `save_registry`."""
@@ -178,4 +190,5 @@ def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
         registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
         for record in registry.nodes:
             record.entry = record.entry.relocate(state_directory)
+        _adopt_edited_transport(registry)
         yield OperatorState(state_directory, authority, registry)
