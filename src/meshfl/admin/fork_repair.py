@@ -1,5 +1,6 @@
 """Takes a data directory off the chain that lost a fork."""
 
+import logging
 import tempfile
 import time
 from pathlib import Path
@@ -11,12 +12,14 @@ from meshfl.node.storage.data_directory import STATE_FILE, Identity, open_store
 
 COPY_PREFIX = "forked-"
 
+logger = logging.getLogger(__name__)
 
-def discard_forked_chain(data_directory: Path, identity: Identity) -> Path | None:
+
+def discard_forked_chain(data_directory: Path, identity: Identity) -> None:
     """If the locked directory knows a rival chain, make its devices rejoin as empty.
 
     The versions since the fork are removed, since the rival uses their names and rounds too.
-    Return the subdirectory that keeps the whole former store for `meshfl export`, if any.
+    A subdirectory keeps the whole former store for `meshfl export`.
     """
     with open_store(data_directory / STATE_FILE, identity) as store:
         states = set(archive.read_states(store)[0].values())
@@ -26,7 +29,7 @@ def discard_forked_chain(data_directory: Path, identity: Identity) -> Path | Non
         if state.rival is not None
     ]
     if not common_numbers:
-        return None
+        return
     prefix = time.strftime(f"{COPY_PREFIX}%Y%m%dT%H%M%SZ-", time.gmtime())
     copy_directory = Path(tempfile.mkdtemp(prefix=prefix, dir=data_directory))
     copy_database(data_directory / STATE_FILE, copy_directory)
@@ -34,4 +37,4 @@ def discard_forked_chain(data_directory: Path, identity: Identity) -> Path | Non
     sync_directory(data_directory)
     with open_store(data_directory / STATE_FILE, identity) as store:
         store.write_batch(dict.fromkeys(archive.list_keys_after(store, min(common_numbers))))
-    return copy_directory
+    logger.warning("the versions of the forked chain are kept in %s", copy_directory)

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import json, msgpack
 
+from meshfl.admin.fork_repair import discard_forked_chain
 from meshfl.admin.registry import OperatorState
 from meshfl.admin.replay import adopt_changes
 from meshfl.errors import InputError, StorageError
@@ -204,6 +205,8 @@ def convert_directory(
     for file_name in dict.fromkeys([STATE_FILE, *survivor.identities]):
         previous = survivor.identities.get(file_name)
         if previous == identity:
+            if file_name == STATE_FILE:
+                discard_forked_chain(survivor.data_directory, identity)
             continue
         rows = build_rows(identity, voters if file_name == STATE_FILE else (), epoch, models)
         if file_name == STATE_FILE:

@@ -33,7 +33,8 @@ def run_recover(
         bool,
         typer.Option(
             "--rejoin",
-            help="Start no generation; convert each --data-dir that missed the last recovery.",
+            help="Start no generation; convert each --data-dir that missed the last recovery "
+            "or lost a fork.",
         ),
     ] = False,
     as_json: JsonOption = False,

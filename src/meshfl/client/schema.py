@@ -146,6 +146,8 @@ class FleetHealth(Struct, frozen=True):
     busiest_relays: list[Relay]
     # Devices whose node's certificate expires within 30 days.
     expiring_certificate_count: int = 0
+    # Devices that report a fork of the chain, or a node that runs twice.
+    fork_count: int = 0
 
 
 class FleetInfo(Struct, frozen=True):

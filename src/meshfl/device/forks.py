@@ -95,9 +95,11 @@ class ForkMonitor:
         )
         reason = None if rival is NO_EPOCH else _describe_fork(state, rival)
         if reason != self.reason:
-            self._port.report_fork(reason, state is ForkState.HALTED)
+            common_number = None
             if reason is not None and state is ForkState.HALTED:
                 self._port.record(history.Halt(reason))
+                common_number = head.record.lineage.find_common_number(rival.record.lineage)
+            self._port.report_fork(reason, common_number)
         self.state, self.reason = state, reason
         unresolved = None if state is ForkState.CONTINUING else rival
         if unresolved is not replica.rival:

@@ -25,9 +25,6 @@ class DeviceFailures:
         self._backoffs: dict[int, Backoff] = {}
         self._restarting: set[int] = set()
 
-    def record_halt(self, index: int, error: Exception) -> None:
-        self.reasons[index] = f"halted: {error}"
-
     def schedule_restart(self, index: int, error: Exception, trigger: str, now: float) -> None:
         """`trigger` names the event whose handler raised `error`."""
         delay_seconds, previous = MIN_RESTART_DELAY_SECONDS, self._backoffs.get(index)

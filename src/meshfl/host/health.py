@@ -47,16 +47,20 @@ class HostHealth:
         self._traffic_marks: dict[int, tuple[int, int]] = {}
         self._logged_forks: deque[str] = deque(maxlen=RECENT_FORK_COUNT)
         # The devices that know of a fork.
-        self.forked_devices: set[int] = set()
+        self._forked_devices: set[int] = set()
         # Of the device that last reported on a fork; None if none has.
         self.is_halted: bool | None = None
+        self.max_valid_version: int | None = None
 
-    def record_fork(self, index: int, description: str | None, is_halted: bool) -> None:
-        self.is_halted = is_halted
+    def count_forked_devices(self) -> int:
+        return max(len(self._forked_devices), int(self.has_duplicate()))
+
+    def record_fork(self, index: int, description: str | None, common_number: int | None) -> None:
+        self.is_halted, self.max_valid_version = common_number is not None, common_number
         if description is None:
-            self.forked_devices.discard(index)
+            self._forked_devices.discard(index)
             return
-        self.forked_devices.add(index)
+        self._forked_devices.add(index)
         if description not in self._logged_forks:
             self._logged_forks.append(description)
             _logger.error("%s", description)

@@ -86,6 +86,8 @@ class Node:
             workload = self.forecasting.workload
         self.host = self._create_host(options, specs, workload)
         self.host.disk_health.has_other_write_failure = self._has_write_failure
+        self.host.health.has_duplicate = lambda: bool(self.transport.duplicates.get_reason())
+        self.transport.duplicates.is_halted = lambda: self.host.health.is_halted
         self.host.health.is_certificate_expiring = lambda: bool(
             self.credentials.certificate.describe_expiry()
         )
@@ -131,6 +133,10 @@ class Node:
         if status is None:
             return STOPPED_STATUS
         problems = [*self.forecasting.list_problems(spec)] if self.forecasting else []
+        if duplicate := self.transport.duplicates.get_reason():
+            if self.transport.duplicates.is_refused:
+                return replace(STOPPED_STATUS, reason=duplicate)
+            problems.insert(0, duplicate)
         certificate = self.credentials.certificate
         if warning := certificate.describe_expiry():
             if certificate.is_expired and status.state not in CURRENT_STATES:

@@ -37,6 +37,7 @@ class NodeCollector(Collector):
             "stale": health.stale_count,
             "failing_disk": health.failing_disk_count,
             "expiring_certificate": health.expiring_certificate_count,
+            "fork": health.fork_count,
         }
         yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
         relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)

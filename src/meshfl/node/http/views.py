@@ -11,11 +11,10 @@ import msgspec
 
 from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition
-from meshfl.host.archive import list_versions
+from meshfl.host.archive import build_version_name, list_versions
 from meshfl.node.assembly import STOPPED_STATUS, Node
-from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.export import build_saved_version, describe_version
-from meshfl.node.storage.store import SqliteStore, StorePage
+from meshfl.node.storage.store import StorePage
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import DeviceSpec
@@ -94,13 +93,15 @@ def describe_disk_problem(node: Node) -> str | None:
 
 
 async def iterate_version_pages(
-    store: SqliteStore, gate: RequestGate, include_unsaved: bool, limit: int, cluster_id: str | None
+    node: Node, include_unsaved: bool, limit: int, cluster_id: str | None
 ) -> AsyncIterator[list[schema.SavedVersion]]:
     """Yield the newest `limit` versions. The newest page comes first; each page is ascending."""
-    page = StorePage(store, VERSION_PAGE_SIZE)
+    page = StorePage(node.store, VERSION_PAGE_SIZE)
+    if (max_version := node.host.health.max_valid_version) is not None:
+        page.suffix_bound = build_version_name(max_version + 1, "")
     while limit and (versions := list_versions(page)):
         oldest = versions[0].version
-        page.suffix_bound = oldest.version.to_bytes(8) + oldest.cluster_id.encode()
+        page.suffix_bound = build_version_name(oldest.version, oldest.cluster_id)
         selected = [
             stored
             for stored in versions
@@ -109,7 +110,7 @@ async def iterate_version_pages(
         ][-limit:]
         limit -= len(selected)
         yield [build_saved_version(stored) for stored in selected]
-        await gate.wait_for_listing_turn()
+        await node.driver.request_gate.wait_for_listing_turn()
 
 
 def build_fleet_health(node: Node) -> schema.FleetHealth | None:
@@ -138,6 +139,8 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
             for p in health.worst
         ],
         expiring_certificate_count=counts["expiring_certificate"],
+        # A halted node gets no further reports.
+        fork_count=max(counts["fork"], node.host.health.count_forked_devices()),
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 

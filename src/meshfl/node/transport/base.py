@@ -13,6 +13,7 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.change_driver import ChangeDriver
+from meshfl.node.transport.duplicates import DuplicateDetector
 
 MAX_WARNING_COUNT = 100
 
@@ -39,6 +40,7 @@ class Transport(ABC):
     # None if frames arrive in order and without loss while a link is up.
     field_links: FieldLinkOptions | None = None
     change_driver: ChangeDriver[Any]
+    duplicates: DuplicateDetector[Any]
 
     def __init__(
         self,
@@ -85,6 +87,10 @@ class Transport(ABC):
     def record_refusal(self, reason: str) -> None:
         self.refusal_count += 1
         self._warn_once(f"refused a connection: {reason}")
+
+    def _leave_mesh(self) -> None:
+        names = self._changes.get_peers(self._config.name, self._config.peers)
+        self.block_peers(names, names)
 
     def _warn_once(self, warning: str) -> None:
         if warning not in self._logged_warnings and len(self._logged_warnings) < MAX_WARNING_COUNT:

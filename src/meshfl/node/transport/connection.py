@@ -24,6 +24,7 @@ class FrameKind(IntEnum):
     OPEN = 2
     CHANGE = 3
     HOST = 4
+    DUPLICATE = 5
 
 
 def encode_frame(kind: FrameKind, payload: bytes = b"") -> bytes:

@@ -41,6 +41,7 @@ from meshfl.node.transport.carrier import (
 from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.dtls_carrier import DtlsCarrier
+from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.field_records import RecordKind, decode_record, encode_record
 from meshfl.node.transport.tls_carrier import TlsCarrier
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, WIRE_FORMAT_VERSION
@@ -128,6 +129,12 @@ class FieldTransport(Transport):
             changes, MAX_DATAGRAM_BYTES, listener.receive_change, self._send_change_message
         )
         self._exchange = self.change_driver.exchange
+        self.duplicates = DuplicateDetector[Session](
+            self._send_duplicate_message,
+            lambda session: session.close(),
+            lambda name: self._start_dialer(self._get_peer(name)),
+            self._leave_mesh,
+        )
         is_ipv6 = parse_address(config.mesh_listen).is_ipv6
         self._ip_header_bytes = IPV6_HEADER_BYTES if is_ipv6 else IPV4_HEADER_BYTES
         # Bytes of discarded datagrams, which the host has counted as sent.
@@ -213,6 +220,7 @@ class FieldTransport(Transport):
             session.send_record(peer.held_records.popleft())
         if len(peer.sessions) > SESSIONS_PER_PEER:
             peer.sessions[0].close()
+        self._compare_sessions(peer)
         unlisted_names = [name for name in self._peers if name not in self._addresses]
         for name in unlisted_names[:-MAX_UNLISTED_PEER_COUNT]:
             self._remove_peer(self._peers[name])
@@ -229,6 +237,8 @@ class FieldTransport(Transport):
                 return
             if kind == RecordKind.CHANGE:
                 self.change_driver.receive_message(session, payload)
+            elif kind == RecordKind.DUPLICATE and name in self._addresses:
+                self.duplicates.receive_payload(session, payload)
             elif kind == RecordKind.HOST:
                 self.change_driver.reset_backoff(session)
                 if not self._may_share_identities(session, change_count):
@@ -281,6 +291,9 @@ class FieldTransport(Transport):
         peer.held_time = time.monotonic()
         if record not in peer.held_records:
             peer.held_records.append(record)
+        self._start_dialer(peer)
+
+    def _start_dialer(self, peer: Peer) -> None:
         if peer.dialer is None or peer.dialer.done():
             peer.dialer = asyncio.create_task(self._dial_peer(peer, self._addresses[peer.name]))
 
@@ -309,6 +322,13 @@ class FieldTransport(Transport):
     def _send_change_message(self, session: Session, message: bytes) -> None:
         self._send_control_record(session, encode_record(RecordKind.CHANGE, 0, message))
 
+    def _send_duplicate_message(self, session: Session, message: bytes) -> None:
+        self._send_control_record(session, encode_record(RecordKind.DUPLICATE, 0, message))
+
+    def _compare_sessions(self, peer: Peer) -> None:
+        if len(peer.sessions) == SESSIONS_PER_PEER:
+            self.duplicates.compare_sessions(peer.sessions)
+
     def _may_share_identities(self, session: Session, change_count: int) -> bool:
         if change_count and not self._exchange.has_claim(session):
             return self._changes.identity_count > 0
@@ -319,6 +339,8 @@ class FieldTransport(Transport):
         if name in self._addresses and not self._changes.is_revoked(session.certificate):
             peer = self._get_peer(name)
             peer.dial_count = 0
+            if session in peer.sessions[:-1]:
+                self._compare_sessions(peer)
             peer.record_answer()
             try:
                 self._listener.receive_frame(name, frame)

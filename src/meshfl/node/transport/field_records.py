@@ -15,6 +15,8 @@ class RecordKind(IntEnum):
     INCOMPATIBLE = 1
     # A message of change_exchange.
     CHANGE = 2
+    # A message of duplicates.
+    DUPLICATE = 3
 
 
 def encode_record(kind: RecordKind, change_count: int, payload: bytes = b"") -> bytes:

@@ -39,6 +39,7 @@ from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.node.transport.dialing import Resolver, dial_any_address
+from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.protocol.frames import WIRE_FORMAT_VERSION
 
 # Silence is counted in ticks of the event loop, which reads all sockets between two ticks. A node
@@ -97,6 +98,12 @@ class StreamTransport(Transport):
             CHANGE_MESSAGE_BYTES,
             listener.receive_change,
             lambda connection, message: connection.send_frame(FrameKind.CHANGE, message),
+        )
+        self.duplicates = DuplicateDetector[Connection](
+            lambda connection, message: connection.send_frame(FrameKind.DUPLICATE, message),
+            lambda connection: connection.refuse_peer(f"a copy of {connection.certificate.name}"),
+            lambda name: self._get_link(name).redial.set(),
+            self._leave_mesh,
         )
         self._resolver = Resolver()
         self._timeout_ticks = float(TICKS_PER_TIMEOUT)
@@ -171,6 +178,8 @@ class StreamTransport(Transport):
         elif kind == FrameKind.CHANGE and connection.greeted_change_count is not None:
             self.change_driver.receive_message(connection, payload)
             self._update_attachment(connection)
+        elif kind == FrameKind.DUPLICATE and connection.greeted_change_count is not None:
+            self.duplicates.receive_payload(connection, payload)
         elif kind == FrameKind.OPEN and connection.greeted_change_count is not None:
             connection.opened_id = payload
             self._open_link(link)
@@ -265,6 +274,8 @@ class StreamTransport(Transport):
         if replaced:
             replaced.abort("a newer connection replaced it")
         if link.outbound and link.inbound:
+            if replaced:
+                self.duplicates.compare_sessions((link.outbound, link.inbound))
             link.outbound.send_frame(FrameKind.OPEN, link.inbound.connection_id)
             self._open_link(link)
 
