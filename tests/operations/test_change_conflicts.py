@@ -9,6 +9,7 @@ from meshfl import api
 from meshfl.admin.life_cycle import NewDevice, enroll_devices
 from meshfl.admin.publishing import ChangeConflictError, open_fleet_change
 from meshfl.admin.registry import read_registry
+from meshfl.checker.verify import verify_histories
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.config import read_node_list
 from meshfl.node.options import ExitCode
@@ -140,6 +141,21 @@ def test_changes_on_both_sides_of_a_cut_are_reported_until_one_side_is_kept(crea
     fleet.check_histories()
 
 
+def test_a_shorter_chain_can_replace_the_one_that_took_effect(create_fleet):
+    fleet = create_fleet(12, 3)
+    copy, device_ids = copy_state(fleet), read_registry(fleet.state).device_ids
+    run_device_command(copy, "enroll", "new", "--node", "node-1", "--neighbors", device_ids[0])
+    fleet.start_all()
+    run_device_command(fleet.state, "revoke", device_ids[11])
+    assert api.set_settings(fleet.state, {"horizon": 8}).roster_size == 11
+    api.set_frozen(fleet.state, True)
+    run_device_command(copy, "publish", "--keep", "local")
+    assert api.set_frozen(copy, False).changed_settings == {"horizon": 8}
+    wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 13)
+    fleet.wait_for_new_version(0, 2)
+    fleet.check_histories()
+
+
 def test_recover_from_older_backups_keeps_later_changes_and_reuses_no_cluster_name(create_fleet):
     fleet = create_fleet(12, 3)
     fleet.start_all()
@@ -162,6 +178,29 @@ def test_recover_from_older_backups_keeps_later_changes_and_reuses_no_cluster_na
         api.set_frozen(copy, True)
     assert "Adopted 2 " in run_device_command(copy, "publish")
     epoch = api.set_settings(copy, {"horizon": 2})
-    assert epoch.clusters[0].cluster_id == f"g{epoch.fleet_id[:8]}-m3-1"
+    cluster_id = epoch.clusters[0].cluster_id
+    assert cluster_id == f"g{epoch.fleet_id[:8]}-m3-1"
     fleet.wait_for_new_version(0, 1, 2)
     fleet.check_histories()
+    for path in (paths := list(fleet.directory.glob("*.jsonl"))):
+        path.write_text(path.read_text().replace(cluster_id, "m2-1"))
+    assert [v.rule for v in verify_histories(paths).violations] == ["reused_cluster_id"]
+
+
+def test_recover_repeats_a_lost_freeze_and_rollback_that_only_one_disk_knows(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    registry = read_files(fleet.state / "operator")
+    first = wait_until(api.connect_fleet(fleet.state).list_versions)[0]
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.kill_nodes(1, 2)
+    assert api.set_frozen(fleet.state, True, "c1", wait_seconds=0) is None
+    assert api.roll_back_cluster(fleet.state, "c1", first.version, wait_seconds=0) is None
+    fleet.kill_nodes(0)
+    for path, content in registry.items():
+        path.write_bytes(content)
+    assert run_command("recover", "--state", fleet.state).exit_code == 0
+    assert len(read_registry(fleet.state).changes) == 2
+    fleet.start_node(1)
+    [cluster] = wait_until(fleet.get_client(1).get_fleet).clusters
+    assert cluster.frozen and cluster.model_hash == first.model_hash

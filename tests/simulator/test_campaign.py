@@ -2,8 +2,9 @@ from pathlib import Path
 
 import pytest
 
-from meshfl.simulator.campaign import draw_case, run_seed
+from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
+from meshfl.simulator.directives import has_directives
 
 SEED_COUNT = 200
 FAILED_SEEDS = [
@@ -18,6 +19,11 @@ def test_promises_hold_and_the_fleet_recovers(seed):
     result = run_seed(seed)
     assert result.failures == []
     assert result.saved_version_count > 0
+
+
+@pytest.mark.parametrize("seed", list(filter(has_directives, FAILED_SEEDS)))
+def test_a_failed_seed_also_passes_without_the_directives_that_could_mask_its_cause(seed):
+    assert run_case(draw_case(seed).build_simulation(), allows_directives=False).failures == []
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 6, 7, 8, 9])

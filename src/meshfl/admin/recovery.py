@@ -92,12 +92,16 @@ def recover_fleet(
     data directories in `state_directory` contribute their models and become replacements.
     """
     with open_operator_state(state_directory) as operator, ExitStack() as locks:
-        generations, survivors = read_generations(operator), []
+        generations, change_count = read_generations(operator), -1
         fleet_ids = [generation.fleet_id for generation in generations]
-        for survivor in read_survivors(operator, fleet_ids, data_directories, locks):
-            report_progress(f"Read {survivor.node}")
-            survivors.append(survivor)
-        adopt_surviving_changes(operator, survivors)
+        # Adopted changes can name further node directories.
+        while change_count < (change_count := len(operator.registry.changes)):
+            locks.close()
+            survivors = []
+            for survivor in read_survivors(operator, fleet_ids, data_directories, locks):
+                report_progress(f"Read {survivor.node}")
+                survivors.append(survivor)
+            adopt_surviving_changes(operator, survivors)
         configs, newest_epoch = read_configs(operator), get_newest_epoch(survivors)
         highest_epoch = max(newest_epoch.number, generations[-1].first_epoch)
         generation = Generation(
@@ -220,12 +224,14 @@ def build_first_epoch(
     directives = operator.registry.build_change_log().directives
     settings = operator.registry.nodes[0].config.settings
     policy = recover_policy(previous, directives, settings, generation.first_epoch)
+    # Otherwise a lost epoch has changed the horizon or the model.
+    keeps_models = policy.min_version == previous.record.policy.min_version
     entries, models, clusters = [], [], []
     cluster_ids = decode_partition(partition).cluster_ids
     for cluster_id, entry in zip(cluster_ids, previous.record.clusters, strict=True):
         head = entry.head
         source_version, model_hash = None, b""
-        if source := select_source(head.cluster_id, policy, survivors):
+        if keeps_models and (source := select_source(head.cluster_id, policy, survivors)):
             source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)
@@ -253,4 +259,4 @@ def select_source(
     ):
         return rollback.version, model
     sources = (survivor.newest_models.get(cluster_id) for survivor in survivors)
-    return max((s for s in sources if s and s[0] >= policy.min_version), default=None)
+    return max(filter(None, sources), default=None)

@@ -9,6 +9,7 @@ evidence may have been in a lost history, or in the tail of one that ends withou
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import combinations
 from pathlib import Path
 
 from meshfl.checker.epochs import EpochLog
@@ -18,7 +19,7 @@ from meshfl.checker.liveness import check_connected_lag, check_recovery, check_u
 from meshfl.checker.replay import NodeReplay
 from meshfl.checker.stalls import check_cluster_stalls, check_fleet_stall
 from meshfl.checker.verdict import Findings, Status, Verdict, merge_verdicts
-from meshfl.checker.versions import check_versions
+from meshfl.checker.versions import check_generation_names, check_versions
 from meshfl.errors import InputError
 from meshfl.protocol.history import Boot, Entry
 
@@ -67,6 +68,8 @@ def verify_entries(
         generations.values() or [Generation(assume_complete)],
         key=lambda generation: max(generation.evidence.start_epochs),
     )
+    for older, newer in combinations([*earlier, newest], 2):
+        check_generation_names(older.evidence, newer.evidence, newer.findings)
     verdicts = [generation.check_promises(None) for generation in earlier]
     return merge_verdicts([*verdicts, newest.check_promises(faults_end_time)])
 
@@ -75,16 +78,16 @@ class Generation:
     """The histories under one fleet identifier. `meshfl recover` starts a new generation."""
 
     def __init__(self, assume_complete: bool) -> None:
-        self.evidence, self._findings = Evidence(assume_complete), Findings()
+        self.evidence, self.findings = Evidence(assume_complete), Findings()
         self._replays: dict[str, NodeReplay] = {}
 
     def open_replay(self, node: str) -> NodeReplay:
         if node not in self._replays:
-            self._replays[node] = NodeReplay(node, self.evidence, self._findings)
+            self._replays[node] = NodeReplay(node, self.evidence, self.findings)
         return self._replays[node]
 
     def check_promises(self, faults_end_time: float | None) -> Verdict:
-        evidence, findings = self.evidence, self._findings
+        evidence, findings = self.evidence, self.findings
         for replay in self._replays.values():
             replay.mark_truncation()
         log = EpochLog(evidence, findings)

@@ -39,6 +39,19 @@ def check_unique_names(uses: list[tuple[Serve | Save, Entry]], findings: Finding
                 findings.add_violation("P2", "version_fork", message, first_entry, entry)
 
 
+def check_generation_names(older: Evidence, newer: Evidence, findings: Findings) -> None:
+    """A generation starts all chains anew, so it must serve none under an earlier name."""
+    if any(commit.epoch == 1 for commit in newer.commits.devices):
+        # Only `meshfl init` leads to epoch 1, so this is an unrelated fleet.
+        return
+    older_serves = {serve.cluster_id: serve for serve in older.serves.devices}
+    for serve in newer.serves.devices:
+        if older_serve := older_serves.pop(serve.cluster_id, None):
+            message = f"cluster {serve.cluster_id} has a second chain after `meshfl recover`"
+            entries = older.serves.get_entry(older_serve), newer.serves.get_entry(serve)
+            findings.add_violation("P2", "reused_cluster_id", message, *entries)
+
+
 def check_committed(
     use: Serve | Save, entry: Entry, evidence: Evidence, log: EpochLog, findings: Findings
 ) -> None:

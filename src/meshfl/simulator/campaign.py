@@ -14,7 +14,7 @@ from meshfl.protocol.history import Entry, Propose, Provision
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.backups import start_backup_phase
 from meshfl.simulator.contributions import ContributorWorkload, find_wrong_weights
-from meshfl.simulator.directives import CampaignOperator
+from meshfl.simulator.directives import CampaignOperator, has_directives
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.enrollments import add_enrollments
 from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool, plan_light_fleet
@@ -167,14 +167,14 @@ def count_rivals(entries: list[Entry]) -> tuple[int, int]:
     return max(map(len, proposers.values()), default=0), max(map(len, records.values()), default=0)
 
 
-def run_case(simulation: Simulation) -> CaseResult:
+def run_case(simulation: Simulation, *, allows_directives: bool = True) -> CaseResult:
     """Run both phases on a Case's new `simulation`. An exception in a host counts as a failure."""
     injector, round_seconds = simulation.injector, simulation.plan.settings.round_interval_seconds
     result = CaseResult(simulation.plan.options.seed, started_faults=injector.started_faults)
     durability, liveness = DurabilityCheck(simulation), LivenessCheck(simulation)
     reconnection, minorities = ReconnectionCheck(simulation), MinorityCheck(simulation)
 
-    operator = CampaignOperator(simulation)
+    operator = CampaignOperator(simulation, allows_directives and has_directives(result.seed))
 
     def run_phases() -> bool:
         operator.run_fault_phase(FAULT_PHASE_ROUNDS * round_seconds)

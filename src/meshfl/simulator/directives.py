@@ -12,14 +12,18 @@ DIRECTIVE_COUNT = 4
 LAST_DIRECTIVE_ROUND = 10
 
 
+def has_directives(seed: int) -> bool:
+    return Random(f"{seed}/directives").random() < SEED_SHARE
+
+
 class CampaignOperator:
     """Posts each directive to one node, from which it must travel to the proposer."""
 
-    def __init__(self, simulation: Simulation) -> None:
+    def __init__(self, simulation: Simulation, is_active: bool) -> None:
         self._simulation = simulation
-        self._random = random = Random(f"{simulation.plan.options.seed}/directives")
+        self._random = random = Random(f"{simulation.plan.options.seed}/operator")
         round_seconds = simulation.plan.settings.round_interval_seconds
-        count = DIRECTIVE_COUNT if random.random() < SEED_SHARE else 0
+        count = DIRECTIVE_COUNT if is_active else 0
         times = (random.uniform(1, LAST_DIRECTIVE_ROUND) * round_seconds for _ in range(count))
         self._times = sorted(times, reverse=True)
 
