@@ -6,13 +6,13 @@ from functools import cached_property, lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.public_holidays import find_holidays
+from meshfl.learning.public_holidays import classify_days
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.time_zones import get_offset_seconds, load_zone
 
 # Weekday of 1970-01-01, with Monday as 0.
 _EPOCH_WEEKDAY = 3
-_SATURDAY, _SUNDAY = 5, 6
+_SATURDAY = 5
 # Working days and weekend days.
 DAY_TYPE_COUNT = 2
 # A calendar takes 0.25 MB with the layouts and kernels derived from it. A node needs one for each
@@ -36,18 +36,10 @@ class Calendar:
     harmonics: NDArray[np.float32]
     # Indexes of the grid's days that are public holidays.
     holidays: list[int]
-
-    @cached_property
-    def weekdays(self) -> NDArray[np.int64]:
-        """Weekday of each day of the grid, with Monday as 0. A public holiday is a Sunday."""
-        weekdays = (self.first_weekday + np.arange(self.day_count)) % 7
-        weekdays[self.holidays] = _SUNDAY
-        return weekdays
-
-    @cached_property
-    def day_types(self) -> NDArray[np.intp]:
-        """0 for each working day of the grid, and 1 for each other day."""
-        return (self.weekdays >= _SATURDAY).astype(np.intp)
+    # Weekday of each day of the grid, with Monday as 0. A public holiday is the weekend's last day.
+    weekdays: NDArray[np.int64]
+    # 0 for each working day of the grid, and 1 for each other day.
+    day_types: NDArray[np.intp]
 
     @cached_property
     def step_day_types(self) -> NDArray[np.int8]:
@@ -86,15 +78,19 @@ def build_calendar(
     angles = (cells % slot_count * (2 * np.pi / slot_count)).astype(np.float32)
     # The grid includes the cell after the last step.
     day_count = (int(cells.max()) + 1) // slot_count + 1
+    weekdays = (first_day + _EPOCH_WEEKDAY + np.arange(day_count)) % 7
+    regional = classify_days(holidays, first_day, day_count) if holidays else None
     return Calendar(
         first_step=first_step,
         slot_count=slot_count,
         day_count=day_count,
-        first_weekday=(first_day + _EPOCH_WEEKDAY) % 7,
+        first_weekday=int(weekdays[0]),
         cells=cells,
         cell_index=slice(int(cells[0]), int(cells[-1]) + 1) if is_consecutive else cells,
         harmonics=np.array([f(k * angles) for k in (1, 2) for f in (np.cos, np.sin)], np.float32),
-        holidays=find_holidays(holidays, first_day, day_count) if holidays else [],
+        holidays=regional.holidays if regional else [],
+        weekdays=np.array(regional.weekdays) if regional else weekdays,
+        day_types=np.array(regional.is_rest_day if regional else weekdays >= _SATURDAY, np.intp),
     )
 
 

@@ -117,7 +117,7 @@ def _shift_loads(window: LoadWindow, period: int, default: Floats) -> Floats:
 def _build_calendar_terms(calendar: Calendar, step_count: int, with_slots: bool) -> Floats:
     days, slots = np.divmod(calendar.cells[:step_count], calendar.slot_count)
     weekdays = calendar.weekdays[days]
-    is_weekend = weekdays >= 5
+    is_weekend = calendar.day_types[days] > 0
     angles = np.outer(np.arange(1, HARMONIC_COUNT + 1), slots * (2 * np.pi / calendar.slot_count))
     harmonics = np.concatenate([np.cos(angles), np.sin(angles)])
     terms = [harmonics, harmonics * is_weekend, np.arange(7)[:, None] == weekdays]
