@@ -74,6 +74,32 @@ def test_the_predictions_file_reproduces_the_reported_error(trained, tmp_path):
         assert evaluation.error[method] == pytest.approx(np.mean(values), rel=1e-5)
 
 
+def test_the_predictions_file_reproduces_the_scores_of_load_kw(trained, tmp_path):
+    fleet, settings, served = trained
+    path = tmp_path / "predictions.parquet"
+    subset = {row: served[row] for row in range(0, 200, 20)}
+    evaluation = evaluate_models(fleet, settings, subset, predictions_path=path, baselines=False)
+    table = pq.read_table(path).to_pydict()
+    actual, device_ids = np.array(table["actual_kw"], float), np.array(table["device_id"])
+    origins = np.unique(table["origin"], return_inverse=True)[1]
+    training = fleet.load_series(subset).values[:, : fleet.get_train_step_count(0.8)]
+
+    def sum_devices(loads):
+        return np.array([np.bincount(origins, np.nan_to_num(lead)) for lead in loads.T])
+
+    for name, column in [("load_kw", "served_kw"), ("median_kw", "median_kw")]:
+        errors = table[column] - actual
+        squares = [np.nanmean(errors[device_ids == fleet.device_ids[row]] ** 2) for row in subset]
+        total_errors = sum_devices(errors) / np.abs(sum_devices(actual)).mean()
+        expected = {
+            "rmse": np.mean(np.sqrt(squares) / np.nanmean(np.abs(training), axis=1)),
+            "total_mae": np.abs(total_errors).mean(),
+            "first_lead_total_mae": np.abs(total_errors[0]).mean(),
+            "total_bias": total_errors.mean(),
+        }
+        assert evaluation.load_error[name] == pytest.approx(expected, rel=1e-4)
+
+
 def test_a_short_history_gains_from_its_cluster(tmp_path):
     fleet = generate_fleet(tmp_path / "fleet", 200, days=20, seed=5, scenario="mixed-history")
     settings, workload = load_workload(fleet)

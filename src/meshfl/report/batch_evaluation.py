@@ -12,6 +12,7 @@ from meshfl.learning.training import retain_heap
 from meshfl.protocol.settings import FleetSettings
 from meshfl.report.central import CentralModels
 from meshfl.report.held_out import DeviceErrors, HeldOutBatch
+from meshfl.report.load_scores import ScoredLoads, select_scored_loads
 from meshfl.report.predictions import build_prediction_rows
 from meshfl.report.ridge import Ridge, fit_local_ridge
 
@@ -19,6 +20,7 @@ from meshfl.report.ridge import Ridge, fit_local_ridge
 @dataclass(frozen=True)
 class BatchResult:
     errors: dict[str, DeviceErrors]
+    scored_loads: ScoredLoads | None
     predictions: pa.RecordBatch | None
 
 
@@ -33,10 +35,11 @@ class BatchEvaluator:
     def evaluate_batch(self, batch: HeldOutBatch, cluster_id: str, model: bytes) -> BatchResult:
         retain_heap(len(batch.rows) * 2)
         forecaster = load_forecaster(self.settings, cluster_id, model)
-        forecasts = {}
+        forecasts, scored_loads = {}, None
         if self.with_correction or self.with_predictions:
             served = batch.forecast_served_loads(self.settings, forecaster)
             forecasts["served"] = served.median
+            scored_loads = select_scored_loads(batch, served)
         predictors: dict[str, Forecaster | Ridge] = {"cluster": forecaster}
         if self.global_models:
             predictors["local"] = fit_local_ridge(batch.build_training_window())
@@ -47,9 +50,9 @@ class BatchEvaluator:
         forecasts["persistence"] = batch.forecast_persistence()
         errors = {method: batch.measure_errors(loads) for method, loads in forecasts.items()}
         if not self.with_predictions:
-            return BatchResult(errors, None)
+            return BatchResult(errors, scored_loads, None)
         rows = build_prediction_rows(batch, cluster_id, forecasts["cluster"], served)
-        return BatchResult(errors, rows)
+        return BatchResult(errors, scored_loads, rows)
 
 
 def load_forecaster(settings: FleetSettings, cluster_id: str, encoded_model: bytes) -> Forecaster:

@@ -21,6 +21,7 @@ from meshfl.readings.fleet import Fleet
 from meshfl.report.batch_evaluation import BatchEvaluator, load_forecaster
 from meshfl.report.central import CentralModels, evaluate_central_models, train_central_models
 from meshfl.report.held_out import DeviceErrors, count_training_steps, load_batches
+from meshfl.report.load_scores import LoadScorer
 from meshfl.report.predictions import PredictionWriter
 
 # The global baselines train on a uniform sample of this size.
@@ -64,6 +65,8 @@ class Evaluation:
     error_by_cluster: dict[str, dict[str, float]]
     error_by_group: dict[str, dict[str, float]]
     device_errors: dict[str, DeviceErrors]
+    # The result of LoadScorer.compute_scores. None without the correction.
+    load_error: dict[str, dict[str, float]] | None = None
 
 
 @dataclass(frozen=True)
@@ -140,6 +143,7 @@ def evaluate_models(
         load_forecaster(settings, cluster_id, encoded_model)
     errors: defaultdict[str, DeviceErrors] = defaultdict(dict)
     clusters: defaultdict[str, list[int]] = defaultdict(list)
+    load_scorer = LoadScorer(sample.weights)
     with threadpool_limits(1), ExitStack() as stack:
         writer = predictions_path and stack.enter_context(
             closing(PredictionWriter(predictions_path))
@@ -153,6 +157,8 @@ def evaluate_models(
         for result in create_workers(len(rows) * fleet.step_count, settings.horizon)(tasks):
             for method, batch_errors in result.errors.items():
                 errors[method] |= batch_errors
+            if result.scored_loads:
+                load_scorer.add_loads(result.scored_loads)
             if writer:
                 writer.add_rows(result.predictions)
     for row in rows:
@@ -166,6 +172,7 @@ def evaluate_models(
             if name
         },
         dict(errors),
+        load_scorer.compute_scores(),
     )
 
 

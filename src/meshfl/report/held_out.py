@@ -6,6 +6,7 @@ from functools import cached_property
 from itertools import compress
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.learning.arrays import Floats, stack_shifts
@@ -97,15 +98,20 @@ class HeldOutBatch:
     def forecast_persistence(self) -> Floats:
         return self._readings[:, :1]
 
-    def measure_errors(self, forecasts: Floats) -> DeviceErrors:
-        """Return each device's normalized MAE."""
-        targets = self._readings[:, 1:]
-        is_scored = find_readings(targets) & self.has_reading[:, None]
+    @cached_property
+    def is_scored(self) -> NDArray[np.bool_]:
+        """[device, horizon, origin]: whether both the origin and the target have a reading."""
+        return find_readings(self._readings[:, 1:]) & self.has_reading[:, None]
+
+    def measure_errors(self, forecasts: Floats, power: int = 1) -> DeviceErrors:
+        """Return each device's normalized MAE, or with `power=2` its normalized RMSE."""
+        targets, is_scored = self._readings[:, 1:], self.is_scored
         is_training = find_readings(self.training.values)
         with np.errstate(all="ignore"):
-            errors = np.where(is_scored, np.abs(forecasts - targets), 0).sum((1, 2), np.float64)
+            errors = np.where(is_scored, np.abs(forecasts - targets), 0) ** power
+            means = errors.sum((1, 2), np.float64) / is_scored.sum(axis=(1, 2))
             loads = np.where(is_training, np.abs(self.training.values), 0).sum(1, np.float64)
-            normalized = errors / is_scored.sum(axis=(1, 2)) / (loads / is_training.sum(axis=1))
+            normalized = means ** (1 / power) / (loads / is_training.sum(axis=1))
         pairs = zip(self.rows, normalized.tolist(), strict=True)
         return dict(compress(pairs, (loads > 0) & is_scored.any(axis=(1, 2))))
 

@@ -40,6 +40,20 @@ class ForecastErrors(Struct, frozen=True):
     global_model: float | None = field(name="global")
 
 
+class LoadScores(Struct, frozen=True):
+    # Normalized per device, like ForecastErrors.
+    rmse: float
+    # Errors of the sum over all devices, as fractions of its mean magnitude.
+    total_mae: float
+    first_lead_total_mae: float
+    total_bias: float
+
+
+class LoadErrors(Struct, frozen=True):
+    load_kw: LoadScores
+    median_kw: LoadScores
+
+
 class Report(Struct, frozen=True):
     """The stable fields of a --report file."""
 
@@ -55,6 +69,8 @@ class Report(Struct, frozen=True):
     # `round_seconds` includes these rounds, each with its age at the end of the run.
     unfinished_round_count: int = 0
     never_served_count: int = 0
+    # None without a held-out range.
+    load_error: LoadErrors | None = None
 
 
 def read_report(path: Path | str) -> Report:

@@ -136,6 +136,7 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
         },
         "events": [{"seconds": seconds, "text": text} for seconds, text in observer.annotations],
         "error": dict.fromkeys(ERROR_NAMES),
+        "load_error": None,
     }
 
 
@@ -163,6 +164,7 @@ def evaluate_run(
     )
     return {
         "error": dict.fromkeys(ERROR_NAMES) | evaluation.error,
+        "load_error": evaluation.load_error,
         "error_by_cluster": evaluation.error_by_cluster,
         "error_by_group": evaluation.error_by_group,
         "error_by_history": compare_by_history(fleet, settings, served, round_count),
@@ -228,4 +230,7 @@ def format_summary(summary: Mapping[str, Any]) -> str:
     ]
     if errors:
         lines.append(f"Held-out normalized MAE: {', '.join(errors)}")
+    text = "Held-out {}: RMSE {rmse:.4f}; total: MAE {total_mae:.2%}, bias {total_bias:+.2%}"
+    for name, scores in (summary.get("load_error") or {}).items():
+        lines.append(text.format(name, **scores))
     return "\n".join(lines)
