@@ -15,6 +15,7 @@ from zipfile import ZipFile
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from pyarrow import csv
 
@@ -24,6 +25,12 @@ PROFILE_PEAK_KW = 10.0
 PROFILE_RANGES = {
     "profiles-autumn": ("2016-08-01", "2016-10-24"),
     "profiles-winter": ("2016-01-04", "2016-03-21"),
+}
+# The profiles of whole grids at low, medium and high voltage.
+GRID_NAME_PATTERN = "^(lv_|mv_|hv_|HS)"
+GRID_RANGES = {
+    "grids-autumn": PROFILE_RANGES["profiles-autumn"],
+    "grids-spring": ("2016-04-04", "2016-06-27"),
 }
 HOME_PATH = "citylearn/data/citylearn_challenge_2022_phase_all/Building_{}.csv"
 HOME_COUNT = 17
@@ -77,8 +84,11 @@ def main() -> None:
         pa.concat_tables(read_homes(wheels["citylearn"])),
         profiles["timestamp"].to_numpy(),
     )
-    for name, (start, stop) in PROFILE_RANGES.items():
+    for name, (start, stop) in (PROFILE_RANGES | GRID_RANGES).items():
         selected = profiles.filter((times >= np.datetime64(start)) & (times < np.datetime64(stop)))
+        if name in GRID_RANGES:
+            is_grid = pc.match_substring_regex(selected["device_id"], GRID_NAME_PATTERN)
+            selected = selected.filter(is_grid)
         import_fleet(selected, arguments.output_directory / name, "Europe/Berlin")
     import_fleet(homes, arguments.output_directory / "homes", "America/Los_Angeles")
 

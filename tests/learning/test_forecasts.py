@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
+from holidays import list_supported_countries
 
 from meshfl.learning.calendar import build_calendar
+from meshfl.learning.public_holidays import load_holidays
 from meshfl.learning.stages import run_stages
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import SeriesBatch
@@ -182,13 +184,54 @@ def test_a_public_holiday_is_forecast_as_a_sunday(name):
     assert totals["ch-zh"] == pytest.approx([0.5] * 2, abs=0.1)
 
 
-def test_the_day_ahead_total_of_households_follows_a_cold_day():
-    loads = generate_loads(30, days=20)
+def test_the_total_of_households_follows_a_cold_day():
+    loads = generate_loads(60, days=20)
+    expected_total = 1.4 * loads[:, :4].sum()
     loads *= np.random.default_rng(0).exponential(1, loads.shape)
     loads[:, -96:] *= 1.4
-    forecasts = create_workload(create_buffer(loads), horizon=96).compute_forecasts(range(30), None)
-    total = sum(sum(forecast.load_kw[48:]) for forecast in forecasts)
-    assert total == pytest.approx(loads[:, -48:].sum(), rel=0.07)
+    forecasts = create_workload(create_buffer(loads)).compute_forecasts(range(60), None)
+    total = sum(sum(forecast.load_kw) for forecast in forecasts)
+    assert total == pytest.approx(expected_total, rel=0.07)
+
+
+@pytest.mark.parametrize("rest_days", [(5, 6), (4, 5), (6, 0), (2,)])
+def test_the_mean_of_smooth_loads_is_as_accurate_as_their_median(rest_days):
+    loads = generate_loads(8, days=35, peak_hour=12)
+    is_rest_day = np.isin(np.arange(loads.shape[1]) // 96 % 7, rest_days)
+    loads[:, is_rest_day] = generate_loads(8, days=35, peak_hour=-99)[:, is_rest_day]
+    settings = FleetSettings(fleet_id="")
+    model = train_model(create_workload(create_buffer(loads[:, :2688])), range(8), 2)
+    series = SeriesBatch(loads, START_SECONDS // 900, 900, "UTC")
+    batch = HeldOutBatch(list(range(8)), [], series, 2688, 4)
+    served = batch.forecast_served_loads(settings, load_forecaster(settings, "c1", model))
+    errors = np.array([served.mean, served.median]) - batch.get_actual_loads()
+    for scores in (np.sqrt((errors**2).mean(axis=(1, 3))), np.abs(errors.sum(1)).mean(axis=2)):
+        assert (scores[0] <= 1.05 * scores[1]).all()
+
+
+@pytest.mark.parametrize(
+    ("region", "first_date", "rest_days", "weekdays"),
+    [
+        ("", "2024-07-01", [5, 6], [0, 1, 2, 3, 4, 5, 6]),
+        ("US", "2024-07-01", [3, 5, 6], [0, 1, 2, 6, 4, 5, 6]),
+        ("IL", "2024-06-10", [2, 4, 5], [0, 1, 5, 3, 4, 5, 6]),
+        ("AE", "2021-03-01", [4, 5], [0, 1, 2, 3, 4, 5, 6]),
+        ("AE", "2024-03-04", [5, 6], [0, 1, 2, 3, 4, 5, 6]),
+        ("CN", "2024-04-22", [5], [0, 1, 2, 3, 4, 5, 2]),
+    ],
+)
+def test_the_holidays_setting_defines_the_weekend(region, first_date, rest_days, weekdays):
+    first_day = int(np.datetime64(first_date).astype(int))
+    calendar = build_calendar(first_day, 6, 86_400, "UTC", region)
+    assert np.flatnonzero(calendar.day_types).tolist() == rest_days
+    assert calendar.weekdays.tolist() == weekdays
+
+
+def test_every_subdivision_of_the_holidays_package_is_accepted_in_any_case():
+    for country, subdivisions in list_supported_countries(include_aliases=False).items():
+        for name in subdivisions:
+            for region in (f"{country}-{name}", f"{country}-{name}".lower()):
+                assert load_holidays(region).subdiv == name
 
 
 def test_work_on_a_public_holiday_is_no_step():

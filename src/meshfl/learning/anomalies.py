@@ -18,6 +18,7 @@ from meshfl.learning.arrays import (
     build_record,
     compute_median_of_three,
     select_ranked,
+    stack_lags,
     stack_shifts,
 )
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
@@ -70,6 +71,9 @@ class ScreenedReadings(NamedTuple):
     max_loads: Floats
     # None if no load has shifted at any origin.
     shift: Shift | None
+    # [device, 1, origin] in kW: the newest reading where it continues an excursion from the band,
+    # and NaN elsewhere.
+    excursions: Floats
 
 
 def fit_band(values: Floats, calendar: Calendar) -> Records:
@@ -226,6 +230,10 @@ def screen_readings(
         calendar.slot_count,
         origin_count,
     )
+    # Unlike a spike, such a reading is much closer to the previous one than to the expected load.
+    readings = stack_lags(loads[:, recent], 2)
+    is_confirmed = 2 * np.abs(readings[:, 0] - readings[:, 1]) < np.abs(readings[:, 0] - expected)
+    excursions = np.where(is_outside & is_confirmed, readings[:, 0], np.float32(np.nan))
     if shift:
         units = units[:, None]
         shift = shift._replace(forecasts=shift.forecasts * units, levels=shift.levels * units)
@@ -239,6 +247,7 @@ def screen_readings(
         min_loads=MAX_FORECAST_PEAKS * np.minimum(troughs, lasting_loads),
         max_loads=MAX_FORECAST_PEAKS * np.maximum(peaks, lasting_loads),
         shift=shift,
+        excursions=excursions[:, None, -origin_count:],
     )
 
 

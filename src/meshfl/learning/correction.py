@@ -29,12 +29,13 @@ NEWTON_STEP_COUNT = 2
 PRIOR_ORIGINS = 200.0
 # The mean forgets with this time constant, since its distance from the median follows the season.
 MEAN_MEMORY_STEPS = 2000
-# The mean keeps this multiple of the fitted share of the last day's anomaly, up to all of it.
-PERSISTENCE_GAIN = 3.0
+# The mean of a noisy load moves by this many widths of its interval per unit of the last day's mean
+# anomaly, which is in units of the device's scale and clipped to MAX_DAY_ANOMALY.
+DAY_ANOMALY_GAIN = 0.3
+MAX_DAY_ANOMALY = 0.5
 # A history counts once more against the cluster's model for each 1/150 of the error that the
 # correction removes. Such a device has habits that no shared model knows.
 GAIN_WEIGHT = 150
-_DAY_ANOMALY_FEATURE = -3
 _SHRINKAGE_FACTORS = np.linspace(0, 1, 4, dtype=np.float32)
 
 
@@ -71,6 +72,7 @@ class CorrectionInputs:
         self.volatility = compute_moving_mean(distances, slot_count)[:, None, origins]
         day_mean = compute_moving_mean(loads, slot_count)[:, origins]
         day_anomaly = day_mean - compute_moving_mean(terms.mean, slot_count)[:, origins]
+        self.day_anomalies = day_anomaly[:, None]
         stop = window.loads.shape[1]
         phase = window.calendar.harmonics[None, :, stop - origin_count : stop]
         levels = [
@@ -90,7 +92,7 @@ class CorrectionInputs:
                 anomalies * phase,
                 self._seasonal[:, 1:, 0],
                 0.1 * phase.repeat(len(loads), axis=0),
-                day_anomaly[:, None],
+                self.day_anomalies,
                 mean_change,
                 np.full_like(anomalies, 0.1),
             ],
@@ -103,28 +105,14 @@ class CorrectionInputs:
         seasonal = seasonal.reshape(len(seasonal), -1, seasonal.shape[-1])
         return np.concatenate([forecasts - self._loads, seasonal, self._state], axis=1)
 
-    def get_mean_days(self, blocks: list[slice]) -> Floats:
-        """Return the mean of other days at the targets, as [device, lead, origin]."""
-        return self._select_seasonal(blocks, 0)
-
-    def _select_seasonal(self, blocks: list[slice], terms: int | slice = np.s_[:]) -> Floats:
-        near = select_leads(self._seasonal[:, terms, 1:], blocks)
+    def _select_seasonal(self, blocks: list[slice]) -> Floats:
+        near = select_leads(self._seasonal[:, :, 1:], blocks)
         if self._distant_seasonal is None:
             return near
         is_distant = np.arange(self.window.horizon)[:, None] >= self.window.calendar.slot_count
         is_distant = np.broadcast_to(is_distant, (len(is_distant), near.shape[-1]))
-        distant = select_leads(self._distant_seasonal[:, terms, 1:], blocks)
+        distant = select_leads(self._distant_seasonal[:, :, 1:], blocks)
         return np.where(select_leads(is_distant, blocks), distant, near)
-
-    def repeat_last_day(self) -> Floats:
-        """Forecast that the last day's anomalies recur, each averaged over four hours."""
-        loads, slot_count = self._series.loads, self.window.calendar.slot_count
-        width = slot_count // 6 | 1
-        anomalies = compute_moving_mean(loads - self._terms.mean[:, : loads.shape[1]], width)
-        lags = slot_count - 1 - np.arange(self.window.horizon) % slot_count - width // 2
-        steps = np.arange(self._origins.start, self._origins.stop) - np.maximum(lags, 0)[:, None]
-        mean_days = self.get_mean_days([slice(None)])
-        return np.asarray(mean_days + anomalies.take(steps, axis=1, mode="clip"))
 
     def fit_autoregression(self) -> tuple[Floats, Floats]:
         """Return each device's own blend and filters: stages 2 and 3 of the linear model."""
@@ -185,10 +173,6 @@ def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
         errors = (select_leads(targets, blocks) - selected) * is_scored
         median_weights, residuals = _fit_median(features, errors, is_scored, folds)
         mean_weights = _fit_mean(features, errors, is_scored)
-        mean_weights[:, :, _DAY_ANOMALY_FEATURE] += _compute_added_persistence(
-            selected + mean_weights @ features - inputs.get_mean_days(blocks),
-            features[:, _DAY_ANOMALY_FEATURE] * window.observed,
-        )
         *interval, group_adjustments = intervals.fit_spreads(
             residuals, is_scored, inputs.volatility, window, blocks
         )
@@ -229,16 +213,16 @@ def apply_correction(
             results[2:, :, block] = results[1, :, block] + intervals.compute_offsets(
                 spreads, quantiles, inputs.volatility, inputs.window, [block]
             )
-    return LoadDistribution(*results)
+    loads = LoadDistribution(*results)
+    return loads._replace(mean=loads.mean + _compute_weather_offsets(loads, inputs.day_anomalies))
 
 
 def blend_forecasts(
-    corrections: Records, inputs: CorrectionInputs, forecasts: Floats, model_days: float | None
+    corrections: Records, own: LoadDistribution, forecasts: Floats, model_days: float | None
 ) -> LoadDistribution:
-    """Correct a model's `forecasts`. `model_days` is its equivalent_history_days."""
+    """Average `own` with a model's `forecasts`. `model_days` is its equivalent_history_days."""
     if model_days is None:
-        return apply_correction(corrections, inputs, forecasts)
-    own = apply_correction(corrections, inputs, None)
+        return own
     model_shares = model_days / (model_days + corrections["history_days"][:, None, None])
     offsets = model_shares * (forecasts - own.median)
     # The model forecasts a median, so it counts less toward the mean.
@@ -293,15 +277,18 @@ def _fit_mean(features: Floats, errors: Floats, is_scored: Floats) -> Floats:
     return regression.solve_step(gram, errors @ features.mT, 1e-5)
 
 
-def _compute_added_persistence(forecast_anomalies: Floats, day_anomalies: Floats) -> Floats:
-    """Return the share of the last day's mean anomaly to add to each lead of the mean.
+def _compute_weather_offsets(loads: LoadDistribution, day_anomalies: Floats) -> Floats:
+    """Return what to add to `loads.mean`. All values are in units of the device's scale.
 
-    A regression on one device lets that anomaly decay, because much of it is the device's own
-    noise. In a total the noise cancels and the weather remains, so totals would lag a cold spell.
+    A regression on a noisy device lets the last day's anomaly decay, because much of it is noise.
+    In a total the noise cancels and the weather remains, so totals would lag a cold spell. An
+    offset is at most 0.15 widths, which bounds its share of the device's error, and vanishes for
+    a smooth load, whose regression already follows the weather.
     """
-    variance = np.vecdot(day_anomalies, day_anomalies) + np.float32(1e-6)
-    persistence = (np.vecdot(forecast_anomalies, day_anomalies) / variance).clip(0, 1)
-    return np.asarray(np.minimum(PERSISTENCE_GAIN * persistence, 1) - persistence)
+    widths, limits = loads.upper - loads.lower, MAX_DAY_ANOMALY * np.abs(loads.mean)
+    noise_shares = np.minimum(widths, 1) ** 2
+    anomalies = day_anomalies.clip(-MAX_DAY_ANOMALY, MAX_DAY_ANOMALY)
+    return np.asarray(DAY_ANOMALY_GAIN * widths * noise_shares * anomalies).clip(-limits, limits)
 
 
 def _add_penalty(curvature: Floats, prior_share: float) -> Floats:

@@ -60,8 +60,8 @@ def replay_runs(
     for stop, run_origins, phase in zip(stops.tolist(), origins, phases, strict=True):
         past = build_window(slice_batch(batch, slice(1), 0, stop), horizon, is_training=False)
         forecasts = model.predict_newest_loads(parameters, past, _RUN_STEPS)
-        inputs = CorrectionInputs(past, _RUN_STEPS)
-        loads = correction.blend_forecasts(fit, inputs, forecasts, model.equivalent_history_days)
+        own = correction.apply_correction(fit, CorrectionInputs(past, _RUN_STEPS), None)
+        loads = correction.blend_forecasts(fit, own, forecasts, model.equivalent_history_days)
         attention = Attention(coefficients, past, slice(1), find_analogs(past, _RUN_STEPS))
         parts = []
         # One range of leads at a time, which limits the temporary memory.

@@ -1,49 +1,138 @@
-"""The forecast of a device whose history is too short to show a daily cycle: its recent level."""
+"""The forecast of a device whose history is too short for a daily profile.
+
+It is the newest reading plus a predicted change. A ridge regression per lead predicts that change
+from the recent trend and from yesterday's change at the same time. Without evidence, the forecast
+repeats the newest reading.
+"""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.learning.anomalies import MAX_FORECAST_PEAKS
-from meshfl.learning.arrays import Floats, select_ranked, stack_shifts
+from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.correction import LoadDistribution
-from meshfl.learning.shifts import count_shift_steps
-from meshfl.learning.training import MIN_HISTORY_DAYS
 from meshfl.protocol.settings import FleetSettings
 
+# With fewer days, the band and the correction lose to repeating the newest reading.
+_MIN_MODEL_DAYS = 2
 # The autoregression needs more readings than its order, also at steps of several hours.
 _MIN_READING_COUNT = 36
-# The interval extends at least this fraction of the level to either side.
+# The interval extends at least this fraction of the forecast to either side.
 _MIN_RELATIVE_WIDTH = 0.05
+# The regression sees this many of the newest steps.
+_MEMORY_STEPS = 288
+# Its coefficients leave their prior after this many examples, and count fully at three times that.
+_MIN_EXAMPLE_COUNT = 12
+# The prior of the features of _build_features, and its weight as a number of examples.
+_PRIOR_COEFFICIENTS = np.array([0, 0, 0.15, 0.45])
+_PRIOR_EXAMPLE_COUNT = 2
+# A feature is clipped to this multiple of its mean magnitude.
+_MAX_FEATURE_MULTIPLE = 4
+# A lone reading is a fault if it departs from its neighbors by this many mean changes per step,
+# and either is zero or departs by this multiple of their level.
+_MIN_FAULT_CHANGES = 6
+_MIN_FAULT_LEVELS = 2
+# Fewer readings hardly show the mean change, so that multiple grows in inverse proportion.
+_MIN_SCREENING_READINGS = 12
+_EPSILON = 1e-30
+
+_Doubles = NDArray[np.float64]
 
 
 def count_required_readings(settings: FleetSettings) -> int:
     """Return the number of readings from which a device forecasts with a model."""
-    return max(int(MIN_HISTORY_DAYS * count_slots(settings.step_seconds)), _MIN_READING_COUNT)
+    return max(_MIN_MODEL_DAYS * count_slots(settings.step_seconds), _MIN_READING_COUNT)
 
 
-def forecast_recent_level(
+def forecast_short_history(
     settings: FleetSettings, values: Floats, origin_count: int = 1
 ) -> LoadDistribution:
-    """Forecast from the last `origin_count` steps of one device's rounded `values`, [step]."""
-    slot_count = count_slots(settings.step_seconds)
-    level_count = (count_shift_steps(slot_count) - 1) | 1
-    day_count = max(slot_count, level_count)
-    is_reading = values == values
-    padded = np.concatenate([np.full(day_count, np.nan, np.float32), values[is_reading]])
-    counts = is_reading.cumsum()[-origin_count:]
-    # A second reading counts once a third shows which of the two, if any, is a spike.
-    counts[counts == 2] = 1
-    # [reading, origin], oldest first
-    day = stack_shifts(padded, day_count)[:, counts]
-    recent = day[-level_count:]
-    median = select_ranked(recent, 0.5)
-    bounded = recent.clip(*np.sort([median / 2, 3 * median], axis=0))
-    mean = np.nansum(bounded, axis=0) / counts.clip(1, level_count)
-    # The second most extreme readings bound the interval, since one may be a spike.
-    extremes = np.fmin(np.sort(day, axis=0)[1], median), np.fmax(-np.sort(-day, axis=0)[1], median)
-    limits = MAX_FORECAST_PEAKS * np.array([np.minimum(extremes[0], 0), np.maximum(extremes[1], 0)])
-    margin = _MIN_RELATIVE_WIDTH * np.abs(median)
-    lower = np.minimum(select_ranked(day, 0.1), median - margin).clip(*limits)
-    upper = np.maximum(select_ranked(day, 0.9), median + margin).clip(*limits)
-    fields = np.array([mean, median, lower, upper], np.float32)[:, None, None]
-    return LoadDistribution(*fields.repeat(settings.horizon, axis=2))
+    """Forecast from the last `origin_count` steps of one device's rounded `values`, [step].
+
+    An origin without a reading gets zeros.
+    """
+    slot_count, horizon = count_slots(settings.step_seconds), settings.horizon
+    fields = np.zeros((len(LoadDistribution._fields), horizon, origin_count), np.float32)
+    for index in np.flatnonzero(np.isfinite(values[-origin_count:])).tolist():
+        past = values[: len(values) - origin_count + index + 1][-_MEMORY_STEPS:]
+        fields[:, :, index] = _forecast_newest_step(past, slot_count, horizon)
+    return LoadDistribution(*fields[:, None])
+
+
+def _forecast_newest_step(values: Floats, slot_count: int, horizon: int) -> _Doubles:
+    """Return [field of LoadDistribution, lead] for `values` that end with a reading."""
+    (steps,) = np.isfinite(values).nonzero()
+    series = values.astype(np.float64)
+    series[steps] = readings = _replace_faults(series[steps])
+    center = readings[-1] + _predict_changes(series[steps[0] :], slot_count, horizon)
+    day = np.sort(readings[-max(slot_count, 3) :])
+    rank, margin = round(0.1 * (len(day) - 1)), _MIN_RELATIVE_WIDTH * np.abs(center)
+    lower, upper = np.minimum(day[rank], center - margin), np.maximum(day[~rank], center + margin)
+    limits = MAX_FORECAST_PEAKS * min(day[0], 0), MAX_FORECAST_PEAKS * max(day[-1], 0)
+    return np.array([center, center, lower, upper]).clip(*limits)
+
+
+def _replace_faults(readings: _Doubles) -> _Doubles:
+    """Replace each lone spike or zero with an adjacent reading."""
+    if len(readings) < 3:
+        levels, mean_change = np.full(len(readings), readings[0]), 0.0
+    else:
+        medians = np.sort(stack_shifts(readings, 3), axis=0)[1]
+        levels = np.concatenate([medians[:1], medians, medians[-1:]])
+        mean_change = np.abs(levels[1:] - levels[:-1]).mean()
+    deviations = np.abs(readings - levels)
+    multiple = _MIN_FAULT_LEVELS * max(_MIN_SCREENING_READINGS / len(readings), 1)
+    is_fault = (deviations > multiple * np.abs(levels)) | (readings == 0)
+    is_fault &= deviations > _MIN_FAULT_CHANGES * mean_change
+    replaced = np.where(is_fault, levels, readings)
+    if is_fault[-1]:
+        replaced[-1] = replaced[-2]
+    return replaced
+
+
+def _predict_changes(series: _Doubles, slot_count: int, horizon: int) -> _Doubles:
+    """Return the change from the last value of `series` to each lead. NaN is a gap."""
+    if len(series) <= _MIN_EXAMPLE_COUNT:
+        return np.zeros(horizon)
+    features = _build_features(series, slot_count, horizon)
+    changes = stack_shifts(np.append(series[1:], np.full(horizon, np.nan)), horizon) - series
+    is_known = changes == changes
+    counts = np.maximum(is_known.sum(axis=1, keepdims=True), 1)
+    errors = np.where(is_known, changes - _PRIOR_COEFFICIENTS @ features, 0)
+    # These weights approximate an absolute loss, so that no single jump decides the fit.
+    distances, sizes = np.abs(errors), np.abs(features).max(axis=1)
+    mean_distances = distances.sum(axis=1, keepdims=True) / counts + _EPSILON
+    weights = is_known / (mean_distances + distances + sizes)
+    weighted = features * weights[:, None]
+    example_weights = np.vecdot(weights, errors**2 + sizes**2)[:, None] / counts + _EPSILON
+    penalties = _PRIOR_EXAMPLE_COUNT * example_weights[:, None] * np.eye(len(_PRIOR_COEFFICIENTS))
+    offsets = np.linalg.solve(weighted @ features.mT + penalties, weighted @ errors[:, :, None])
+    shares = ((counts / _MIN_EXAMPLE_COUNT - 1) / 2).clip(0, 1)
+    return np.asarray(np.vecdot(_PRIOR_COEFFICIENTS + shares * offsets[..., 0], features[..., -1]))
+
+
+def _build_features(series: _Doubles, slot_count: int, horizon: int) -> _Doubles:
+    """Return [lead, feature, origin], with 0 for what is unknown.
+
+    The features are the last change, the changes before it, and yesterday's change over the same
+    lead, both as it was and smoothed.
+    """
+    radius, trend_steps = 1 + slot_count // 96, max(slot_count // 32, 1)
+    origin = slot_count + radius
+    # [offset from the origin, plus `origin`; origin]
+    lags = stack_shifts(np.append(np.full(origin, np.nan), series), origin + 1)
+    width = 2 * radius + 1
+    # Yesterday's readings end at the origin, and a longer lead repeats the day.
+    leads = np.minimum(np.arange(1, horizon + 1) % slot_count, slot_count - radius)
+    smoothed = np.sum([lags[start : start + leads.max() + 1] for start in range(width)], axis=0)
+    features = np.empty((horizon, len(_PRIOR_COEFFICIENTS), len(series)))
+    features[:, 0] = series - lags[origin - 1]
+    features[:, 1] = lags[origin - 1] - lags[origin - 1 - trend_steps]
+    features[:, 2] = lags[radius + leads] - lags[radius]
+    features[:, 3] = (smoothed[leads] - smoothed[0]) / width
+    features[np.isnan(features)] = 0
+    # A large jump, such as a load transfer, neither continues nor recurs.
+    known_counts = np.maximum(np.count_nonzero(features, axis=2, keepdims=True), 1)
+    limits = _MAX_FEATURE_MULTIPLE * np.abs(features).sum(axis=2, keepdims=True) / known_counts
+    return np.asarray(features.clip(-limits, limits))

@@ -8,7 +8,7 @@ from meshfl.learning import forecaster as pipeline
 from meshfl.learning.arrays import Records, stack_records
 from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.forecaster import Forecaster
-from meshfl.learning.short_history import count_required_readings, forecast_recent_level
+from meshfl.learning.short_history import count_required_readings, forecast_short_history
 from meshfl.learning.stages import run_stages
 from meshfl.learning.window import HISTORY_STEPS, WINDOW_STEPS, slice_batch
 from meshfl.protocol.settings import FleetSettings
@@ -40,7 +40,7 @@ def replay_served_loads(
         for row, values in enumerate(batch.values):
             reading_count = int(np.isfinite(values[:-origin_count]).sum())
             if reading_count < count_required_readings(settings):
-                results[:, row, None] = forecast_recent_level(settings, values, origin_count)
+                results[:, row, None] = forecast_short_history(settings, values, origin_count)
                 continue
             past = slice_batch(series, slice(row, row + 1), start - history_steps, start)
             history = pipeline.trim_history(past)
