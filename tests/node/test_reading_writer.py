@@ -20,6 +20,7 @@ from meshfl.node.storage.store import SqliteStore
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
 from meshfl.readings.log import ReadingLog
+from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS
 from meshfl.readings.posted import StepTotals, build_entries
 from meshfl.readings.series import EMPTY_SERIES, Series
 from meshfl.readings.window import build_window
@@ -216,6 +217,50 @@ async def test_clock_that_was_set_back_hides_no_acknowledged_reading(tmp_path, m
     monkeypatch.setattr("time.time", lambda: 60.0)
     async with ReadingNode(tmp_path / "store") as node:
         assert node.buffer.get_window(1).values.tolist() == [1]
+
+
+def get_newest_timestamp(node):
+    return 900 * (node.buffer.get_window(1).end_step - 1)
+
+
+@pytest.mark.parametrize("lead_seconds", [3 * 3600, 2 * DAY, 365 * DAY])
+@run_async
+async def test_reading_posted_while_the_clock_was_ahead_is_set_aside(
+    tmp_path, monkeypatch, lead_seconds
+):
+    future = START + lead_seconds
+    monkeypatch.setattr("time.time", lambda: future)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, [START, future], [1, 9])
+        assert get_newest_timestamp(node) == future
+        monkeypatch.setattr("time.time", lambda: START + 900)
+        assert node.buffer.get_window(1).values.tolist() == [1]
+    for _ in range(2):
+        async with ReadingNode(tmp_path / "store") as node:
+            assert node.buffer.outlying_posts == {1: future}
+            await node.post_readings(1, [START + 900], [2])
+            assert node.buffer.get_window(1).values.tolist() == [1, 2]
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, [future], [math.nan])
+        assert node.buffer.outlying_posts == {}
+        assert node.log.read_readings(1)["load_kw"].tolist() == [1, 2]
+
+
+@run_async
+async def test_continuous_readings_outrank_the_clock_until_a_current_post(tmp_path, monkeypatch):
+    end = START + 2 * DAY
+    monkeypatch.setattr("time.time", lambda: end)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, range(START, end + 1, 900), np.ones(193))
+        monkeypatch.setattr("time.time", lambda: end - 5 * 3600)
+        await node.post_readings(1, [START], [2])
+        assert get_newest_timestamp(node) == end
+        await node.post_readings(1, [end - 5 * 3600], [2])
+        assert get_newest_timestamp(node) == end - 5 * 3600 + MAX_CLOCK_SKEW_SECONDS
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node) == end - 5 * 3600 + MAX_CLOCK_SKEW_SECONDS
+        monkeypatch.setattr("time.time", lambda: end)
+        assert get_newest_timestamp(node) == end
 
 
 def build_released_row(device, timestamps, loads):

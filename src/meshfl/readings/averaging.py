@@ -14,15 +14,25 @@ BLOCK_STEPS = 1 << 15
 # A device counts as reporting at a coarser interval only after this many readings.
 _MIN_COARSE_READINGS = 25
 _MAX_COARSE_INTERVAL_SECONDS = 3600
+_MIN_COMPLETE_FRACTION = 0.9
 
 # First step, float32 means, and unsigned counts of any one width.
 EncodedBlock = tuple[int, bytes, bytes]
+
+
+class Cadence(NamedTuple):
+    """Describes the end of a file whose readings are finer than the step."""
+
+    readings_per_step: int
+    # Whether the last step has nearly all of them.
+    is_complete: bool
 
 
 class History(NamedTuple):
     series: Series
     # Describes the readings that were set aside for their dates, if any.
     outliers: str | None = None
+    cadence: Cadence | None = None
 
 
 class _Block(NamedTuple):
@@ -75,7 +85,7 @@ class StepAverager:
         bounds = series.first_step * self.step_seconds, (series.end_step - 1) * self.step_seconds
         is_dense = np.count_nonzero(blocks[0].counts) > (len(series.values) + 1) // 2
         if len(blocks) == 1 and is_dense and is_plausible_run(*bounds):
-            return History(series)
+            return History(series, cadence=self._measure_cadence(series.end_step))
         steps = np.concatenate([(b.counts > 0).nonzero()[0] + b.means.first_step for b in blocks])
         timestamps, outliers = steps * self.step_seconds, None
         if (is_outlier := find_outliers(timestamps)).any():
@@ -87,7 +97,26 @@ class StepAverager:
             means = np.concatenate([block.means.values[block.counts > 0] for block in blocks])
             series = Series(int(steps[0]), np.full(steps[-1] - steps[0] + 1, np.nan, np.float32))
             series.values[steps - steps[0]] = means[~is_outlier]
-        return History(self._fill_coarse_intervals(series, steps), outliers)
+        return History(
+            self._fill_coarse_intervals(series, steps),
+            outliers,
+            self._measure_cadence(series.end_step),
+        )
+
+    def _measure_cadence(self, end_step: int) -> Cadence | None:
+        if (usual_count := self._get_count(end_step - 2)) < 2:
+            return None
+        # Jitter gives a single step one reading too many.
+        if (usual_count := min(usual_count, self._get_count(end_step - 3))) < 2:
+            return None
+        is_complete = self._get_count(end_step - 1) >= _MIN_COMPLETE_FRACTION * usual_count
+        return Cadence(usual_count, is_complete)
+
+    def _get_count(self, step: int) -> int:
+        block = self._blocks.get(step // BLOCK_STEPS)
+        if block is None or not block.means.first_step <= step < block.means.end_step:
+            return 0
+        return int(block.counts[step - block.means.first_step])
 
     def _fill_coarse_intervals(self, series: Series, steps: NDArray[np.int64]) -> Series:
         if not _MIN_COARSE_READINGS <= len(steps) <= (len(series.values) + 1) // 2:

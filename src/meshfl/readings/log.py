@@ -2,7 +2,7 @@
 
 j<sequence>          journal: the entries of one request, for any devices
 c<device><start>     chunk: one device's readings from `start` up to its next chunk, in time order
-readings/clock       a Unix time that the node's clock had not passed at any journal write
+readings/clock       a Unix time that the node's clock had not passed at the last write
 
 A request costs one journal row, however many devices it names. The journal's content is also in
 memory, as each device's *pending* readings. Compaction merges them into chunks, and then deletes
@@ -22,8 +22,6 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.readings.series import DAY_SECONDS
-
 READING_TYPE = np.dtype([("timestamp_us", "<i8"), ("load_kw", "<f4")])
 READING_FORMAT = struct.Struct("<qf")
 ENTRY_TYPE = np.dtype([("device", "<u4"), *READING_TYPE.descr])
@@ -33,6 +31,8 @@ Entries = NDArray[np.void]
 
 # With regular timestamps, a full chunk just fits a 4,096-byte page of the store.
 MAX_CHUNK_READINGS = 960
+# `clock_bound` lies this far after the time of its write.
+CLOCK_BOUND_SECONDS = 3600
 
 _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
@@ -171,8 +171,8 @@ def build_journal_key(sequence: int) -> bytes:
 
 
 def build_clock_row(now: float) -> tuple[int, dict[bytes, bytes]]:
-    """Return a `clock_bound` that needs no renewal for a day, and the row that stores it."""
-    bound = int(now) + DAY_SECONDS
+    """Return a `clock_bound` for a write at `now`, and the row that stores it."""
+    bound = int(now) + CLOCK_BOUND_SECONDS
     return bound, {_CLOCK_KEY: bound.to_bytes(8)}
 
 

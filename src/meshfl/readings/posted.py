@@ -77,6 +77,21 @@ def sum_steps(runs: Iterable[Readings], step_seconds: int, step_limit: int) -> S
     return StepTotals(join(steps), join(sums), join(counts), parts[0].newest_us)
 
 
+def measure_boundary_interval(runs: Iterable[Readings], step_seconds: int) -> int | None:
+    """Return Window.interval_us for the result of read_backward."""
+    step_us, first_us = step_seconds * MICROSECONDS_PER_SECOND, None
+    for run in runs:
+        timestamps = run["timestamp_us"]
+        first_us = int(timestamps[-1]) if first_us is None else first_us
+        boundary_us = first_us // step_us * step_us
+        if (index := timestamps.searchsorted(boundary_us)) < len(timestamps):
+            first_us = int(timestamps[index])
+        if index:
+            previous_us = int(timestamps[index - 1])
+            return first_us - previous_us if previous_us >= boundary_us - step_us else None
+    return None
+
+
 def _sum_readings(readings: Readings, step_us: int) -> StepTotals:
     steps, loads = readings["timestamp_us"] // step_us, readings["load_kw"]
     is_first = np.ones(len(steps), np.bool_)

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from meshfl.errors import InputError, MeshflError
+from meshfl.readings.averaging import Cadence
 from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
 from meshfl.readings.series import EMPTY_SERIES, Series
 from meshfl.readings.sources import FileSource, ReadingSource, TolerantFileSource, open_source
@@ -35,6 +36,7 @@ class _Reply(msgspec.Struct):
     series: tuple[tuple[int, bytes], ...] = ()
     file_errors: dict[str, str] = {}
     outliers: dict[str, str] = {}
+    cadences: dict[str, Cadence | None] = {}
     error: str | None = None
 
 
@@ -49,6 +51,7 @@ class SubprocessFileSource(TolerantFileSource):
         self.clear_errors(device_ids)
         self.errors.update(reply.file_errors)
         for device_id in device_ids:
+            self._set_cadence(device_id, reply.cadences.get(device_id))
             self.outliers.pop(device_id, None)
         self.outliers.update(reply.outliers)
         return [Series(step, np.frombuffer(values, np.float32)) for step, values in reply.series]
@@ -96,7 +99,9 @@ def _answer_request(request: _Request) -> _Reply:
     except (InputError, OSError) as error:
         return _Reply(error=str(error))
     series = tuple((step, values.tobytes()) for step, values in histories)
-    return _Reply(series=series, file_errors=source.errors, outliers=source.outliers)
+    return _Reply(
+        series=series, file_errors=source.errors, outliers=source.outliers, cadences=source.cadences
+    )
 
 
 if __name__ == "__main__":

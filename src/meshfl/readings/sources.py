@@ -9,7 +9,7 @@ from typing import Protocol
 import msgspec
 
 from meshfl.errors import InputError
-from meshfl.readings.averaging import History
+from meshfl.readings.averaging import Cadence, History
 from meshfl.readings.decoded_file import open_decoded_file
 from meshfl.readings.file_errors import redact_error
 from meshfl.readings.series import EMPTY_SERIES, STEP_CHOICES_SECONDS, Series
@@ -58,6 +58,8 @@ class FileSource:
         self.cache_directory = cache_directory
         # By device_id, the readings that the latest read set aside for their dates.
         self.outliers: dict[str, str] = {}
+        # By device_id, for the files that had readings finer than the step at the latest read.
+        self.cadences: dict[str, Cadence | None] = {}
         self._decoded_path = decoded_path
         self._fleet_file = fleet_path / "readings.parquet"
         self._directory = fleet_path / "readings"
@@ -113,11 +115,16 @@ class FileSource:
                 f"{self._directory} has both {path.name} and {duplicates[0].name}; remove one"
             )
         histories = self._read_histories(path, device_ids, step_seconds)
-        for device_id, (_, outliers) in zip(device_ids, histories, strict=True):
+        for device_id, (_, outliers, cadence) in zip(device_ids, histories, strict=True):
+            self._set_cadence(device_id, cadence)
             self.outliers.pop(device_id, None)
             if outliers:
                 self.outliers[device_id] = outliers
         return [history.series for history in histories]
+
+    def _set_cadence(self, device_id: str, cadence: Cadence | None) -> None:
+        if cadence or device_id in self.cadences:
+            self.cadences[device_id] = cadence
 
     def _read_histories(
         self, path: Path, device_ids: Sequence[str], step_seconds: int

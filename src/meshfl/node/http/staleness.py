@@ -5,6 +5,7 @@ from typing import Literal
 from meshfl.learning.serving import SensorStatus
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
+from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS
 
 StaleCause = Literal["model", "old_readings", "stuck_sensor"]
 
@@ -27,6 +28,10 @@ def find_stale_causes(
     age_seconds = now - sensor.newest_timestamp
     if age_seconds > MAX_READING_AGE_STEPS * settings.step_seconds:
         causes["old_readings"] = f"the newest reading is {age_seconds / 3600:.1f} hours old"
+    elif age_seconds < -MAX_CLOCK_SKEW_SECONDS:
+        causes["old_readings"] = (
+            f"the newest reading is {-age_seconds / 3600:.1f} hours ahead of the node's clock"
+        )
     if sensor.is_stuck:
         causes["stuck_sensor"] = (
             "the readings have been constant for a day; the sensor may be stuck"

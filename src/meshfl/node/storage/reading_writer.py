@@ -10,6 +10,7 @@ from meshfl.node.event_loop import yield_until_idle
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import Entries, ReadingLog, build_clock_row, build_journal_key
+from meshfl.readings.post_dates import needs_clock_row
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
 # when the journal takes at most 2 kB per device, but not below the minimum for the node.
@@ -59,7 +60,8 @@ class ReadingWriter:
     async def _store_entries(self, entries: Entries, now: float) -> None:
         if self._count_excess_readings() > MAX_BACKLOG_READINGS:
             await self.wait_for_compaction()
-        clock_bound, rows = build_clock_row(now) if now > self._log.clock_bound else (0, {})
+        moves_bound = needs_clock_row(self._log, entries, self._buffer.step_seconds, now)
+        clock_bound, rows = build_clock_row(now) if moves_bound else (0, {})
         rows[build_journal_key(self._next_sequence)] = entries.tobytes()
         self._next_sequence += 1
         commit = self._writer.submit_batch(rows)
@@ -89,7 +91,7 @@ class ReadingWriter:
         if commit.cancelled() or not commit.result():
             return
         log.add_entries(entries)
-        log.clock_bound = max(log.clock_bound, clock_bound)
+        log.clock_bound = clock_bound or log.clock_bound
         if self._compaction is None and self._count_excess_readings() >= 0:
             self._compaction = asyncio.create_task(self._compact_journal())
             self._compaction.add_done_callback(self._finish_compaction)
