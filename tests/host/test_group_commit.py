@@ -92,7 +92,9 @@ def test_the_witnesses_of_both_certifications_can_restore_a_version(case):
     for supplier in (storage.archive, GroupCommit(store).archive):
         for device_id in "bce":
             assert may_contain(supplier.build_witness_filter("a", 100), device_id)
-            [supplied] = supplier.read_versions("a", RestoreRequest(0, device_id, (0, ""), 9, 2))
+            [supplied] = supplier.read_versions(
+                "a", RestoreRequest(0, device_id, (0, ""), 9, 2)
+            ).versions
             assert sorted(supplied.witnesses) == list("abce")
 
 

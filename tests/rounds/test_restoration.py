@@ -5,17 +5,25 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
+from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.archive import encode_version, list_versions, read_model
 from meshfl.host.witness_archive import WitnessArchive
-from meshfl.protocol.archive_messages import ArchivedVersion, RestoreReply, RestoreRequest
+from meshfl.protocol import witness_digests as digests
+from meshfl.protocol.archive_messages import (
+    MAX_VERSION,
+    ArchivedVersion,
+    RestoreReply,
+    RestoreRequest,
+)
 from meshfl.protocol.history import Save
 from meshfl.protocol.records import Version, compute_hash
+from meshfl.protocol.witness_filter import FILTER_BYTES
 from meshfl.rounds import restoration
+from meshfl.rounds.archive_search import ArchiveSearch
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.store import MemoryStore
-from tests.rounds.support import create_simulation, list_events, run_to_round
+from tests.rounds.support import create_simulation, get_rounds, list_events, run_to_round
 
 # LightWorkload's models are SHA-256 digests.
 MODEL_BYTES = 32
@@ -137,7 +145,7 @@ def test_a_field_device_keeps_its_budget_and_continues_after_a_crash(
         received_messages.clear()
         restart_node(simulation, node)
         run_until_ready(simulation, node)
-        assert min(list_restored_rounds()) == 4
+        assert min(list_restored_rounds()) == 5
     assert list_missing_copies(simulation, saves) == []
 
 
@@ -152,8 +160,9 @@ def test_only_witnesses_ask_for_versions(received_messages):
     assert set() < requesters <= witnesses
 
 
-def test_after_a_blackout_only_the_witnesses_of_recent_versions_ask(received_messages):
-    with create_simulation(LightFleet(120, 6, 2)) as simulation:
+@pytest.mark.parametrize("seed", [0, 12])
+def test_after_a_blackout_only_the_witnesses_of_recent_versions_ask(received_messages, seed):
+    with create_simulation(LightFleet(120, 6, 2), seed=seed) as simulation:
         for round_number in (4, 8):
             run_to_round(simulation, round_number)
             [node] = [node for node, host in simulation.get_hosts().items() if host.get_proposers()]
@@ -176,12 +185,136 @@ def test_after_a_blackout_only_the_witnesses_of_recent_versions_ask(received_mes
     assert list_missing_copies(simulation, list_saves(simulation, 23)) == []
 
 
+def find_nodes(simulation, device_ids):
+    placement = simulation.plan.placement
+    indexes = [list(placement.device_ids).index(device_id) for device_id in device_ids]
+    return [int(node) for node in placement.get_nodes(indexes)]
+
+
+def run_rounds(simulation, round_count):
+    run_to_round(simulation, max(get_rounds(simulation).values()) + round_count)
+
+
+@pytest.mark.parametrize("is_healed_first", [True, False])
+def test_witnesses_that_missed_the_announcement_supply_the_version(is_healed_first):
+    fleet = LightFleet(7, 7, 1, mean_degree=6, round_interval_seconds=10)
+    with create_simulation(fleet) as simulation:
+        run_to_round(simulation, 4)
+        simulation.run_for(9)
+        while (save := list_events(simulation, Save)[-1]).round < 5:
+            simulation.run_for(1e-4)
+        hosts = simulation.get_hosts()
+        nodes = find_nodes(simulation, save.witnesses)
+        nodes.sort(key=lambda node: not hosts[node].get_proposers())
+        pairs = {(a, b) for a in hosts for b in hosts if (a in nodes[1:]) != (b in nodes[1:])}
+        simulation.apply_action(SetCuts(frozenset(pairs)))
+        assert simulation.run_until(lambda: max(get_rounds(simulation).values()) > 6, 600)
+        if not is_healed_first:
+            simulation.apply_action(StopNode(nodes[0], "power_loss"))
+        simulation.apply_action(SetCuts(frozenset()))
+        run_rounds(simulation, 2)
+        if not is_healed_first:
+            simulation.apply_action(StartNode(nodes[0], "empty"))
+            simulation.run_for(1e-3)
+        for node in nodes:
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+    for node in nodes:
+        store = MemoryStore(simulation.outcomes[node].disk_images[-1].rows)
+        assert save.version in [stored.version.version for stored in list_versions(store)]
+        assert read_model(store, bytes.fromhex(save.model_hash))
+    if is_healed_first:
+        assert list_missing_copies(simulation, [save]) == []
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_a_blank_witness_gets_its_versions_when_their_holders_return(profile):
+    fleet = LightFleet(9, 9, 1, mean_degree=8, round_interval_seconds=60)
+    with create_simulation(fleet, profile=LINK_PROFILES[profile]) as simulation:
+        run_to_round(simulation, 6)
+        saves = list_saves(simulation, 5)
+        blank_node, *holder_nodes = find_nodes(simulation, saves[-1].witnesses)
+        for node in holder_nodes:
+            simulation.apply_action(StopNode(node, "crash"))
+        restart_node(simulation, blank_node, "empty")
+        run_until_ready(simulation, blank_node)
+        run_rounds(simulation, 2)
+        for node in holder_nodes:
+            simulation.apply_action(StartNode(node))
+        run_rounds(simulation, 3)
+    assert list_missing_copies(simulation, saves) == []
+
+
+def test_no_device_asks_in_a_fleet_without_faults(received_messages):
+    with create_simulation(LightFleet(90, 6, 3)) as simulation:
+        run_to_round(simulation, 10)
+    assert not [m for *_, m in received_messages if isinstance(m, RestoreRequest)]
+
+
+def test_a_saturated_filter_makes_no_other_device_ask(monkeypatch, received_messages):
+    monkeypatch.setattr(WitnessArchive, "build_witness_filter", lambda *_: 256**FILTER_BYTES - 1)
+    with create_simulation(LightFleet(100, 5, 1)) as simulation:
+        run_to_round(simulation, 5)
+        for node in range(5):
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+    requesters = {m.device_id for *_, m in received_messages if isinstance(m, RestoreRequest)}
+    assert requesters <= {w for save in list_events(simulation, Save) for w in save.witnesses}
+    assert list_missing_copies(simulation, list_saves(simulation, 4)) == []
+
+
+def test_bounded_comparisons_list_every_lacking_witness_in_turn():
+    hashes = [digests.hash_witness(f"d{index:07}") for index in range(1000)]
+    offers = tuple(digests.PairDigest(value, 1, True, 4, 7) for value in hashes)
+    states = tuple(digests.PairDigest(value, 1, False, 4, 7) for value in hashes[500:])
+    listed = set()
+    for epoch in range(50):
+        parts = [
+            digests.merge_digests([digests.DigestSet(d)], epoch, True) for d in (offers, states)
+        ]
+        merged = digests.merge_digests(parts, epoch, True)
+        lacking = digests.find_lacking_witnesses(merged, epoch, True)
+        assert max(len(p.digests) for p in (*parts, merged)) <= digests.MAX_FIELD_DIGEST_COUNT
+        assert len(lacking.holder_counts) <= digests.MAX_FIELD_LACKING_COUNT
+        listed.update(lacking.holder_counts)
+    assert listed == set(hashes[:500])
+
+
+def test_a_long_history_is_indexed_once_and_searched_in_pages():
+    versions = [
+        ArchivedVersion(Version("c1", n, n, compute_hash(b"model")), ("a", "b"), 0.5, b"model")
+        for n in range(1, 5001)
+    ]
+    missing = [versions[10], versions[4500]]
+
+    def open_archive(excluded):
+        held = (version for version in versions if version not in excluded)
+        store, batch = MemoryStore(dict(r for v in held for r in encode_version(v).items())), {}
+        WitnessArchive(store).extend_batch(batch, [])
+        store.write_batch(batch)
+        observed_store = Mock(wraps=store)
+        archive = WitnessArchive(observed_store)
+        observed_store.scan_range.assert_not_called()
+        return archive
+
+    holder, requester = open_archive([]), open_archive(missing)
+    assert [digest.rank_sum for digest in holder.build_digests("a", 5001)] == [10_000] * 2
+    supplied, last_version = [], -1
+    while last_version < MAX_VERSION:
+        request = RestoreRequest(0, "b", (last_version + 1, ""), MAX_VERSION, 64)
+        request = requester.describe_held_versions(request)
+        reply = holder.read_versions("a", request)
+        supplied += reply.versions
+        last_version = min(request.max_version, reply.max_version)
+    assert supplied == missing
+
+
 def test_a_search_merges_the_witnesses_that_the_suppliers_know():
     version = Version("c1", 1, 1, compute_hash(b"model"))
     first, second = (ArchivedVersion(version, tuple(w), 0.5, b"model") for w in ("ace", "abe"))
     archive, replies = WitnessArchive(MemoryStore(encode_version(first))), []
     tree = SimpleNamespace(parent=7, children={})
-    search = restoration.ArchiveSearch(Mock(), tree, archive, "c")
+    search = ArchiveSearch(Mock(), tree, archive, "c")
     search.start_search(1, RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
     search.handle_reply(7, RestoreReply(0, (second,)))
     assert [sorted(archived.witnesses) for archived in replies[0].versions] == [list("abce")]
@@ -195,4 +328,4 @@ def test_a_version_whose_model_is_lost_does_not_hide_the_others():
     rows = [row for version in versions for row in encode_version(version).items()]
     archive = WitnessArchive(MemoryStore({key: value for key, value in rows if value != b"lost"}))
     request = RestoreRequest(0, "b", (0, ""), max_version=9, max_count=2)
-    assert archive.read_versions("a", request) == [versions[0], versions[2]]
+    assert archive.read_versions("a", request).versions == (versions[0], versions[2])

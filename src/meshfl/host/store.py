@@ -15,5 +15,16 @@ class Store(Protocol):
     def scan_prefix(self, prefix: bytes) -> Iterable[tuple[bytes, bytes]]:
         """Return the (key, value) pairs whose key starts with `prefix`, in key order."""
 
+    def scan_range(
+        self,
+        start: bytes,
+        stop: bytes,
+        row_count: int,
+        *,
+        descending: bool = False,
+        key_suffix: bytes = b"",
+    ) -> list[tuple[bytes, bytes]]:
+        """Return the first `row_count` rows of a half-open key range that have `key_suffix`."""
+
     def write_batch(self, batch: WriteBatch) -> None:
         """Apply `batch` atomically. It is durable when the call returns."""

@@ -1,25 +1,27 @@
-"""Indexes a node's saved versions by witness, and adds restored ones to its group commits."""
+"""Reads a node's versions for its witnesses, and adds new ones to its group commits."""
 
-import heapq
-import logging
-from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping
-from functools import reduce
-from itertools import groupby, islice
-from operator import or_
+from itertools import islice
 
-from meshfl.errors import StorageError
+from msgspec.structs import replace
+
 from meshfl.host import archive
 from meshfl.host.store import Store
-from meshfl.protocol.archive_messages import ANY_WITNESS, ArchivedVersion, RestoreRequest
-from meshfl.protocol.witness_filter import (
-    HALF_BIT_COUNT,
-    build_filter,
-    compute_first_recent_version,
+from meshfl.host.witness_index import WitnessIndex, scan_groups
+from meshfl.protocol.archive_messages import (
+    MAX_VERSION,
+    ArchivedVersion,
+    RestoreReply,
+    RestoreRequest,
+    VersionQuery,
+    WitnessGroup,
 )
+from meshfl.protocol.records import decode_indexes, encode_indexes
+from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
 
-_logger = logging.getLogger(__name__)
+# A request ends with the version number at which it reaches this many groups, of 60 bytes each.
+MAX_HELD_GROUP_COUNT = 16
 
 
 class WitnessArchive:
@@ -27,93 +29,138 @@ class WitnessArchive:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self.witness_lists: dict[str, list[tuple[str, ...]]] = {}
-        self._filters: dict[tuple[str, ...], int] = {}
-        # By list of witnesses, the sorted names of their versions. Few distinct lists exist.
-        self._names: dict[tuple[str, ...], list[bytes]] = {}
-        # By key in the store.
-        self._stored_witnesses: dict[bytes, tuple[str, ...]] = {}
-        self._restored_rows: dict[bytes, bytes] = {}
-        # The rows of the batch in flight.
-        self._batch: dict[bytes, bytes | None] = {}
-        for key, value in store.scan_prefix(archive.SAVED_PREFIX):
-            self._index_row(key, value)
+        # Every batch repeats these until one succeeds. The index already counts them.
+        self._unwritten_rows: dict[bytes, bytes | None] = {}
+        self._rows_in_flight: dict[bytes, bytes | None] = {}
+        self.index = WitnessIndex(store, self._unwritten_rows)
+
+    def is_witness(self, device_id: str) -> bool:
+        return device_id in self.index.by_device
 
     def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
-        recent_name = archive.build_version_name(compute_first_recent_version(head_epoch), "")
-        witness_filter = 0
-        for witnesses in self.witness_lists[device_id]:
-            shift = 0 if self._names[witnesses][-1] >= recent_name else HALF_BIT_COUNT
-            witness_filter |= self._filters[witnesses] << shift
-        return witness_filter
+        return self.index.build_witness_filter(device_id, head_epoch)
 
-    def read_versions(self, device_id: str, request: RestoreRequest) -> list[ArchivedVersion]:
-        if device_id == request.device_id or device_id not in self.witness_lists:
-            return []
-        after_name = archive.build_version_name(*request.after_key)
-        if request.device_id == ANY_WITNESS:
-            witnesses = self._stored_witnesses.get(archive.SAVED_PREFIX + after_name, ())
-            version = self._read_version(after_name) if device_id in witnesses else None
-            return [version] if version else []
-        stop_name = archive.build_version_name(request.max_version + 1, "")
-        ranges = [
-            islice(names, bisect_right(names, after_name), bisect_left(names, stop_name))
-            for witnesses, names in self._names.items()
-            if device_id in witnesses and request.device_id in witnesses
+    def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
+        return self.index.build_digests(device_id, head_epoch)
+
+    def describe_held_versions(self, request: RestoreRequest) -> RestoreRequest:
+        own_groups = self.index.by_device.get(request.device_id, {})
+        groups, max_version = self._scan_shared_groups(request.device_id, request)
+        cluster_count = len({group.cluster_id for group in own_groups})
+        numbers: dict[WitnessGroup, list[int]] = {}
+        for number, group in groups:
+            if number <= max_version and group in own_groups:
+                numbers.setdefault(group, []).append(number)
+                if len(numbers) >= max(MAX_HELD_GROUP_COUNT, 2 * cluster_count):
+                    max_version = number
+        held = tuple((group, encode_indexes(values)) for group, values in numbers.items())
+        return replace(request, max_version=min(max_version, request.max_version), held=held)
+
+    def read_versions(self, device_id: str, request: RestoreRequest) -> RestoreReply:
+        pair = device_id, request.device_id
+        if device_id == request.device_id or not self.index.list_shared_summaries(*pair):
+            return RestoreReply(request.nonce, ())
+        held = [
+            (group.cluster_id, group.get_rank(*pair), decode_indexes(numbers))
+            for group, numbers in request.held
         ]
-        # A version whose witnesses were merged is listed more than once.
-        versions = (self._read_version(name) for name, _ in groupby(heapq.merge(*ranges)))
-        return list(islice(filter(None, versions), request.max_count))
+        groups, max_version = self._scan_shared_groups(device_id, request)
+        versions = (
+            archive.read_archived_version(self._store, number, group, includes_model=True)
+            for number, group in groups
+            if (number, group.cluster_id) > request.after_key
+            and (rank := group.get_rank(*pair))
+            and not any(
+                cluster_id == group.cluster_id and held_rank >= rank and number in numbers
+                for cluster_id, held_rank, numbers in held
+            )
+        )
+        selected = tuple(islice(filter(None, versions), request.max_count))
+        return RestoreReply(request.nonce, selected, 1, max_version)
+
+    def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
+        cluster_ids = {group.cluster_id for group in self.index.by_device.get(device_id, ())}
+        keys = sorted(
+            key
+            for cluster_id in cluster_ids
+            if query.cluster_id in (None, cluster_id)
+            for key in archive.list_newest_keys(
+                self._store, cluster_id, query.min_version, query.max_version, query.max_count
+            )
+        )
+        versions = (
+            archive.read_archived_version(
+                self._store, key[0], self._read_group(*key), includes_model=query.includes_model
+            )
+            for key in keys
+        )
+        return RestoreReply(query.nonce, tuple(filter(None, versions)))
 
     def add_versions(self, versions: Iterable[ArchivedVersion]) -> None:
-        for version in versions:
-            self._restored_rows |= archive.encode_version(version)
+        for archived in versions:
+            self._unwritten_rows.update(archive.encode_version(replace(archived, witnesses=())))
+            self._add_witnesses(*archived.key, archived.witnesses, archived.named_witnesses)
 
     def extend_batch(
         self, batch: dict[bytes, bytes | None], state_blobs: Iterable[Mapping[bytes, bytes]]
     ) -> None:
-        """Add the restored rows, and merge the witnesses in `state_blobs` with the stored ones.
+        """Add the unwritten rows, and merge the witnesses in `state_blobs` with the stored ones.
 
         A new proposer certifies a head again, possibly with other witnesses. Those of either
         certification must be able to restore the version.
         """
-        batch |= self._restored_rows
-        merged: dict[bytes, tuple[str, ...]] = {}
-        for rows in (self._restored_rows, *state_blobs):
-            for key, value in rows.items():
-                if key.startswith(archive.SAVED_PREFIX):
-                    known = merged.get(key) or self._stored_witnesses.get(key, ())
-                    merged[key] = merge_witnesses(known, archive.decode_witnesses(value))
-        for key, witnesses in merged.items():
-            if witnesses == self._stored_witnesses.get(key) and key not in self._restored_rows:
-                batch.pop(key, None)
-            else:
-                batch[key] = archive.encode_witnesses(witnesses)
-        self._batch = batch
+        prefix = archive.SAVED_PREFIX
+        announced = (
+            row for rows in state_blobs for row in rows.items() if row[0].startswith(prefix)
+        )
+        for key, value in dict.fromkeys(announced):
+            batch.pop(key, None)
+            witnesses = archive.decode_witnesses(value)
+            self._add_witnesses(*archive.parse_version_key(prefix, key), witnesses, ())
+        self._rows_in_flight = self._unwritten_rows.copy()
+        batch |= self._rows_in_flight
 
     def complete_batch(self) -> None:
         """Note that the last extended batch is durable."""
-        for key, value in self._batch.items():
-            self._restored_rows.pop(key, None)
-            if value is not None and key.startswith(archive.SAVED_PREFIX):
-                self._index_row(key, value)
-        self._batch = {}
+        for key, value in self._rows_in_flight.items():
+            if self._unwritten_rows[key] == value:
+                del self._unwritten_rows[key]
+        self._rows_in_flight = {}
 
-    def _read_version(self, name: bytes) -> ArchivedVersion | None:
-        """A salvaged store can lack some of a version's rows, until it has restored them."""
-        try:
-            return archive.read_saved_version(self._store, name)
-        except StorageError as error:
-            _logger.warning("cannot supply a saved version: %s", error)
-            return None
+    def _add_witnesses(
+        self, number: int, cluster_id: str, saved: tuple[str, ...], named: tuple[str, ...]
+    ) -> None:
+        known = self._read_group(number, cluster_id)
+        saved, named = merge_witnesses(known.saved, saved), merge_witnesses(known.named, named)
+        group = WitnessGroup(cluster_id, saved, () if set(named).issubset(saved) else named)
+        if group == known:
+            return
+        self.index.remove_version(known, number)
+        self.index.add_version(group, number)
+        name = archive.build_version_name(number, cluster_id)
+        for prefix, ids in ((archive.SAVED_PREFIX, saved), (archive.NAMED_PREFIX, group.named)):
+            self._unwritten_rows[prefix + name] = archive.encode_witnesses(ids) if ids else None
 
-    def _index_row(self, key: bytes, value: bytes) -> None:
-        witnesses, name = archive.decode_witnesses(value), key.removeprefix(archive.SAVED_PREFIX)
-        if witnesses not in self._names:
-            self._names[witnesses] = []
-            self._filters[witnesses] = reduce(or_, map(build_filter, witnesses), 0)
-            for device_id in witnesses:
-                self.witness_lists.setdefault(device_id, []).append(witnesses)
-        names = self._names[witnesses]
-        names[bisect_left(names, name) : bisect_right(names, name)] = [name]
-        self._stored_witnesses[key] = witnesses
+    def _read_group(self, number: int, cluster_id: str) -> WitnessGroup:
+        name, rows = archive.build_version_name(number, cluster_id), self._unwritten_rows
+        values = (
+            rows[key] if key in rows else self._store.read_value(key)
+            for key in (archive.SAVED_PREFIX + name, archive.NAMED_PREFIX + name)
+        )
+        return WitnessGroup(cluster_id, *(archive.decode_witnesses(v) if v else () for v in values))
+
+    def _scan_shared_groups(
+        self, device_id: str, request: RestoreRequest
+    ) -> tuple[list[tuple[int, WitnessGroup]], int]:
+        """Call `scan_groups` on the part of the requested range that can name both devices."""
+        summaries = [
+            summary
+            for summary in self.index.list_shared_summaries(device_id, request.device_id)
+            if summary.last_version >= request.after_key[0]
+        ]
+        if not summaries:
+            return [], MAX_VERSION
+        first = max(request.after_key[0], min(summary.first_version for summary in summaries))
+        last = min(request.max_version, max(summary.last_version for summary in summaries))
+        groups, scanned_version = scan_groups(self._store, first, last)
+        return groups, MAX_VERSION if scanned_version == last else scanned_version

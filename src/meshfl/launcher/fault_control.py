@@ -13,7 +13,6 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Iterable
 from contextlib import suppress
 
 from msgspec import MsgspecError, json
@@ -84,12 +83,8 @@ class FaultyStore:
     def __init__(self, store: Store) -> None:
         self.conditions = NodeConditions()
         self._store = store
-
-    def read_value(self, key: bytes) -> bytes | None:
-        return self._store.read_value(key)
-
-    def scan_prefix(self, prefix: bytes) -> Iterable[tuple[bytes, bytes]]:
-        return self._store.scan_prefix(prefix)
+        self.read_value, self.scan_prefix = store.read_value, store.scan_prefix
+        self.scan_range = store.scan_range
 
     def write_batch(self, batch: WriteBatch) -> None:
         if self.conditions.write_delay_seconds > 0:

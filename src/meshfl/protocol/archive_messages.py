@@ -1,4 +1,4 @@
-"""The messages that restore a witness's saved versions, and a device's view of its own."""
+"""The messages that compare, restore and list saved versions, and a device's view of its own."""
 
 from collections.abc import Iterable
 from typing import Annotated, Protocol
@@ -7,21 +7,40 @@ from msgspec import Meta
 
 from meshfl.protocol.records import Version
 from meshfl.protocol.wire import Count, WireStruct
+from meshfl.protocol.witness_digests import PairDigest
 
-# Bounds the disk reads for one request.
+# These bound the disk reads for one request, and the size of its reply.
 MAX_RESTORE_COUNT = 64
-# As a request's `device_id`, asks every witness for the one version whose key is `after_key`.
-ANY_WITNESS = ""
+MAX_LISTED_COUNT = 128
+MAX_VERSION = (1 << 48) - 1
 
 # Orders saved versions: the version number, then the cluster's identifier.
 VersionKey = tuple[Count, str]
+
+
+class WitnessGroup(WireStruct, frozen=True):
+    """The witnesses of a version, as far as one disk knows them."""
+
+    cluster_id: str
+    # Of the certifications that are known to have succeeded.
+    saved: tuple[str, ...] = ()
+    # Of those with an unknown outcome. Empty if `saved` has them all.
+    named: tuple[str, ...] = ()
+
+    def get_rank(self, first_id: str, second_id: str) -> int:
+        """Return 2 if both devices are in `saved`, else 1 if both are in `named`, else 0."""
+        if first_id in self.saved and second_id in self.saved:
+            return 2
+        return int(first_id in self.named and second_id in self.named)
 
 
 class ArchivedVersion(WireStruct, frozen=True):
     version: Version
     witnesses: tuple[str, ...]
     validation_loss: float | None
+    # Empty in a listing.
     model: bytes
+    named_witnesses: tuple[str, ...] = ()
 
     @property
     def key(self) -> VersionKey:
@@ -29,35 +48,76 @@ class ArchivedVersion(WireStruct, frozen=True):
 
 
 class RestoreRequest(WireStruct, frozen=True, tag=42):
-    """Asks for the first saved versions after `after_key` that name `device_id` as a witness."""
+    """Asks for the first versions after `after_key` that name `device_id` and that it lacks."""
 
     nonce: int
     device_id: str
     after_key: VersionKey
     max_version: Count
     max_count: Annotated[int, Meta(ge=1, le=MAX_RESTORE_COUNT)]
+    # What the device holds in this range: for each group, a bitmap of version numbers.
+    held: tuple[tuple[WitnessGroup, bytes], ...] = ()
+
+
+class VersionQuery(WireStruct, frozen=True, tag=75):
+    """Asks all witnesses for each cluster's newest `max_count` versions in a closed range."""
+
+    nonce: int
+    cluster_id: str | None
+    min_version: Count
+    max_version: Count
+    max_count: Annotated[int, Meta(ge=1, le=MAX_LISTED_COUNT)]
+
+    @property
+    def includes_model(self) -> bool:
+        return self.cluster_id is not None and self.min_version == self.max_version
 
 
 class RestoreReply(WireStruct, frozen=True, tag=43):
+    """Answers a RestoreRequest or a VersionQuery."""
+
     nonce: int
-    # In key order. Fewer than the request's `max_count` means that there are no more.
+    # In key order.
     versions: tuple[ArchivedVersion, ...]
+    # The devices that were reached and share any version with the requester.
+    holder_count: Count = 0
+    # A holder stopped its scan after this version number, so the reply is complete only up to it.
+    max_version: Count = MAX_VERSION
+
+
+class FilterRequest(WireStruct, frozen=True, tag=76):
+    """Asks the parent for the witness filter of a proposal that the sender missed."""
+
+    min_head_epoch: int
+
+
+class FilterReply(WireStruct, frozen=True, tag=77):
+    witness_filter: bytes
+    head_epoch: int
 
 
 class Archive(Protocol):
-    """The saved versions on a node's disk. A device reads only those that name it as a witness."""
+    """The versions on a node's disk, as far as they concern one of its devices."""
 
-    # By device identifier, the distinct lists of witnesses that name it.
-    witness_lists: dict[str, list[tuple[str, ...]]]
+    def is_witness(self, device_id: str) -> bool: ...
 
     def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
         """Return a filter of the witnesses of the versions that name `device_id`."""
 
-    def read_versions(self, device_id: str, request: RestoreRequest) -> list[ArchivedVersion]:
+    def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
+        """Return both digests of `device_id` for each device with which it shares versions."""
+
+    def describe_held_versions(self, request: RestoreRequest) -> RestoreRequest:
+        """Return `request` with its `held`, and a `max_version` up to which that is complete."""
+
+    def read_versions(self, device_id: str, request: RestoreRequest) -> RestoreReply:
         """Return the requested versions that also name `device_id`."""
+
+    def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
+        """Return the matching versions of the clusters for which `device_id` is a witness."""
 
     def add_versions(self, versions: Iterable[ArchivedVersion]) -> None:
         """Write `versions` no later than the next state that a device persists."""
 
 
-ArchiveMessage = RestoreRequest | RestoreReply
+ArchiveMessage = RestoreRequest | VersionQuery | RestoreReply | FilterRequest | FilterReply

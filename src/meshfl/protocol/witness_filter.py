@@ -37,3 +37,9 @@ def may_contain(witness_filter: int, device_id: str, *, recent_only: bool = Fals
     if not bits & ~witness_filter:
         return True
     return not recent_only and not bits & ~(witness_filter >> HALF_BIT_COUNT)
+
+
+def estimate_false_positive_rate(witness_filter: int, *, recent_only: bool = False) -> float:
+    older, recent = divmod(witness_filter, 1 << HALF_BIT_COUNT)
+    halves = (recent,) if recent_only else (recent, older)
+    return sum((half.bit_count() / HALF_BIT_COUNT) ** HASH_COUNT for half in halves)

@@ -1,142 +1,216 @@
-"""Restores the saved versions that a witness lost with its disk, from their other witnesses.
+"""Restores the versions that a witness lacks, from any other device that they name.
 
 Any boot may have brought a blank or an old disk, and such a device cannot know what it witnessed.
-So each collect wave gathers a filter of all witnesses, and a proposal that confirms devices carries
-it. A device that the filter does not rule out asks for the versions that name it, oldest first.
+Its peers do: each proposal lists the witnesses that lack something (protocol.witness_digests). A
+listed device makes a pass over its history, oldest first, in which it says what it holds and gets
+the rest. It is listed again until it has all, also if a holder returns much later.
 
-A request is an echo along the tree. It goes to the root and into each subtree whose filter holds
-the device, and the replies merge on the way back. No wave waits for it.
+A boot counts as restoring until a comparison or the witness filter rules it out, or a pass has
+reached all holders that the comparison found.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
-
-from msgspec.structs import replace
+from typing import Protocol
 
 from meshfl.protocol.archive_messages import (
-    ANY_WITNESS,
     MAX_RESTORE_COUNT,
-    Archive,
-    ArchivedVersion,
+    MAX_VERSION,
+    ArchiveMessage,
+    FilterReply,
+    FilterRequest,
     RestoreReply,
     RestoreRequest,
 )
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import compute_hash
+from meshfl.protocol.records import Epoch, compute_hash
 from meshfl.protocol.tree_view import TreeView
-from meshfl.protocol.witness_filter import may_contain
+from meshfl.protocol.witness_digests import LackingWitnesses, compute_ring_offset, hash_witness
+from meshfl.protocol.witness_filter import (
+    compute_first_recent_version,
+    estimate_false_positive_rate,
+    may_contain,
+)
 from meshfl.protocol.workload import Platform
-from meshfl.rounds.witnesses import merge_witnesses
+from meshfl.rounds.archive_search import ArchiveSearch
 
 # On field links, a device fetches this much per round interval. Its relays then stay within 5
 # times the 10 kB that a mean device sends in a round.
 FIELD_BUDGET_BYTES = 24_000
+# A request that finds nothing to fetch is charged this much, which is about its largest size.
+EMPTY_REQUEST_BYTES = 1000
 # On stream links, this only limits the size of a reply.
 STREAM_BUDGET_BYTES = 1 << 20
-# The models' size is unknown at the first request. After a plain restart, one version answers it.
+# The models' size is unknown at the first request.
 FIRST_REQUEST_COUNT = 2
 # A request is repeated after the time for this many hops, which covers the way to the root of
 # 400,000 devices and back. The timeout then doubles, up to the limit.
 TIMEOUT_HOP_COUNT = 1000
 MAX_TIMEOUT_SECONDS = 3600.0
-# A search that a broken link interrupts never ends. It is evicted by later ones.
-MAX_SEARCH_COUNT = 1024
+# A match in the witness filter starts a pass only while at most this many devices of the roster
+# are expected to match by chance. Otherwise the device waits for a comparison.
+MAX_FALSE_POSITIVE_COUNT = 32
 
 
-@dataclass(slots=True)
-class _Search:
-    max_count: int
-    pending: set[int]
-    versions: list[ArchivedVersion]
-    on_reply: Callable[[RestoreReply], None]
+class RestoredReplica(Protocol):
+    head: Epoch
+    is_confirmed: bool
+    is_durable: bool
+    first_unrestored_version: int | None
+
+    def set_unrestored_version(self, version_number: int | None) -> None:
+        """Set `first_unrestored_version`, and write it for the next boot."""
 
 
-class ArchiveSearch:
-    """Answers and relays restore requests."""
+class Restorer:
+    """Decides when one boot of a device makes a pass."""
 
-    __slots__ = ("_archive", "_child_filters", "_port", "_searches", "_tree", "device_id")
+    __slots__ = (
+        "_draw_nonce",
+        "_filter",
+        "_filter_requests",
+        "_holder_count",
+        "_pass",
+        "_platform",
+        "_port",
+        "_replica",
+        "_tree",
+        "has_reported",
+        "search",
+    )
 
-    def __init__(self, port: Port, tree: TreeView, archive: Archive, device_id: str) -> None:
-        self._port = port
-        self._tree = tree
-        self._archive = archive
-        self.device_id = device_id
-        self._child_filters: dict[int, int] = {}
-        # By the request's nonce.
-        self._searches: dict[int, _Search] = {}
-
-    def add_child_filter(self, child: int, witness_filter: int) -> None:
-        filters = self._child_filters
-        for former_child in filters.keys() - self._tree.children.keys():
-            del filters[former_child]
-        filters[child] = filters.get(child, 0) | witness_filter
-
-    def handle_request(self, source: int, request: RestoreRequest) -> None:
-        self.start_search(source, request, partial(self._port.send, source))
-
-    def start_search(
-        self, source: int, request: RestoreRequest, on_reply: Callable[[RestoreReply], None]
+    def __init__(
+        self,
+        port: Port,
+        platform: Platform,
+        tree: TreeView,
+        replica: RestoredReplica,
+        device_id: str,
+        draw_nonce: Callable[[], int],
     ) -> None:
-        if request.nonce in self._searches:
-            # The tree changed, and the request has come round a loop.
-            on_reply(RestoreReply(request.nonce, ()))
+        self._port = port
+        self._platform = platform
+        self._tree = tree
+        self._replica = replica
+        self._draw_nonce = draw_nonce
+        self.search = ArchiveSearch(port, tree, platform.archive, device_id)
+        # The device has answered a collect wave since its boot and since its last pass.
+        self.has_reported = False
+        # The holders that a due or running pass must reach. None until anything is known.
+        self._holder_count: int | None = None
+        self._pass: _RestorePass | None = None
+        # The newest witness filter, and the head of the collect wave that gathered it.
+        self._filter: tuple[bytes, int] = b"", -1
+        # By device index, the `min_head_epoch` of each unanswered request, also this device's own.
+        self._filter_requests: dict[int, int] | None = None
+
+    def is_restoring(self) -> bool:
+        return self._replica.first_unrestored_version is not None or self._pass is not None
+
+    def handle_proposal(
+        self, lacking: LackingWitnesses, witness_filter: bytes | None, head_epoch: int
+    ) -> None:
+        replica, is_restoring = self._replica, self.is_restoring()
+        if is_restoring or (lacking.holder_counts and self.has_reported):
+            own_hash = hash_witness(self.search.device_id)
+            is_covered = compute_ring_offset(own_hash, head_epoch) < lacking.interval_length
+            if own_hash in lacking.holder_counts:
+                self._holder_count = lacking.holder_counts[own_hash]
+                if not is_restoring:
+                    replica.first_unrestored_version = 0
+                self.continue_restoration()
+            elif is_covered and self.has_reported:
+                self._rule_out()
+        if witness_filter is not None:
+            self.handle_filter(witness_filter, head_epoch)
+
+    def handle_message(self, source: int, message: ArchiveMessage) -> None:
+        if isinstance(message, RestoreReply):
+            self.search.handle_reply(source, message)
+        elif isinstance(message, FilterRequest):
+            self._handle_filter_request(source, message)
+        elif isinstance(message, FilterReply):
+            self.handle_filter(message.witness_filter, message.head_epoch)
+        else:
+            self.search.handle_request(source, message)
+
+    def _handle_filter_request(self, requester: int, request: FilterRequest) -> None:
+        """A relay sends its parent at most one request per epoch."""
+        if self._filter[1] >= request.min_head_epoch:
+            self._port.send(requester, FilterReply(*self._filter))
             return
-        if len(self._searches) >= MAX_SEARCH_COUNT:
-            del self._searches[next(iter(self._searches))]
-        tree = self._tree
-        targets = {tree.parent} if tree.parent >= 0 else set()
-        for child in tree.children:
-            bits = self._child_filters.get(child, 0)
-            if bits if request.device_id == ANY_WITNESS else may_contain(bits, request.device_id):
-                targets.add(child)
-        targets.discard(source)
-        versions = self._archive.read_versions(self.device_id, request)
-        self._searches[request.nonce] = _Search(request.max_count, targets, versions, on_reply)
-        self._port.multicast(sorted(targets), request)
-        self._finish_if_complete(request.nonce)
+        requests = self._filter_requests = self._filter_requests or {}
+        if request.min_head_epoch > max(requests.values(), default=-1):
+            self._port.send(self._tree.parent, request)
+        requests[requester] = request.min_head_epoch
 
-    def handle_reply(self, source: int, reply: RestoreReply) -> None:
-        search = self._searches.get(reply.nonce)
-        if search is not None and source in search.pending:
-            search.pending.remove(source)
-            versions = {version.key: version for version in search.versions}
-            for version in reply.versions:
-                known = versions.get(version.key, version)
-                witnesses = merge_witnesses(known.witnesses, version.witnesses)
-                versions[version.key] = replace(known, witnesses=witnesses)
-            search.versions = [versions[key] for key in sorted(versions)[: search.max_count]]
-            self._finish_if_complete(reply.nonce)
+    def handle_filter(self, witness_filter: bytes, head_epoch: int) -> None:
+        if head_epoch < self._filter[1]:
+            return
+        self._filter = witness_filter, head_epoch
+        if requests := self._filter_requests:
+            answered = [index for index, epoch in requests.items() if epoch <= head_epoch]
+            self._port.multicast(answered, FilterReply(*self._filter))
+            self._filter_requests = {i: e for i, e in requests.items() if e > head_epoch}
+            if self._port.index in self._filter_requests:
+                return
+        first_version = self._replica.first_unrestored_version
+        if first_version is None or self._holder_count is not None:
+            return
+        bits = int.from_bytes(witness_filter)
+        is_recent = first_version >= compute_first_recent_version(head_epoch)
+        if not may_contain(bits, self.search.device_id, recent_only=is_recent):
+            self._rule_out()
+        elif self._replica.is_confirmed:
+            rate = estimate_false_positive_rate(bits, recent_only=is_recent)
+            is_selective = rate * len(self._replica.head.roster) <= MAX_FALSE_POSITIVE_COUNT
+            self._holder_count = int(is_selective)
+            self.continue_restoration()
 
-    def _finish_if_complete(self, nonce: int) -> None:
-        if not self._searches[nonce].pending:
-            search = self._searches.pop(nonce)
-            search.on_reply(RestoreReply(nonce, tuple(search.versions)))
+    def continue_restoration(self) -> None:
+        """Call after each write while `is_restoring`."""
+        replica = self._replica
+        if not (replica.is_confirmed and replica.is_durable):
+            return
+        if self._pass is not None:
+            if self._pass.handle_durable():
+                self._pass, self._holder_count, self.has_reported = None, 0, False
+        elif self._holder_count:
+            self._pass = _RestorePass(
+                self._port,
+                self._platform,
+                self.search,
+                replica.first_unrestored_version or 0,
+                self._draw_nonce,
+                self._persist_progress,
+            )
+        elif self._holder_count is None and self._filter[1] >= replica.head.number - 1:
+            self.handle_filter(*self._filter)
+        elif self._holder_count is None:
+            self._handle_filter_request(self._port.index, FilterRequest(replica.head.number - 1))
+
+    def _rule_out(self) -> None:
+        self._holder_count = 0
+        if self._pass is None:
+            self._replica.first_unrestored_version = None
+
+    def _persist_progress(self, next_version: int | None, holder_count: int) -> None:
+        """A pass that missed a holder makes no progress, so the next one repeats its range."""
+        if holder_count < (self._holder_count or 0):
+            next_version = self._replica.first_unrestored_version
+        self._replica.set_unrestored_version(next_version)
 
 
-class RestoreState(Enum):
+class _PassState(Enum):
     FETCHING = auto()
     # The device waits for the write of a reply, after which it fetches again or has finished.
     STORING = auto()
     STORING_LAST = auto()
 
 
-class Restorer:
-    """Fetches one device's versions. It exists from its confirmation until it has finished."""
-
-    __slots__ = (
-        "_after_key",
-        "_credit_bytes",
-        "_draw_nonce",
-        "_max_version",
-        "_model_bytes",
-        "_persist_progress",
-        "_platform",
-        "_port",
-        "_search",
-        "_state",
-    )
+class _RestorePass:
+    """Fetches the versions that a device lacks, from `first_version` on."""
 
     def __init__(
         self,
@@ -144,32 +218,35 @@ class Restorer:
         platform: Platform,
         search: ArchiveSearch,
         first_version: int,
-        max_version: int,
         draw_nonce: Callable[[], int],
-        persist_progress: Callable[[int | None], None],
+        persist_progress: Callable[[int | None, int], None],
     ) -> None:
-        """`persist_progress` writes the next boot's `first_version`, or None at the end."""
+        """`persist_progress` starts a write.
+
+        It receives the version at which to continue, or None at the end, and the fewest holders
+        that any request has reached.
+        """
         self._port = port
         self._platform = platform
         self._search = search
         self._draw_nonce = draw_nonce
         self._persist_progress = persist_progress
-        self._state = RestoreState.FETCHING
+        self._state = _PassState.FETCHING
         self._after_key = (first_version, "")
-        self._max_version = max_version
+        self._holder_counts: set[int] = set()
         self._model_bytes = 0
         self._credit_bytes = FIELD_BUDGET_BYTES
         self._schedule_request(0.0)
 
     def handle_durable(self) -> bool:
         """Continue, as the device has no outstanding write. Return True at the end."""
-        if self._state is RestoreState.STORING:
-            self._state, pause_seconds = RestoreState.FETCHING, 0.0
+        if self._state is _PassState.STORING:
+            self._state, pause_seconds = _PassState.FETCHING, 0.0
             while self._credit_bytes <= 0:
                 self._credit_bytes += FIELD_BUDGET_BYTES
                 pause_seconds += self._platform.settings.round_interval_seconds
             self._schedule_request(pause_seconds)
-        return self._state is RestoreState.STORING_LAST
+        return self._state is _PassState.STORING_LAST
 
     def _schedule_request(self, delay_seconds: float) -> None:
         timeout_seconds = TIMEOUT_HOP_COUNT * self._platform.hop_seconds
@@ -181,12 +258,10 @@ class Restorer:
             max_count = max(1, min(budget_bytes // self._model_bytes, MAX_RESTORE_COUNT))
         else:
             max_count = FIRST_REQUEST_COUNT
-        request = RestoreRequest(
-            self._draw_nonce(),
-            self._search.device_id,
-            self._after_key,
-            self._max_version,
-            max_count,
+        request = self._platform.archive.describe_held_versions(
+            RestoreRequest(
+                self._draw_nonce(), self._search.device_id, self._after_key, MAX_VERSION, max_count
+            )
         )
 
         def repeat_request() -> None:
@@ -197,7 +272,7 @@ class Restorer:
         self._search.start_search(self._port.index, request, partial(self._handle_reply, request))
 
     def _is_outstanding(self, request: RestoreRequest) -> bool:
-        return self._state is RestoreState.FETCHING and request.after_key == self._after_key
+        return self._state is _PassState.FETCHING and request.after_key == self._after_key
 
     def _handle_reply(self, request: RestoreRequest, reply: RestoreReply) -> None:
         if not self._is_outstanding(request):
@@ -206,9 +281,12 @@ class Restorer:
             if compute_hash(archived.model) != archived.version.model_hash:
                 raise ValueError(f"the restored model of {archived.version} has another hash")
             self._after_key, self._model_bytes = archived.key, len(archived.model)
-            if self._port.has_field_links:
-                self._credit_bytes -= self._model_bytes
-        is_last = len(reply.versions) < request.max_count
-        self._state = RestoreState.STORING_LAST if is_last else RestoreState.STORING
+        if self._port.has_field_links:
+            self._credit_bytes -= sum(len(v.model) for v in reply.versions) or EMPTY_REQUEST_BYTES
+        if len(reply.versions) < request.max_count:
+            self._after_key = min(request.max_version, reply.max_version) + 1, ""
+        is_last = self._after_key[0] > MAX_VERSION
+        self._state = _PassState.STORING_LAST if is_last else _PassState.STORING
+        self._holder_counts.add(reply.holder_count)
         self._platform.archive.add_versions(reply.versions)
-        self._persist_progress(None if is_last else self._after_key[0])
+        self._persist_progress(None if is_last else self._after_key[0], min(self._holder_counts))

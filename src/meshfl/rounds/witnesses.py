@@ -50,4 +50,10 @@ def route_certification(
             pair for pair in request.witnesses if holder_children.get(pair[1]) == child
         )
         if witnesses:
-            yield child, Certification(request.header, witnesses)
+            cluster_indexes = dict(witnesses)
+            others = tuple(
+                pair
+                for pair in request.witnesses + request.other_witnesses
+                if pair[0] in cluster_indexes and pair not in witnesses
+            )
+            yield child, Certification(request.header, witnesses, others)

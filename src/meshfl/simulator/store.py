@@ -22,6 +22,18 @@ class MemoryStore:
     def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
         return sorted(row for row in self._rows.items() if row[0].startswith(prefix))
 
+    def scan_range(
+        self,
+        start: bytes,
+        stop: bytes,
+        row_count: int,
+        *,
+        descending: bool = False,
+        key_suffix: bytes = b"",
+    ) -> list[tuple[bytes, bytes]]:
+        rows = (r for r in self._rows.items() if start <= r[0] < stop and r[0].endswith(key_suffix))
+        return sorted(rows, reverse=descending)[:row_count]
+
     def write_batch(self, batch: WriteBatch) -> None:
         if self.is_full:
             raise StorageError("the simulated disk is full")

@@ -1,15 +1,19 @@
 """The task of the certification wave: as a named witness, store a version and keep it for good."""
 
+from collections.abc import Iterator
+
 from msgspec import field
 
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
 from meshfl.protocol.answers import Answer, CertificationAnswer, Witness
+from meshfl.protocol.archive_messages import Archive, ArchivedVersion
 from meshfl.protocol.round_messages import Certification
 from meshfl.rounds.models import ModelCache
 
 
 class CertificationTask(WaveTask[Certification], kw_only=True):
     models: ModelCache
+    archive: Archive
     device_id: str
     failure_domain: int
     # By cluster index, the heads for which this device is named.
@@ -44,8 +48,17 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
         }
         if self.model_hashes and head.hash == self.request.header.head_hash:
             self.models.witness_models(self.model_hashes.values())
+            self.archive.add_versions(self._list_named_versions())
             self.replica.persist_state()
         return True
+
+    def _list_named_versions(self) -> Iterator[ArchivedVersion]:
+        pairs = self.request.witnesses + self.request.other_witnesses
+        for cluster_index, model_hash in self.model_hashes.items():
+            if (model := self.models.get_model(model_hash)) is not None:
+                entry = self.replica.head.record.clusters[cluster_index]
+                named = sorted({device_id for index, device_id in pairs if index == cluster_index})
+                yield ArchivedVersion(entry.head, (), entry.validation_loss, model, tuple(named))
 
     def _advance_work(self) -> bool:
         return not self.model_hashes or self.replica.is_durable or self.port.is_storage_failing()

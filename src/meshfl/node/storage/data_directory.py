@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec import Struct, json
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import ARCHIVE_PREFIXES, list_first_rows, read_states
+from meshfl.host.archive import list_first_rows, read_states, select_complete_versions
 from meshfl.host.store import Store
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_directory, sync_path
 from meshfl.node.files import lock_directory as lock_directory
@@ -173,11 +173,8 @@ def _replace_corrupt_store(path: Path, rows: dict[bytes, bytes]) -> None:
     Partial protocol state could contradict the node's earlier votes. Without any, its devices
     rejoin as empty. After a crash at any step, the next start repeats the procedure.
     """
-    kept_rows = {
-        key: value
-        for key, value in rows.items()
-        if key.startswith(ARCHIVE_PREFIXES) or not key.startswith(b"host/")
-    }
+    kept_rows = {key: value for key, value in rows.items() if not key.startswith(b"host/")}
+    kept_rows |= select_complete_versions(rows)
     prefix = time.strftime(f"{QUARANTINE_PREFIX}%Y%m%dT%H%M%SZ-", time.gmtime())
     quarantine_directory = Path(tempfile.mkdtemp(prefix=prefix, dir=path.parent))
     sync_path(shutil.copyfile(path, quarantine_directory / path.name))

@@ -1,6 +1,7 @@
 """A durable key-value store with checksummed rows in one SQLite file."""
 
 import sqlite3
+import sys
 import threading
 import zlib
 from collections.abc import Iterator
@@ -28,7 +29,7 @@ END;
 COMMIT;
 """
 SELECT_ROWS = "SELECT key, checksum, value FROM entries"
-KEY_RANGE = "WHERE key >= ? AND key < ? ORDER BY key"
+KEY_RANGE = "WHERE key >= ? AND key < ?"
 # Sorts after the remainder of any key of up to 1,024 bytes.
 KEY_SUFFIX_BOUND = b"\xff" * 1025
 # SQLite allows 32,766 parameters in a statement.
@@ -103,11 +104,24 @@ class SqliteStore:
         return dict(self._select_rows("WHERE key = ?", key)).get(key)
 
     def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
-        return list(self._select_rows(KEY_RANGE, prefix, prefix + KEY_SUFFIX_BOUND))
+        return self.scan_range(prefix, prefix + KEY_SUFFIX_BOUND, sys.maxsize)
+
+    def scan_range(
+        self,
+        start: bytes,
+        stop: bytes,
+        row_count: int,
+        *,
+        descending: bool = False,
+        key_suffix: bytes = b"",
+    ) -> list[tuple[bytes, bytes]]:
+        clause = f"{KEY_RANGE} AND substr(key, -{len(key_suffix)}, {len(key_suffix)}) = ?"
+        clause += f" ORDER BY key {'DESC' if descending else 'ASC'} LIMIT ?"
+        return list(self._select_rows(clause, start, stop, key_suffix, row_count))
 
     def scan_backward(self, start: bytes, stop: bytes, row_count: int) -> list[tuple[bytes, bytes]]:
-        """Return, in descending order, the last `row_count` rows of a half-open key range."""
-        return list(self._select_rows(f"{KEY_RANGE} DESC LIMIT {row_count}", start, stop))
+        """Implements readings.log.RowReader."""
+        return self.scan_range(start, stop, row_count, descending=True)
 
     def write_batch(self, batch: WriteBatch) -> None:
         if not self._has_schema:
@@ -176,7 +190,7 @@ class SqliteStore:
         self._connections.append(connection)
         return connection
 
-    def _select_rows(self, clause: str, *parameters: bytes) -> Iterator[tuple[bytes, bytes]]:
+    def _select_rows(self, clause: str, *parameters: bytes | int) -> Iterator[tuple[bytes, bytes]]:
         if not self._has_schema:
             return
         with self._translate_errors():
@@ -203,10 +217,13 @@ class StorePage:
     def __init__(self, store: SqliteStore, row_count: int) -> None:
         self.suffix_bound = KEY_SUFFIX_BOUND
         self.read_value, self.write_batch = store.read_value, store.write_batch
-        self._store, self._row_count = store, row_count
+        self._store, self._row_count, self.scan_prefix = store, row_count, store.scan_prefix
 
-    def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
-        return self._store.scan_backward(prefix, prefix + self.suffix_bound, self._row_count)[::-1]
+    def scan_range(
+        self, start: bytes, stop: bytes, row_count: int, **_: object
+    ) -> list[tuple[bytes, bytes]]:
+        stop = start + self.suffix_bound if stop == start + b"\xff" else stop
+        return self._store.scan_backward(start, stop, self._row_count)[::-1]
 
 
 def encode_store(batch: WriteBatch) -> bytes:

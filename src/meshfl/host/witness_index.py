@@ -1,0 +1,163 @@
+"""Summarizes a store's versions with one entry for each distinct group of witnesses.
+
+Witnesses change only after faults, so a start reads few entries however long the history is.
+
+host/index/          marks the index as complete; a store without it is indexed once
+host/index/<hash>    a WitnessGroup with its VersionSummary
+"""
+
+import zlib
+from collections.abc import Iterator
+from functools import lru_cache, reduce
+from operator import or_
+
+from msgspec import Struct, msgpack
+
+from meshfl.host import archive
+from meshfl.host.store import Store
+from meshfl.protocol.archive_messages import MAX_VERSION, WitnessGroup
+from meshfl.protocol.records import compute_hash
+from meshfl.protocol.witness_digests import CHECKSUM_MODULUS, PairDigest, hash_witness
+from meshfl.protocol.witness_filter import (
+    HALF_BIT_COUNT,
+    build_filter,
+    compute_first_recent_version,
+)
+
+_INDEX_PREFIX = b"host/index/"
+# A scan of this many rows takes about 10 ms. It exceeds the number of clusters.
+SCAN_ROW_COUNT = 2048
+
+
+class VersionSummary(Struct, array_like=True):
+    # Bounds of the version numbers. They stay when a version moves to another group.
+    first_version: int
+    last_version: int
+    has_last_version: bool = True
+    count: int = 0
+    checksum: int = 0
+
+
+class WitnessIndex:
+    def __init__(self, store: Store, unwritten_rows: dict[bytes, bytes | None]) -> None:
+        """Each change adds its rows to `unwritten_rows`."""
+        self._unwritten_rows = unwritten_rows
+        self._summaries: dict[WitnessGroup, VersionSummary] = {}
+        self.by_device: dict[str, dict[WitnessGroup, VersionSummary]] = {}
+        if store.read_value(_INDEX_PREFIX) is None:
+            self._index_store(store)
+        for _, value in list(store.scan_prefix(_INDEX_PREFIX))[1:]:
+            self._insert_group(*msgpack.decode(value, type=tuple[WitnessGroup, VersionSummary]))
+
+    def list_cluster_ids(self) -> list[str]:
+        return sorted({group.cluster_id for group in self._summaries})
+
+    def add_version(self, group: WitnessGroup, number: int) -> None:
+        if group not in self._summaries:
+            self._insert_group(group, VersionSummary(number, number))
+        summary = self._summaries[group]
+        summary.first_version = min(summary.first_version, number)
+        summary.last_version = max(summary.last_version, number)
+        self._count_version(group, number, 1)
+
+    def remove_version(self, group: WitnessGroup, number: int) -> None:
+        if group in self._summaries:
+            self._count_version(group, number, -1)
+
+    def list_shared_summaries(self, device_id: str, peer_id: str) -> list[VersionSummary]:
+        groups = self.by_device.get(device_id, {})
+        return [summary for group, summary in groups.items() if group.get_rank(device_id, peer_id)]
+
+    def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
+        first_recent_version, witness_filter = compute_first_recent_version(head_epoch), 0
+        for group, summary in self.by_device[device_id].items():
+            shift = 0 if summary.last_version >= first_recent_version else HALF_BIT_COUNT
+            witness_filter |= _build_group_filter(group) << shift
+        return witness_filter
+
+    def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
+        totals: dict[str, tuple[int, int]] = {}
+        for group, summary in self.by_device[device_id].items():
+            # The running wave may announce the head as saved, which disks record at different
+            # times. So the head has rank 1 at most.
+            has_head = summary.has_last_version and summary.last_version >= head_epoch
+            head_checksum = _hash_version(group, summary.last_version)
+            for peer_id in _list_devices(group):
+                rank = group.get_rank(device_id, peer_id)
+                excess = has_head and rank > 1
+                rank_sum, checksum = totals.get(peer_id, (0, 0))
+                totals[peer_id] = (
+                    rank_sum + rank * summary.count - excess,
+                    checksum + rank * summary.checksum - excess * head_checksum,
+                )
+        own_hash, digests = hash_witness(device_id), []
+        for peer_id, (rank_sum, checksum) in totals.items():
+            if rank_sum and peer_id != device_id:
+                peer_hash, content = hash_witness(peer_id), (rank_sum, checksum % CHECKSUM_MODULUS)
+                digests.append(PairDigest(peer_hash, own_hash, True, *content))
+                digests.append(PairDigest(own_hash, peer_hash, False, *content))
+        return digests
+
+    def _index_store(self, store: Store) -> None:
+        last_version = -1
+        while last_version < MAX_VERSION:
+            groups, last_version = scan_groups(store, last_version + 1, MAX_VERSION)
+            for number, group in groups:
+                self.add_version(group, number)
+        self._unwritten_rows[_INDEX_PREFIX] = b""
+
+    def _insert_group(self, group: WitnessGroup, summary: VersionSummary) -> None:
+        self._summaries[group] = summary
+        for device_id in _list_devices(group):
+            self.by_device.setdefault(device_id, {})[group] = summary
+
+    def _count_version(self, group: WitnessGroup, number: int, sign: int) -> None:
+        summary = self._summaries[group]
+        summary.count += sign
+        summary.checksum += sign * _hash_version(group, number)
+        if number == summary.last_version:
+            summary.has_last_version = sign > 0
+        key = _INDEX_PREFIX + compute_hash(msgpack.encode(group))
+        self._unwritten_rows[key] = msgpack.encode((group, summary)) if summary.count else None
+        if not summary.count:
+            del self._summaries[group]
+            for device_id in _list_devices(group):
+                del self.by_device[device_id][group]
+                if not self.by_device[device_id]:
+                    del self.by_device[device_id]
+
+
+def scan_groups(
+    store: Store, first_version: int, last_version: int
+) -> tuple[list[tuple[int, WitnessGroup]], int]:
+    """Return the first versions with witnesses in a closed range, as numbers with their groups.
+
+    Also return the version number up to which that list is complete.
+    """
+    saved: dict[tuple[int, str], tuple[str, ...]] = {}
+    named: dict[tuple[int, str], tuple[str, ...]] = {}
+    for prefix, lists in ((archive.SAVED_PREFIX, saved), (archive.NAMED_PREFIX, named)):
+        start, stop = archive.build_key_range(prefix, first_version, last_version)
+        for key, value in store.scan_range(start, stop, SCAN_ROW_COUNT):
+            lists[archive.parse_version_key(prefix, key)] = archive.decode_witnesses(value)
+        if len(lists) == SCAN_ROW_COUNT:
+            last_version = max(lists)[0] - 1
+    groups = [
+        (key[0], WitnessGroup(key[1], saved.get(key, ()), named.get(key, ())))
+        for key in sorted(saved | named)
+        if key[0] <= last_version
+    ]
+    return groups, last_version
+
+
+def _list_devices(group: WitnessGroup) -> Iterator[str]:
+    return iter(dict.fromkeys(group.saved + group.named))
+
+
+def _hash_version(group: WitnessGroup, number: int) -> int:
+    return zlib.crc32(archive.build_version_name(number, group.cluster_id))
+
+
+@lru_cache(maxsize=1024)
+def _build_group_filter(group: WitnessGroup) -> int:
+    return reduce(or_, map(build_filter, _list_devices(group)), 0)

@@ -1,0 +1,102 @@
+"""Anti-entropy between witnesses: each collect wave finds those that lack a copy.
+
+For each device with which it shares versions, a witness reports their digest twice: as an offer to
+that peer, and as its own state. A relay drops an offer together with a state that satisfies it, so
+the offers that reach the root name the witnesses that lack something. The proposal lists these.
+
+An answer has a bounded size. It covers an interval of the ring of witness hashes, whose start
+moves with each epoch, and a relay shortens that interval until the digests fit.
+"""
+
+import zlib
+from collections.abc import Iterable
+from itertools import groupby
+
+from msgspec import field
+
+from meshfl.protocol.wire import WireStruct
+
+RING_SIZE = 1 << 32
+# RING_SIZE over the golden ratio: intervals of 1/n of the ring cover all of it within 2n epochs.
+RING_STEP = 0x9E3779B9
+CHECKSUM_MODULUS = 1 << 16
+# An answer ends with the witness at which it reaches this many digests, of about 18 bytes each.
+MAX_FIELD_DIGEST_COUNT = 96
+MAX_STREAM_DIGEST_COUNT = 2048
+# A proposal lists at most this many witnesses, at 6 bytes each. Those that are down stay listed.
+MAX_FIELD_LACKING_COUNT = 32
+MAX_STREAM_LACKING_COUNT = 128
+
+
+class PairDigest(WireStruct, frozen=True):
+    """The versions that name two devices, on the disk of the peer if `is_offer`, or the witness."""
+
+    witness_hash: int
+    peer_hash: int
+    is_offer: bool
+    # The sum of their ranks; see WitnessGroup.get_rank.
+    rank_sum: int
+    checksum: int
+
+
+class DigestSet(WireStruct, frozen=True):
+    digests: tuple[PairDigest, ...] = ()
+    interval_length: int = RING_SIZE
+
+
+class LackingWitnesses(WireStruct, frozen=True):
+    """The result of one collect wave's comparison."""
+
+    # By the hash of a witness, the number of peers that hold something which it lacks.
+    holder_counts: dict[int, int] = field(default_factory=dict)
+    interval_length: int = RING_SIZE
+
+
+def hash_witness(device_id: str) -> int:
+    return zlib.crc32(device_id.encode())
+
+
+def compute_ring_offset(witness_hash: int, head_epoch: int) -> int:
+    """Return the distance from the start of the interval of the wave after `head_epoch`."""
+    return (witness_hash - head_epoch * RING_STEP) % RING_SIZE
+
+
+def merge_digests(parts: Iterable[DigestSet], head_epoch: int, has_field_links: bool) -> DigestSet:
+    interval_length = RING_SIZE
+    digests: dict[tuple[int, int, bool], PairDigest] = {}
+    for part in parts:
+        interval_length = min(interval_length, part.interval_length)
+        for digest in part.digests:
+            pair = compute_ring_offset(digest.witness_hash, head_epoch), digest.peer_hash
+            digests[*pair, digest.is_offer] = digest
+            offer, state = digests.get((*pair, True)), digests.get((*pair, False))
+            if offer and state and _is_satisfied(offer, state):
+                del digests[*pair, True], digests[*pair, False]
+    max_count = MAX_FIELD_DIGEST_COUNT if has_field_links else MAX_STREAM_DIGEST_COUNT
+    kept: list[PairDigest] = []
+    for offset, keys in groupby(sorted(digests), key=lambda key: key[0]):
+        if len(kept) >= max_count or offset >= interval_length:
+            return DigestSet(tuple(kept), min(offset, interval_length))
+        kept += map(digests.__getitem__, keys)
+    return DigestSet(tuple(kept), interval_length)
+
+
+def find_lacking_witnesses(
+    merged: DigestSet | None, head_epoch: int, has_field_links: bool
+) -> LackingWitnesses:
+    """`merged` is the root's result of `merge_digests`."""
+    merged = merged or DigestSet()
+    max_count = MAX_FIELD_LACKING_COUNT if has_field_links else MAX_STREAM_LACKING_COUNT
+    counts: dict[int, int] = {}
+    for witness_hash, offers in groupby(d.witness_hash for d in merged.digests if d.is_offer):
+        if len(counts) == max_count:
+            return LackingWitnesses(counts, compute_ring_offset(witness_hash, head_epoch))
+        counts[witness_hash] = len(list(offers))
+    return LackingWitnesses(counts, merged.interval_length)
+
+
+def _is_satisfied(offer: PairDigest, state: PairDigest) -> bool:
+    """If each side lacks something, the one with less fetches first, and then offers more."""
+    if state.rank_sum == offer.rank_sum:
+        return state.checksum == offer.checksum
+    return state.rank_sum > offer.rank_sum
