@@ -9,7 +9,7 @@ from msgspec import msgpack
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.node.history_file import HistoryFile
-from meshfl.node.http.views import iterate_version_pages
+from meshfl.node.http.versions import NodeQuery, iterate_version_pages
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.data_directory import Identity, format_directory, open_directory
 from meshfl.node.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
@@ -167,7 +167,7 @@ def test_version_pages_match_the_full_listing(tmp_path, include_unsaved, limit):
         return [
             page
             async for page in iterate_version_pages(
-                store, RequestGate(lambda: False), include_unsaved, limit
+                store, RequestGate(lambda: False), NodeQuery(limit, include_unsaved)
             )
         ]
 
@@ -181,7 +181,7 @@ def test_version_pages_match_the_full_listing(tmp_path, include_unsaved, limit):
         store.write_batch(rows)
         expected = [s.version for s in list_versions(store) if s.witnesses or include_unsaved]
         pages = asyncio.run(collect_pages(store))
-    hashes = [version.record_hash for page in reversed(pages) for version in page]
+    hashes = [version.record_hash for page in pages for version in page]
     assert hashes[::-1] == [version.record_hash.hex() for version in expected[::-1][:limit]]
 
 

@@ -144,6 +144,8 @@ def test_responses_match_the_openapi_document(running_fleet, document):
     client = running_fleet.get_client(0)
     device = client.list_devices()[0]
     valid = {"id": device.device_id, "model_hash": device.serving.model_hash}
+    saved = wait_until(client.list_versions)[0]
+    valid |= {"cluster_id": saved.cluster_id, "version": saved.version}
 
     def check_response(template, expected_status, *, query="", body=(), headers=(), **values):
         ((method, operation),) = document["paths"][template].items()
@@ -162,7 +164,7 @@ def test_responses_match_the_openapi_document(running_fleet, document):
     for template in document["paths"]:
         check_response(template, 200)
         if "{" in template:
-            check_response(template, 404, id="unknown", model_hash="0" * 64)
+            check_response(template, 404, id="unknown", model_hash="0" * 64, version=0)
     check_response("/v1/summary", 200, query="?devices=true")
     check_response("/v1/versions", 200, query="?limit=1&include_unsaved=true")
     check_response("/v1/versions", 400, query="?limit=-1")

@@ -26,6 +26,11 @@ def test_file_holds_the_forecasts_of_all_reachable_nodes(create_fleet, tmp_path)
     assert [row["timestamp"] for row in rows] == [time.isoformat() for time in expected.timestamps]
     assert [float(row["load_kw"]) for row in rows] == pytest.approx(expected.load_kw, rel=1e-4)
 
+    url = fleet.get_entry(0).api_url
+    result = run_command("forecast", "--all", "--url", url, "--output", tmp_path / "one.csv")
+    assert "3 of 9 devices" in result.stdout
+    assert "6 of 9 devices are missing" in result.stderr
+
     run_command(*command, tmp_path / "all.parquet")
     table = pyarrow.parquet.read_table(tmp_path / "all.parquet")
     rows = [row for row in table.to_pylist() if row["device_id"] == device_id]

@@ -10,14 +10,16 @@ import typer
 from msgspec.structs import asdict
 
 from meshfl.cli import client_options as options
-from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import SavedVersion
-from meshfl.errors import InputError
+from meshfl.client.versions import VersionCatalog, VersionSelection
+from meshfl.errors import InputError, MeshflError
 from meshfl.node.files import write_file
 from meshfl.node.storage.export import VersionReader, open_snapshot
+from meshfl.protocol.archive_messages import MAX_VERSION
 
 MODEL_SUFFIX = ".safetensors"
+GAP_REMEDY = "start or reconnect the other nodes"
 
 
 def run_export(
@@ -31,7 +33,9 @@ def run_export(
         ),
     ] = None,
     cluster_id: Annotated[str | None, typer.Option("--cluster", help="Only this cluster.")] = None,
-    version: Annotated[int | None, typer.Option(help="This version instead of the newest.")] = None,
+    version: Annotated[
+        int | None, typer.Option(min=0, max=MAX_VERSION, help="This version instead of the newest.")
+    ] = None,
     all_versions: Annotated[
         bool, typer.Option("--all", help="All versions instead of the newest.")
     ] = False,
@@ -50,44 +54,37 @@ def run_export(
     """List saved versions, or write their models as safetensors files."""
     if bool(data_directory) == bool(state_directory or urls):
         raise InputError("pass either --data-dir DIR, or --state DIR or --url URL")
-    source: FleetClient | VersionReader
+    selection = VersionSelection(cluster_id, version, bool(output_path) and not all_versions)
+    source: VersionCatalog | VersionReader
     with ExitStack() as stack:
         if data_directory:
             source = VersionReader(stack.enter_context(open_snapshot(data_directory)))
         else:
-            source = options.create_client(
-                state_directory, urls, token, token_file, ca_file, timeout
+            source = VersionCatalog(
+                options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
             )
-        versions = filter_versions(source.list_versions(), cluster_id, version)
+        versions, gaps, warnings = source.find_versions(selection)
+        for warning in warnings:
+            typer.echo(f"warning: {warning}", err=True)
+        if not versions and (cluster_id, version) != (None, None):
+            newest = source.find_versions(VersionSelection(newest_only=True)).versions
+            causes = "; ".join([f"newest: {describe_versions(newest)}", *gaps])
+            raise InputError(f"no saved version matches --cluster and --version; {causes}")
+        if gaps and selection.newest_only:
+            raise MeshflError(
+                f"the newest versions are unknown: {'; '.join(gaps)}; {GAP_REMEDY}, or select "
+                f"one with --cluster and --version; newest found: {describe_versions(versions)}"
+            )
         if output_path is None:
             print_versions(versions, as_json)
-            return
-        if not all_versions:
-            versions = list({saved.cluster_id: saved for saved in versions}.values())
-        paths = plan_paths(versions, output_path)
-        for path, saved in paths.items():
-            write_model(path, saved.model_hash, source.get_model)
-            if not as_json:
-                print(f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}")
-    if as_json:
-        options.print_json([asdict(saved) | {"path": str(path)} for path, saved in paths.items()])
+        elif versions or not gaps:
+            write_models(plan_paths(versions, output_path), source.get_model, as_json)
+    if gaps:
+        raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {GAP_REMEDY}")
 
 
-def filter_versions(
-    versions: list[SavedVersion], cluster_id: str | None, version: int | None
-) -> list[SavedVersion]:
-    matches = [
-        saved
-        for saved in versions
-        if cluster_id in (None, saved.cluster_id) and version in (None, saved.version)
-    ]
-    if not matches and (cluster_id, version) != (None, None):
-        newest = {saved.cluster_id: saved.version for saved in versions}
-        available = ", ".join(f"{name} version {number}" for name, number in newest.items())
-        raise InputError(
-            f"no saved version matches --cluster and --version; newest: {available or 'none'}"
-        )
-    return matches
+def describe_versions(versions: list[SavedVersion]) -> str:
+    return ", ".join(f"{saved.cluster_id} version {saved.version}" for saved in versions) or "none"
 
 
 def plan_paths(versions: list[SavedVersion], output_path: Path) -> dict[Path, SavedVersion]:
@@ -106,10 +103,17 @@ def plan_paths(versions: list[SavedVersion], output_path: Path) -> dict[Path, Sa
     return {output_path: versions[0]}
 
 
-def write_model(path: Path, model_hash: str, get_model: Callable[[str], bytes]) -> None:
-    model = get_model(model_hash)
-    path.parent.mkdir(parents=True, exist_ok=True)
-    write_file(path, model)
+def write_models(
+    paths: dict[Path, SavedVersion], get_model: Callable[[SavedVersion], bytes], as_json: bool
+) -> None:
+    for path, saved in paths.items():
+        model = get_model(saved)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        write_file(path, model)
+        if not as_json:
+            print(f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}")
+    if as_json:
+        options.print_json([asdict(saved) | {"path": str(path)} for path, saved in paths.items()])
 
 
 def print_versions(versions: list[SavedVersion], as_json: bool) -> None:

@@ -64,10 +64,19 @@ def run_forecast(
 def export_forecasts(client: FleetClient, output_path: Path) -> None:
     from meshfl.client.forecast_table import write_forecasts
 
-    device_count, stale_count, errors = write_forecasts(client, output_path)
+    device_count, stale_count, roster_size, errors = write_forecasts(client, output_path)
+    total = f" of {roster_size:,}" if device_count < roster_size else ""
     print(
-        f"Wrote the forecasts of {device_count:,} devices ({stale_count:,} stale) to {output_path}."
+        f"Wrote the forecasts of {device_count:,}{total} devices ({stale_count:,} stale) "
+        f"to {output_path}."
     )
+    if total or not roster_size:
+        missing = f"{roster_size - device_count:,}{total}" if total else "an unknown number of"
+        typer.echo(
+            f"warning: {missing} devices are missing; a node forecasts only for its own devices "
+            "that have readings, so query all nodes with --state or with one --url each",
+            err=True,
+        )
     if errors:
         causes = format_names([f"{name}: {error.cause}" for name, error in errors.items()])
         typer.echo(

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
 
-from meshfl.client.fleet import FleetClient
+from meshfl.client.fleet import MAX_EPOCH_REQUESTS, FleetClient
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import Forecast
 from meshfl.errors import InputError
@@ -25,6 +25,8 @@ MIN_WRITE_DEVICE_COUNT = 10_000
 class ExportResult(NamedTuple):
     device_count: int
     stale_count: int
+    # The voters of the newest epoch that a responding node knows.
+    roster_size: int
     # By node name.
     errors: dict[str, NodeError]
 
@@ -39,6 +41,7 @@ def write_forecasts(client: FleetClient, path: Path) -> ExportResult:
     errors: dict[str, NodeError] = {}
     pending: list[Forecast] = []
     device_count = stale_count = 0
+    responding_nodes = []
     with tempfile.TemporaryDirectory(prefix=".meshfl-", dir=path.parent) as directory:
         staging_path = Path(directory, path.name)
         with WRITERS[suffix](staging_path, build_table([], is_text).schema) as writer:
@@ -46,6 +49,7 @@ def write_forecasts(client: FleetClient, path: Path) -> ExportResult:
                 if isinstance(result, NodeError):
                     errors[node.name] = result
                     continue
+                responding_nodes.append(node)
                 device_count += len(result)
                 stale_count += sum(forecast.stale for forecast in result)
                 pending += result
@@ -53,10 +57,11 @@ def write_forecasts(client: FleetClient, path: Path) -> ExportResult:
                     writer.write_table(build_table(pending, is_text))
                     pending = []
             writer.write_table(build_table(pending, is_text))
-        if len(errors) == len(client.nodes):
+        if not responding_nodes:
             raise next(iter(errors.values()))
+        fleet = FleetClient(responding_nodes[:MAX_EPOCH_REQUESTS]).get_fleet()
         staging_path.replace(path)
-    return ExportResult(device_count, stale_count, errors)
+    return ExportResult(device_count, stale_count, fleet.roster_size, errors)
 
 
 def build_table(forecasts: Sequence[Forecast], is_text: bool) -> pa.Table:

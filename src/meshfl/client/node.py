@@ -99,6 +99,12 @@ def build_device_path(device_id: str) -> str:
     return f"/v1/devices/{quote(device_id, safe='')}"
 
 
+def build_query(**values: object) -> str:
+    """Return the query string of the `values` that are not None, with its question mark."""
+    query = urlencode({name: value for name, value in values.items() if value is not None})
+    return query and f"?{query}"
+
+
 class NodeClient:
     """Thread-safe: each request uses its own connection. Methods raise NodeError.
 
@@ -159,19 +165,43 @@ class NodeClient:
         return self.send_request("GET", f"{build_device_path(device_id)}/model")
 
     def list_versions(
-        self, *, limit: int | None = None, cluster_id: str | None = None
+        self,
+        *,
+        limit: int | None = None,
+        cluster_id: str | None = None,
+        max_version: int | None = None,
+        newest_only: bool = False,
     ) -> list[SavedVersion]:
-        """Return the versions saved on this node. Each given argument narrows them."""
-        values = {"limit": limit, "cluster_id": cluster_id}
-        query = urlencode({name: value for name, value in values.items() if value is not None})
-        return self._get_json(f"/v1/versions?{query}".rstrip("?"), list[SavedVersion])
+        """Return the versions saved on this node. Each given argument narrows them.
+
+        `newest_only` keeps the newest of each cluster.
+        """
+        query = build_query(
+            limit=limit,
+            cluster_id=cluster_id,
+            max_version=max_version,
+            newest_only="true" if newest_only else None,
+        )
+        return self._get_json(f"/v1/versions{query}", list[SavedVersion])
+
+    def list_fleet_versions(
+        self, limit: int, cluster_id: str | None = None, max_version: int | None = None
+    ) -> list[SavedVersion]:
+        """Return each cluster's newest `limit` versions, from the witnesses that the node reaches.
+
+        `limit` is at most 128. A version without `witnesses` is not known to be saved.
+        """
+        query = build_query(limit=limit, cluster_id=cluster_id, max_version=max_version)
+        return self._get_json(f"/v1/fleet/versions{query}", list[SavedVersion])
 
     def get_model(self, model_hash: str) -> bytes:
         """Return a saved model as a safetensors file, checked against `model_hash`."""
-        model = self.send_request("GET", f"/v1/models/{quote(model_hash, safe='')}")
-        if compute_hash(model).hex() != model_hash.lower():
-            raise NodeError(self.url, f"the response does not match model_hash {model_hash}")
-        return model
+        return self._download_model(f"/v1/models/{quote(model_hash, safe='')}", model_hash)
+
+    def get_fleet_model(self, saved: SavedVersion) -> bytes:
+        """Like get_model, but the node fetches the model from a witness."""
+        path = f"/v1/fleet/versions/{quote(saved.cluster_id, safe='')}/{saved.version}/model"
+        return self._download_model(path, saved.model_hash)
 
     def get_changes(self, start: int = 0, *, limit: int | None = None) -> ChangePage:
         query = f"?start={start}" + ("" if limit is None else f"&limit={limit}")
@@ -203,6 +233,12 @@ class NodeClient:
         except msgspec.DecodeError:
             cause = response.reason
         raise NodeError(self.url, f"{cause} (HTTP {response.status})", response.status)
+
+    def _download_model(self, path: str, model_hash: str) -> bytes:
+        model = self.send_request("GET", path)
+        if compute_hash(model).hex() != model_hash.lower():
+            raise NodeError(self.url, f"the response does not match model_hash {model_hash}")
+        return model
 
     def _select_headers(self, method: str, path: str) -> dict[str, str]:
         # On loopback, the node's own user can post without the token.

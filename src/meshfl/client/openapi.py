@@ -38,6 +38,9 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
     "start": ("Sequence number of the first change", {"type": "integer", "minimum": 0}),
     "cluster_id": ("Return only the versions of this cluster", {"type": "string"}),
+    "version": ("Version number", {"type": "integer", "minimum": 0}),
+    "max_version": ("Return no version above this number", {"type": "integer", "minimum": 0}),
+    "newest_only": ("Return one version per cluster", {"type": "boolean", "default": False}),
     "include_unsaved": (
         "Add committed versions that this node does not know to be saved",
         {"type": "boolean", "default": False},
@@ -45,6 +48,7 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
 }
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
 INVALID_QUERY = {400: "A query parameter is invalid"}
+MESH_QUERY_ERRORS = {503: "No device of the node runs, or the witnesses did not answer in time"}
 COMMON_ERRORS = {
     401: "The API does not listen on loopback, and the token is missing or wrong",
     403: "The token does not permit this request",
@@ -109,7 +113,22 @@ OPERATIONS = (
         "Saved versions on this node, oldest first",
         list[schema.SavedVersion],
         INVALID_QUERY,
-        query=("limit", "include_unsaved", "cluster_id"),
+        query=("limit", "include_unsaved", "cluster_id", "max_version", "newest_only"),
+    ),
+    Operation(
+        "listFleetVersions",
+        "/v1/fleet/versions",
+        "Each cluster's newest versions, up to 128, on the witnesses that the mesh reaches",
+        list[schema.SavedVersion],
+        INVALID_QUERY | MESH_QUERY_ERRORS,
+        query=("limit", "cluster_id", "max_version"),
+    ),
+    Operation(
+        "getFleetModel",
+        "/v1/fleet/versions/{cluster_id}/{version}/model",
+        "A version's model as safetensors, fetched over the mesh",
+        BINARY,
+        {404: "No connected witness has the version"} | MESH_QUERY_ERRORS,
     ),
     Operation(
         "getModel",

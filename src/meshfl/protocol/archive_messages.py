@@ -13,6 +13,8 @@ from meshfl.protocol.witness_digests import PairDigest
 MAX_RESTORE_COUNT = 64
 MAX_LISTED_COUNT = 128
 MAX_VERSION = (1 << 48) - 1
+# A VersionQuery that a broken link interrupts gets no reply.
+QUERY_TIMEOUT_SECONDS = 60.0
 
 # Orders saved versions: the version number, then the cluster's identifier.
 VersionKey = tuple[Count, str]

@@ -11,17 +11,14 @@ import msgspec
 
 from meshfl.client import schema
 from meshfl.clustering.partition import decode_partition
-from meshfl.host.archive import build_version_name, list_versions
 from meshfl.node.assembly import STOPPED_STATUS, Node
-from meshfl.node.storage.export import build_saved_version, describe_version
-from meshfl.node.storage.store import StorePage
+from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import DeviceSpec
 
 # Each page takes a few milliseconds at most.
 DEVICE_PAGE_SIZE = 1000
-VERSION_PAGE_SIZE = 100
 # The next write may be a round interval away, so little free space counts as a problem already.
 MIN_FREE_BYTES = 1 << 20
 
@@ -90,27 +87,6 @@ def describe_disk_problem(node: Node) -> str | None:
     except OSError as error:
         return f"the data directory is unavailable: {error.strerror}"
     return "the disk is full or nearly full" if free_bytes < MIN_FREE_BYTES else None
-
-
-async def iterate_version_pages(
-    node: Node, include_unsaved: bool, limit: int, cluster_id: str | None
-) -> AsyncIterator[list[schema.SavedVersion]]:
-    """Yield the newest `limit` versions. The newest page comes first; each page is ascending."""
-    page = StorePage(node.store, VERSION_PAGE_SIZE)
-    if (max_version := node.host.health.max_valid_version) is not None:
-        page.suffix_bound = build_version_name(max_version + 1, "")
-    while limit and (versions := list_versions(page)):
-        oldest = versions[0].version
-        page.suffix_bound = build_version_name(oldest.version, oldest.cluster_id)
-        selected = [
-            stored
-            for stored in versions
-            if (stored.witnesses or include_unsaved)
-            and cluster_id in (None, stored.version.cluster_id)
-        ][-limit:]
-        limit -= len(selected)
-        yield [build_saved_version(stored) for stored in selected]
-        await node.driver.request_gate.wait_for_listing_turn()
 
 
 def build_fleet_health(node: Node) -> schema.FleetHealth | None:

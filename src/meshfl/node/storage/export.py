@@ -3,13 +3,14 @@
 import logging
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from meshfl.client.schema import SavedVersion
+from meshfl.client.versions import VersionListing, VersionSelection
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import StoredVersion, list_versions, read_model
+from meshfl.host.archive import StoredVersion, list_versions, read_model, read_newest_epoch
 from meshfl.host.store import Store
 from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE
@@ -40,17 +41,27 @@ def build_saved_version(stored: StoredVersion) -> SavedVersion:
 
 
 class VersionReader:
-    """The offline counterpart of FleetClient.list_versions and FleetClient.get_model."""
+    """The offline counterpart of client.versions.VersionCatalog."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    def list_versions(self) -> list[SavedVersion]:
-        """Include versions without witnesses: a witness can fail before it learns of the others."""
-        versions = map(build_saved_version, list_versions(self._store))
-        return sorted(versions, key=lambda saved: (saved.cluster_id, saved.version))
+    def find_versions(self, selection: VersionSelection) -> VersionListing:
+        """Include versions without witnesses: a witness can fail before it learns of the others.
 
-    def get_model(self, model_hash: str) -> bytes:
+        One disk need not hold a whole chain, so its gaps are only warnings.
+        """
+        found = list(map(build_saved_version, list_versions(self._store)))
+        head_rounds = {saved.cluster_id: saved.round for saved in found}
+        with suppress(CorruptStoreError):
+            entries = read_newest_epoch(self._store).record.clusters
+            head_rounds.update((entry.head.cluster_id, entry.head.round) for entry in entries)
+        gaps = selection.describe_gaps(found, head_rounds)
+        warnings = [f"in this data directory, {gap}" for gap in gaps]
+        return VersionListing(selection.select_versions(found), [], warnings)
+
+    def get_model(self, saved: SavedVersion) -> bytes:
+        model_hash = saved.model_hash
         model = read_model(self._store, bytes.fromhex(model_hash))
         if model is None or compute_hash(model).hex() != model_hash:
             raise StorageError(

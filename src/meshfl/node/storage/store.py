@@ -211,21 +211,6 @@ class SqliteStore:
             raise CorruptStoreError(f"{self.path} is corrupt ({error_name})") from None
 
 
-class StorePage:
-    """A view of a store whose scans return only the last rows below prefix + `suffix_bound`."""
-
-    def __init__(self, store: SqliteStore, row_count: int) -> None:
-        self.suffix_bound = KEY_SUFFIX_BOUND
-        self.read_value, self.write_batch = store.read_value, store.write_batch
-        self._store, self._row_count, self.scan_prefix = store, row_count, store.scan_prefix
-
-    def scan_range(
-        self, start: bytes, stop: bytes, row_count: int, **_: object
-    ) -> list[tuple[bytes, bytes]]:
-        stop = start + self.suffix_bound if stop == start + b"\xff" else stop
-        return self._store.scan_backward(start, stop, self._row_count)[::-1]
-
-
 def encode_store(batch: WriteBatch) -> bytes:
     """Return the file of a new store that holds `batch`, without any disk operation."""
     connection = _connect_empty_store(threading.get_ident())

@@ -1,0 +1,153 @@
+"""Finds a fleet's saved versions through any of its nodes, and says what the result may lack.
+
+If the queried nodes are not the whole fleet, one of them also asks the witnesses over the mesh.
+A cluster's rounds are consecutive up to its head, so a version that nobody reported leaves a gap.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from copy import copy
+from typing import NamedTuple
+
+from meshfl.client.fleet import FleetClient, sort_by_epoch
+from meshfl.client.node import NodeClient, NodeError
+from meshfl.client.schema import NodeSummary, SavedVersion
+from meshfl.client.status import format_names
+from meshfl.protocol.archive_messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
+from meshfl.protocol.status import CURRENT_STATES, describe_freeze
+
+# The head may not be saved yet, so the first page of a search for the newest has a few versions.
+NEWEST_PAGE_SIZE = 4
+
+
+class VersionSelection(NamedTuple):
+    cluster_id: str | None = None
+    version: int | None = None
+    # Only each cluster's newest saved version.
+    newest_only: bool = False
+
+    def select_versions(self, versions: Iterable[SavedVersion]) -> list[SavedVersion]:
+        """Return the matches once each, by cluster and version."""
+        matches = {
+            (saved.cluster_id, 0 if self.newest_only else saved.version): saved
+            for saved in sorted(versions, key=lambda saved: (saved.version, len(saved.witnesses)))
+            if self.cluster_id in (None, saved.cluster_id) and self.version in (None, saved.version)
+        }
+        return [matches[key] for key in sorted(matches)]
+
+    def describe_gaps(
+        self, found: Iterable[SavedVersion], head_rounds: Mapping[str, int]
+    ) -> list[str]:
+        """Describe the rounds up to each cluster's head that may match, and that `found` lacks."""
+        found, gaps = list(found), []
+        if self.version is not None and self.select_versions(found):
+            return []
+        for cluster_id, head_round in head_rounds.items():
+            chain = [saved for saved in found if saved.cluster_id == cluster_id]
+            saved_round = max((saved.round for saved in chain if saved.witnesses), default=0)
+            rounds = range(saved_round + 1 if self.newest_only else 1, head_round + 1)
+            missing = set(rounds).difference(saved.round for saved in chain)
+            if missing and self.cluster_id in (None, cluster_id):
+                gaps.append(
+                    f"{len(missing):,} of the {head_round:,} rounds of {cluster_id} were not "
+                    f"found, up to round {max(missing)}"
+                )
+        return gaps
+
+
+class VersionListing(NamedTuple):
+    versions: list[SavedVersion]
+    # Each says why `versions` may lack a match.
+    gaps: list[str]
+    warnings: list[str]
+
+
+class VersionCatalog:
+    def __init__(self, client: FleetClient) -> None:
+        """Raise NodeError if no node responds."""
+        summaries = client.get_summaries()
+        self._node_count = len(summaries)
+        self._nodes = sort_by_epoch(summaries)
+        self._errors = {n: error for n, error in summaries.items() if isinstance(error, NodeError)}
+        self._groups = [
+            g for s in summaries.values() if isinstance(s, NodeSummary) for g in s.groups
+        ]
+        self._fleet = self._list_responding_nodes()[0].get_fleet()
+        # By model hash, a node that listed it.
+        self._holders: dict[str, NodeClient] = {}
+
+    def find_versions(self, selection: VersionSelection) -> VersionListing:
+        found, gaps, warnings = self._query_nodes(selection), [], []
+        if self._errors:
+            causes = format_names([f"{n.name}: {error.cause}" for n, error in self._errors.items()])
+            warnings.append(f"{len(self._errors):,} of {self._node_count:,} nodes failed; {causes}")
+        device_count = sum(group.device_count for group in self._groups)
+        if self._errors or not 0 < self._fleet.roster_size <= device_count:
+            try:
+                found += self._query_mesh(selection)
+            except NodeError as error:
+                warnings.append(f"the search over the mesh failed; {error}")
+            head_rounds = {cluster.cluster_id: cluster.round for cluster in self._fleet.clusters}
+            gaps = selection.describe_gaps(found, head_rounds)
+            if selection.version is None and not self._has_current_device():
+                gaps.append("no responding node takes part in rounds, so newer versions may exist")
+        saved_versions = selection.select_versions(saved for saved in found if saved.witnesses)
+        return VersionListing(saved_versions, gaps, warnings)
+
+    def get_model(self, saved: SavedVersion) -> bytes:
+        if holder := self._holders.get(saved.model_hash):
+            with suppress(NodeError):
+                return holder.get_model(saved.model_hash)
+        return self._create_gateway().get_fleet_model(saved)
+
+    def _query_nodes(self, selection: VersionSelection) -> list[SavedVersion]:
+        def list_versions(node: NodeClient) -> list[SavedVersion]:
+            is_one_version = selection.version is not None
+            return node.list_versions(
+                limit=MAX_LISTED_COUNT if is_one_version else None,
+                cluster_id=selection.cluster_id,
+                max_version=selection.version,
+                newest_only=selection.newest_only and not is_one_version,
+            )
+
+        found = []
+        for node, result in FleetClient(self._list_responding_nodes()).query_nodes(list_versions):
+            if isinstance(result, NodeError):
+                self._errors[node] = result
+            else:
+                found += result
+                self._holders.update((saved.model_hash, node) for saved in result)
+        return found
+
+    def _query_mesh(self, selection: VersionSelection) -> Iterator[SavedVersion]:
+        gateway = self._create_gateway()
+        if selection.version is not None:
+            yield from gateway.list_fleet_versions(1, selection.cluster_id, selection.version)
+            return
+        first_pages = gateway.list_fleet_versions(NEWEST_PAGE_SIZE, selection.cluster_id)
+        for cluster_id in sorted({saved.cluster_id for saved in first_pages}):
+            page = [saved for saved in first_pages if saved.cluster_id == cluster_id]
+            while page:
+                yield from page
+                if page[0].round <= 1 or (selection.newest_only and any(v.witnesses for v in page)):
+                    break
+                page = gateway.list_fleet_versions(
+                    MAX_LISTED_COUNT, cluster_id, page[0].version - 1
+                )
+
+    def _has_current_device(self) -> bool:
+        return any(
+            group.state in CURRENT_STATES or group.reason == describe_freeze(group.cluster_id)
+            for group in self._groups
+        )
+
+    def _list_responding_nodes(self) -> list[NodeClient]:
+        if not (nodes := [node for node in self._nodes if node not in self._errors]):
+            raise next(iter(self._errors.values()))
+        return nodes
+
+    def _create_gateway(self) -> NodeClient:
+        """Return a client of the most current node that also waits for a search over the mesh."""
+        gateway = copy(self._list_responding_nodes()[0])
+        gateway.timeout_seconds += QUERY_TIMEOUT_SECONDS
+        return gateway
