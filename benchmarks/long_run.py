@@ -5,7 +5,7 @@
 
 The first form simulates back-to-back rounds on stream links. A restart's latency is the number of
 epochs decided between the device's start and its first served version. A device that stops again
-or still waits at the end enters with the epochs that it has waited, if those exceed 2.
+or still waits at the end enters with the epochs that it has waited, if those exceed 3.
 Exits 1 if the histories do not prove the promises, or if a latency or a lag exceeds 3.
 """
 
@@ -27,21 +27,21 @@ from meshfl.checker.verify import verify_entries, verify_histories
 from meshfl.cli.main import GC_THRESHOLD
 from meshfl.protocol import history
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
+from meshfl.report.restarts import RestartTracker
 from meshfl.simulator.fleet_run import FleetSimulation, choose_worker_count
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.synthetic.generator import generate_fleet
 
 MAX_LAG = 3
-TARGET_LATENCY = 2
 
 
 class ContinuityObserver:
     def __init__(self):
         self.epoch_counts = {}
-        # By device: the epoch count at its start while it serves nothing, or at its served version.
-        self.start_counts, self.served_counts = np.full((2, MAX_DEVICE_COUNT), -1, np.int32)
-        self.latencies, self.lags = Counter(), Counter()
+        # By device, the epoch count of its served version.
+        self.served_counts = np.full(MAX_DEVICE_COUNT, -1, np.int32)
+        self.restarts, self.lags = RestartTracker(), Counter()
         self.save_times, self.wave_seconds = defaultdict(dict), defaultdict(list)
 
     def add_entry(self, entry):
@@ -50,28 +50,23 @@ class ContinuityObserver:
             served_counts = self.served_counts[self.served_counts >= 0]
             self.lags.update((len(self.epoch_counts) - served_counts).tolist())
             self.epoch_counts[event.epoch] = len(self.epoch_counts) + 1
+            self.restarts.round_count += 1
         elif isinstance(event, history.Start) and self.save_times:
-            self.start_counts[devices], self.served_counts[devices] = len(self.epoch_counts), -1
+            self.restarts.record_start(np.array(devices))
+            self.served_counts[devices] = -1
         elif isinstance(event, history.Stop):
-            self.add_latencies(devices, TARGET_LATENCY + 1)
+            self.restarts.record_stop(devices)
             self.served_counts[devices] = -1
         elif isinstance(event, history.Serve):
-            self.add_latencies(devices, 0)
+            self.restarts.record_serve(devices)
             self.served_counts[devices] = self.epoch_counts.get(event.version, -1)
         elif isinstance(event, history.Save):
             self.save_times[event.cluster_id].setdefault(event.version, entry.time)
         elif isinstance(event, history.WaveEnd) and self.save_times:
             self.wave_seconds[event.kind].append(event.duration_seconds)
 
-    def add_latencies(self, devices, min_latency):
-        start_counts = self.start_counts[devices]
-        latencies = len(self.epoch_counts) - start_counts[start_counts >= 0]
-        self.latencies.update(latencies[latencies >= min_latency].tolist())
-        self.start_counts[devices] = -1
-
     def print_summary(self):
         """Return whether no latency or lag exceeds MAX_LAG."""
-        self.add_latencies(slice(None), TARGET_LATENCY + 1)
         gaps, skipped_count = [], 0
         for times in self.save_times.values():
             gaps += np.diff(list(times.values())).tolist()
@@ -83,12 +78,11 @@ class ContinuityObserver:
         for kind, seconds in self.wave_seconds.items():
             print_percentiles(f"Wave {kind} (s)", seconds)
         print_percentiles("Gap between a cluster's saved versions (s)", gaps)
-        print_percentiles("Restart latency (epochs)", list(self.latencies.elements()))
-        print("Restarts by latency:", dict(sorted(self.latencies.items())))
+        print("Restart latency (epochs):", latencies := self.restarts.summarize_waits())
         print(
             "Serving devices by epochs behind, at each decision:", dict(sorted(self.lags.items()))
         )
-        return bool(gaps) and max(self.latencies + self.lags) <= MAX_LAG
+        return bool(gaps) and max(latencies["max"] or 0, *self.lags) <= MAX_LAG
 
 
 def print_percentiles(name, values):
