@@ -27,6 +27,10 @@ groups:
         for: 30m
         annotations:
           summary: "{{ $value }} devices missed the last round"
+      - alert: MeshflChangeConflict
+        expr: meshfl_change_conflict == 1
+        annotations:
+          summary: "The signed changes of {{ $labels.instance }} conflict; see `meshfl status`"
       - alert: MeshflCertificateExpiring
         expr: meshfl_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:

@@ -19,8 +19,8 @@ from meshfl.admin.registry import OperatorState, open_operator_state
 from meshfl.admin.replay import adopt_changes, discard_changes
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.node import NodeError
-from meshfl.errors import InputError, MeshflError
-from meshfl.node.changes import PolicyChange, list_chain_hashes
+from meshfl.errors import InputError, MeshflError, ProtocolError
+from meshfl.node.changes import PolicyChange, list_chain_hashes, open_change
 from meshfl.protocol.policy import ResolveConflict
 
 KeptSide = Literal["local", "fleet"]
@@ -101,6 +101,11 @@ def catch_up_registry(
     first_count, chain_hashes = len(registry.changes), list_chain_hashes(registry.changes)
     for gateway in gateways:
         common_count = gateway.count_common_changes(chain_hashes)
+        while common_count < gateway.head.change_count and _repair_change(
+            state, gateway, common_count
+        ):
+            chain_hashes = list_chain_hashes(registry.changes)
+            common_count = gateway.count_common_changes(chain_hashes)
         if common_count == gateway.head.change_count or gateway.head.term < registry.get_term():
             continue
         if common_count == len(registry.changes):
@@ -112,6 +117,19 @@ def catch_up_registry(
                 f"{common_count}"
             )
     return len(registry.changes) - first_count
+
+
+def _repair_change(state: OperatorState, gateway: Gateway, sequence: int) -> bool:
+    """Replace a change of the registry whose signature is invalid: that is damage, no conflict."""
+    changes, verify_signature = state.registry.changes, state.authority.verify_signature
+    try:
+        if sequence < len(changes):
+            open_change(changes[sequence], verify_signature)
+    except ProtocolError:
+        [changes[sequence]] = gateway.client.get_changes(sequence, limit=1).changes
+        open_change(changes[sequence], verify_signature)
+        return True
+    return False
 
 
 def _discard_conflict(state: OperatorState, gateways: list[Gateway]) -> list[Path]:

@@ -21,7 +21,7 @@ class ChangeQuery(Struct):
 
 class ChangeHandlers:
     def __init__(self, node: Node) -> None:
-        self._node, self._changes = node, node.changes
+        self._node = node
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -30,7 +30,7 @@ class ChangeHandlers:
         ]
 
     async def _get_changes(self, request: web.Request) -> web.Response:
-        query, changes = parse_query(request, ChangeQuery), self._changes
+        query, changes = parse_query(request, ChangeQuery), self._node.changes
         signed_changes, byte_count = [], 0
         for sequence in range(query.start, changes.change_count)[: query.limit]:
             signed_changes.append(changes.signed_changes[sequence])
@@ -53,7 +53,7 @@ class ChangeHandlers:
         for signed_change in await read_body(request, list[bytes], "a list of base64 strings"):
             self._node.receive_change(signed_change)
             # Only the last one counts, since a higher term adopts the changes before it.
-            has_conflict = self._changes.is_conflicting(signed_change)
+            has_conflict = self._node.changes.is_conflicting(signed_change)
             await self._node.driver.request_gate.wait_for_turn()
         if has_conflict:
             raise InputError(
@@ -62,4 +62,4 @@ class ChangeHandlers:
             )
         if not await self._node.store_changes():
             raise StorageError("the changes were not stored: the disk is full or failing")
-        return build_json(schema.ChangeReceipt(self._changes.change_count))
+        return build_json(schema.ChangeReceipt(self._node.changes.change_count))
