@@ -211,7 +211,9 @@ def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[st
 @cache
 def build_openapi_document() -> dict[str, Any]:
     components: dict[str, Any] = {}
-    paths = {operation.path: build_path_item(operation, components) for operation in OPERATIONS}
+    paths: dict[str, dict[str, Any]] = {}
+    for operation in OPERATIONS:
+        paths.setdefault(operation.path, {}).update(build_path_item(operation, components))
     return {
         "openapi": "3.1.0",
         "info": {
