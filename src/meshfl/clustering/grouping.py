@@ -183,13 +183,12 @@ class _Partitioner:
 
         A part with most of the incomplete histories is more likely a new kind of load.
         """
-        max_imbalance = parameters.MAX_IMBALANCE * RESOLUTION
-        is_incomplete = self._records.centroids[:, IMBALANCE_INDEX] > max_imbalance
-        incomplete_count = self._records.counts[is_incomplete].sum()
+        imbalances, counts = self._records.centroids[:, IMBALANCE_INDEX], self._records.counts
+        median = np.quantile(imbalances, 0.5, weights=counts, method="inverted_cdf")
+        max_imbalance = median + parameters.MAX_EXCESS_IMBALANCE * RESOLUTION
         return bool(
             part.mean[IMBALANCE_INDEX] > max_imbalance
-            and 2 * part.count < incomplete_count
-            and incomplete_count < parameters.MAX_INCOMPLETE_SHARE * self._device_count
+            and 2 * part.count < counts[imbalances > max_imbalance].sum()
             and not (_is_constant(part) or self._continues_cluster(part))
         )
 

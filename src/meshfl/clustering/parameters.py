@@ -88,10 +88,9 @@ MIN_MEMBER_SHARE = 0.0025
 # In a smaller fleet a new cluster needs a fourth member. Otherwise many devices would be in
 # clusters that a single failure pauses.
 SMALL_FLEET_DEVICES = 100
-# A history with a higher imbalance is incomplete: it lacks two days of the week or more.
-MAX_IMBALANCE = 0.3
-# Under this share of incomplete histories, the complete ones are expected to show every group.
-MAX_INCOMPLETE_SHARE = 0.5
+# A history is incomplete if its imbalance exceeds the fleet's median by more. Beside histories of
+# several weeks, it then lacks two days of the week.
+MAX_EXCESS_IMBALANCE = 0.25
 # Leaves room, under the protocol's limit of 64, for absent clusters that are carried over.
 MAX_CLUSTER_COUNT = 40
 
