@@ -1,6 +1,7 @@
 """`meshfl status` and the dashboard through one node, over TLS."""
 
 from datetime import UTC, datetime, timedelta
+from itertools import product
 
 from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
@@ -85,14 +86,19 @@ def test_gateway_shows_faults_first_and_unknown_states_as_unknown(create_fleet):
 
 def test_new_dashboard_finds_the_versions_of_a_long_frozen_cluster(create_fleet, monkeypatch):
     monkeypatch.setattr(clusters, "MAX_CHAIN_LENGTH", 3)
-    fleet = create_fleet(100, 3, "regional")
+    fleet = create_fleet(100, 6, "regional")
     fleet.start_all()
     client = FleetClient([fleet.get_client(node) for node in fleet.processes])
-    wait_until(lambda: client.get_fleet().clusters[0].round >= 3)
-    control_fleet(fleet, "freeze", "--cluster", "c1")
+    wait_until(lambda: min(cluster.round for cluster in client.get_fleet().clusters) >= 3)
+    pairs = product(client.nodes, [cluster.cluster_id for cluster in client.get_fleet().clusters])
+    gateway, cluster_id = min(
+        pairs, key=lambda pair: len(pair[0].list_versions(cluster_id=pair[1]))
+    )
+    control_fleet(fleet, "freeze", "--cluster", cluster_id)
     [frozen] = [cluster for cluster in client.get_fleet().clusters if cluster.frozen]
     limit = 3 * len(client.get_fleet().clusters)
     wait_until(lambda: sum(v.version > frozen.version for v in client.list_versions()) > 2 * limit)
-    tracker = clusters.ClusterTracker()
-    tracker.update_details(client.get_fleet(), client.get_summaries())
-    assert [bool(link.witnesses) for link in tracker.details["c1"].chain] == [True] * 3
+    for queried in (client, FleetClient([gateway])):
+        tracker = clusters.ClusterTracker()
+        tracker.update_details(queried.get_fleet(), queried.get_summaries())
+        assert [bool(link.witnesses) for link in tracker.details[cluster_id].chain] == [True] * 3

@@ -1,5 +1,7 @@
 """What the nodes have stored about each cluster: its newest versions and its typical day."""
 
+import math
+import time
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -17,6 +19,8 @@ from meshfl.learning.linear import decode_profile
 
 MAX_CHAIN_LENGTH = 48
 MAX_SEARCHED_NODES_PER_POLL = 4
+# A search of the mesh costs airtime, so only a failed one is repeated, after this long.
+MESH_SEARCH_RETRY_SECONDS = 900.0
 
 
 class ChainLink(Struct, frozen=True):
@@ -41,6 +45,7 @@ class ClusterTracker:
         # Each update replaces the dictionary, so that a snapshot can keep it.
         self.details: dict[str, ClusterDetails] = {}
         self._searched_nodes: dict[str, set[NodeClient]] = defaultdict(set)
+        self._mesh_search_time = -math.inf
 
     def update_details(self, fleet: FleetInfo, summaries: Summaries) -> None:
         """Ask one node of each cluster. A cluster without a responding node keeps its details."""
@@ -62,7 +67,22 @@ class ClusterTracker:
                 extend_chain(details.chain, cluster, saved), cluster, [*nodes, *summaries]
             )
             updated[cluster.cluster_id] = replace(details, chain=chain)
+        if any(len(updated[c.cluster_id].chain) < count_links(c) for c in fleet.clusters):
+            saved = self._search_mesh(sort_by_epoch(summaries)[0])
+            for cluster in fleet.clusters:
+                details = updated[cluster.cluster_id]
+                chain = extend_chain(details.chain, cluster, saved)
+                updated[cluster.cluster_id] = replace(details, chain=chain)
         self.details = updated
+
+    def _search_mesh(self, node: NodeClient) -> list[SavedVersion]:
+        """Return the versions of witnesses on other nodes, if a search is due."""
+        saved: list[SavedVersion] = []
+        if time.monotonic() >= self._mesh_search_time:
+            self._mesh_search_time = time.monotonic() + MESH_SEARCH_RETRY_SECONDS
+            with suppress(NodeError):
+                saved, self._mesh_search_time = node.list_fleet_versions(MAX_CHAIN_LENGTH), math.inf
+        return saved
 
     def _complete_chain(
         self, chain: list[ChainLink], cluster: ClusterInfo, nodes: Iterable[NodeClient]
@@ -72,13 +92,18 @@ class ClusterTracker:
         for node in islice((n for n in nodes if n not in searched), MAX_SEARCHED_NODES_PER_POLL):
             # The head may not be saved yet.
             saved_count = sum(bool(link.witnesses) for link in chain[:-1])
-            if saved_count >= min(cluster.round, MAX_CHAIN_LENGTH) - 1:
+            if saved_count >= count_links(cluster) - 1:
                 break
             searched.add(node)
             with suppress(NodeError):
                 saved = node.list_versions(limit=MAX_CHAIN_LENGTH, cluster_id=cluster.cluster_id)
                 chain = extend_chain(chain, cluster, saved)
         return chain
+
+
+def count_links(cluster: ClusterInfo) -> int:
+    """Return the length of the cluster's chain when no version is missing."""
+    return min(cluster.round, MAX_CHAIN_LENGTH)
 
 
 def find_sources(summaries: Summaries) -> dict[str, dict[NodeClient, str]]:
@@ -106,6 +131,7 @@ def extend_chain(
         *chain,
         *(build_link(v, v.witnesses) for v in saved if v.cluster_id == cluster.cluster_id),
     ]
+    links.sort(key=lambda link: bool(link.witnesses))
     by_version = {link.version: link for link in links}
     return [by_version[version] for version in sorted(by_version)[-MAX_CHAIN_LENGTH:]]
 
