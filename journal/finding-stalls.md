@@ -25,7 +25,12 @@ rule needs a duration after all: 2 s, by the node's own clock.
 The record's member count is useless here, since a wrong count was the fault. The checker recounts
 members from their commits, and counts a device of unknown cluster against every cluster. Before
 records had a member table, this failed 9 of 500 campaign seeds that had always passed, for example
-with 20 voters of at most 23 members, recorded as 41. With the table, it failed none of 1,500.
+with 20 voters of at most 23 members, recorded as 41. With the table, it failed none of 1,500 on streams.
+
+A vote does not prove that a member answered the epoch's earlier waves. Under lossy links and rolling
+restarts, 3 of 350 seeds on radio and cluster trees skipped four epochs with a correct count. So an
+epoch whose waves reached different numbers of devices counts against a limit of 12 instead, unless
+the recorded count explains the skip.
 
 A frozen cluster trains and votes like a stalled one, so proposals now record the frozen clusters and
 the round interval. Older histories fail only if the recorded count explains the stall.

@@ -33,13 +33,15 @@ def build_rounds_without_device_4(numbers):
     return entries
 
 
-def build_versionless_epochs(count, voters, member_count=5, frozen_ids=()):
+def build_versionless_epochs(count, voters, member_count=5, frozen_ids=(), reply_counts=(5, 5)):
     head = events.HeadSummary("c1", member_count, 3, 2, "r3", "r2", "m3")
     entries = build_history()
     for number in range(4, 4 + count):
         epoch_hash = f"e{number}"
         record = events.Propose(number, epoch_hash, f"e{number - 1}", ROSTER, "p", (head,))
         for event, devices in (
+            (events.WaveEnd("collect", reply_counts[0], 0.1, False), [0]),
+            (events.WaveEnd("trial", reply_counts[1], 0.1, False), [0]),
             (replace(record, frozen_ids=frozen_ids), [0]),
             (events.Persist(number - 1, epoch_hash, ()), voters),
             (events.Vote(number, epoch_hash, "confirmed"), voters),
@@ -79,6 +81,9 @@ def test_epochs_that_an_old_disk_commits_again_are_no_lag():
         (build_versionless_epochs(4, DEVICES), {"stalled_cluster"}),
         (build_versionless_epochs(4, range(3), member_count=7), {"stalled_cluster"}),
         (build_versionless_epochs(9, DEVICES, frozen_ids=("c1",)), set()),
+        (build_versionless_epochs(12, DEVICES, reply_counts=(3, 5)), set()),
+        (build_versionless_epochs(13, DEVICES, reply_counts=(3, 5)), {"stalled_cluster"}),
+        (build_versionless_epochs(4, DEVICES, 10, reply_counts=(3, 5)), {"stalled_cluster"}),
         # A history of release 0.2.0 does not show a freeze, so only a wrong count proves a stall.
         (build_versionless_epochs(9, DEVICES, frozen_ids=None), set()),
         (build_versionless_epochs(4, DEVICES, 10, frozen_ids=None), {"stalled_cluster"}),

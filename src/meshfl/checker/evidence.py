@@ -54,6 +54,8 @@ class Evidence:
         self.proposals: EventIndex[Propose] = EventIndex()
         # Records that a later ballot proposed again, without a new collect wave's answers.
         self.recovered_hashes: set[str] = set()
+        # Records whose tree changed its size between the collect wave and the proposal.
+        self.unstable_hashes: set[str] = set()
         self.decisions: EventIndex[Decide] = EventIndex()
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()

@@ -35,6 +35,8 @@ class NodeReplay:
         self.commit_time, self._newest_epoch = 0.0, -1
         # The end time and the reply count of the node's last wave, if that was a census.
         self.census_time, self.census_count = -math.inf, 0
+        # Of the node's last collect wave, and of the waves since.
+        self._reply_counts: set[int] = set()
         self._stopped_confirmed = BitMap()
         self._recent_starts: deque[Entry] = deque()
         self._starting = BitMap()
@@ -185,6 +187,8 @@ class NodeReplay:
     def _apply_propose(self, entry: Entry, event: history.Propose) -> None:
         if event in self._evidence.proposals.devices:
             self._evidence.recovered_hashes.add(event.epoch_hash)
+        if len(self._reply_counts) > 1:
+            self._evidence.unstable_hashes.add(event.epoch_hash)
         self._evidence.proposals.add_entry(event, entry)
 
     def _apply_vouch(self, entry: Entry, event: history.Vouch) -> None:
@@ -264,6 +268,9 @@ class NodeReplay:
     def _apply_wave_end(self, entry: Entry, event: history.WaveEnd) -> None:
         self.census_time = entry.time if event.kind == "census" else -math.inf
         self.census_count = event.reply_count
+        if event.kind == "collect":
+            self._reply_counts.clear()
+        self._reply_counts.add(event.reply_count)
 
     def _apply_halt(self, entry: Entry, event: history.Halt) -> None:
         self._findings.add_violation("P2", "halted", f"a device halted: {event.reason}", entry)

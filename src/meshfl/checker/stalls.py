@@ -6,6 +6,7 @@ A history does not record cuts, so these rules infer connectivity from votes and
 from collections.abc import Collection, Iterator
 from itertools import pairwise
 from statistics import median
+from typing import NamedTuple
 
 from pyroaring import BitMap
 
@@ -19,28 +20,41 @@ from meshfl.protocol.history import Commit, Propose
 
 # Exceeds the longest timeout of a first wave.
 MIN_FLEET_STALL_SECONDS = 35.0
+# While the tree changes, a member that votes may have missed the epoch's earlier waves.
+MAX_UNSTABLE_EPOCH_COUNT = 4 * MAX_LAG_ROUNDS
+
+
+class SkippedEpoch(NamedTuple):
+    record: Propose
+    description: str
+    # A changing tree may explain the skip.
+    is_unstable: bool
 
 
 def check_cluster_stalls(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     """A cluster may skip at most MAX_LAG_ROUNDS consecutive epochs for which its majority votes."""
-    skipped: dict[str, list[Propose]] = {}
-    for record, descriptions in iterate_skipped_clusters(evidence, log):
-        skipped = {cluster_id: skipped.get(cluster_id, []) for cluster_id in descriptions}
-        for cluster_id, records in skipped.items():
-            records.append(record)
-            first, last = map(evidence.proposals.get_entry, (records[0], record))
-            if len(records) > MAX_LAG_ROUNDS and abs(last.time - first.time) >= MIN_WAIT_SECONDS:
+    skipped: dict[str, list[SkippedEpoch]] = {}
+    for newest in iterate_skipped_clusters(evidence, log):
+        skipped = {cluster_id: skipped.get(cluster_id, []) for cluster_id in newest}
+        for cluster_id, skips in skipped.items():
+            skips.append(newest[cluster_id])
+            records = skips[0].record, skips[-1].record
+            first, last = map(evidence.proposals.get_entry, records)
+            stable_count = sum(not skip.is_unstable for skip in skips)
+            is_stalled = stable_count > MAX_LAG_ROUNDS or len(skips) > MAX_UNSTABLE_EPOCH_COUNT
+            if is_stalled and abs(last.time - first.time) >= MIN_WAIT_SECONDS:
                 message = (
-                    f"{cluster_id} got no version in epochs {records[0].epoch} to {record.epoch}, "
-                    f"although {descriptions[cluster_id]}"
+                    f"{cluster_id} got no version in epochs {records[0].epoch} to "
+                    f"{records[1].epoch}, although {skips[-1].description}"
                 )
                 findings.add_violation("liveness", "stalled_cluster", message, first, last)
+                return
 
 
 def iterate_skipped_clusters(
     evidence: Evidence, log: EpochLog
-) -> Iterator[tuple[Propose, dict[str, str]]]:
-    """Yield each record with the clusters that it skips although their majority voted for it.
+) -> Iterator[dict[str, SkippedEpoch]]:
+    """Yield, for each record, the clusters that it skips although their majority voted for it.
 
     Members are recounted from the devices' own commits, since a record's count may be wrong. A
     device whose cluster is unknown counts as an absent member of every cluster.
@@ -65,23 +79,29 @@ def iterate_skipped_clusters(
             # A device that answered the survey may be counted in a cluster that it never commits.
             members, current = {key: devices - assigned for key, devices in members.items()}, {}
         unknown_count = len(roster) - sum(map(len, members.values()))
-        descriptions = {}
+        skips, epoch_hash = {}, record.epoch_hash
+        is_unstable = (
+            epoch_hash in evidence.unstable_hashes or epoch_hash in evidence.recovered_hashes
+        )
         for head in record.heads:
             cluster_id = head.cluster_id
             if head.version == record.epoch or cluster_id not in members.keys() & current.keys():
                 continue
-            present_count = current[cluster_id].intersection_cardinality(voters[record.epoch_hash])
+            present_count = current[cluster_id].intersection_cardinality(voters[epoch_hash])
             member_count = len(members[cluster_id]) + unknown_count
             has_counted_majority = 2 * present_count > head.member_count
             has_majority = has_counted_majority or 2 * present_count > member_count
             frozen_ids = record.frozen_ids
             may_be_frozen = has_counted_majority if frozen_ids is None else cluster_id in frozen_ids
             if has_majority and present_count >= REQUIRED_WITNESS_COUNT and not may_be_frozen:
-                descriptions[cluster_id] = (
+                description = (
                     f"{present_count:,} of its at most {member_count:,} members voted; "
                     f"the record counts {head.member_count:,} members"
                 )
-        yield record, descriptions
+                skips[cluster_id] = SkippedEpoch(
+                    record, description, is_unstable and has_counted_majority
+                )
+        yield skips
 
 
 def check_fleet_stall(
