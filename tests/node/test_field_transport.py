@@ -406,3 +406,15 @@ def test_revoked_node_learns_of_it_and_is_heard_again_only_with_a_new_certificat
         await revoked.deliver_frame(third, b"renewed")
 
     uvloop.run(run_scenario())
+
+
+def test_a_copy_that_dials_from_another_host_is_compared_with_the_idle_node(fleet):
+    async def run_scenario():
+        original, receiver = Endpoint(fleet, 0), Endpoint(fleet, 1)
+        copy = Endpoint(fleet, 0, mesh_listen=f"127.0.0.2:{original.address[1]}")
+        await copy.deliver_frame(receiver, b"copy")
+        await await_condition(lambda: copy.transport.duplicates.is_refused)
+        await receiver.deliver_frame(original, b"original")
+        assert not original.transport.duplicates.is_refused
+
+    uvloop.run(run_scenario())

@@ -5,10 +5,11 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from meshfl.host.archive import list_versions
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
-from meshfl.node.config import read_config, write_config
-from meshfl.node.storage.export import VersionReader, open_snapshot
+from meshfl.node.config import read_config, read_provisioning, write_config
+from meshfl.node.storage.export import open_snapshot
 from tests.operations.test_staged_rollout import check_roster, start_nodes, write_device_ids
 from tests.support.commands import run_command
 from tests.support.running_fleet import post_next_reading
@@ -62,19 +63,25 @@ def test_a_district_that_forks_from_its_first_disks_halts_and_is_rejoined(create
     assert len({v.record_hash for v in versions}) == len({v.round for v in versions})
     [copy_directory] = data_directories[0].glob("forked-*")
     with open_snapshot(copy_directory) as store:
-        assert forked_hashes <= {v.record_hash for v in VersionReader(store).list_versions()}
+        assert forked_hashes <= {
+            stored.version.record_hash.hex() for stored in list_versions(store)
+        }
 
 
 @pytest.mark.parametrize("transport", ["stream", "dtls", "tls"])
 def test_a_second_copy_of_a_node_is_reported_and_refused(create_fleet, tmp_path, transport):
     fleet = create_fleet(3, 3, "uniform", transport)
-    copy_directory = shutil.copytree(fleet.get_directory(2), fleet.state / "copy")
+    # Unlike a root, both copies of this node start by dialing the same uplink.
+    specs = [read_provisioning(fleet.get_entry(node).config).specs[0] for node in range(3)]
+    node = max(range(3), key=lambda node: specs[node].election_rank)
+    copy_directory = shutil.copytree(fleet.get_directory(node), fleet.state / "copy")
     config = read_config(config_path := copy_directory / "node.toml")
     mesh_listen, api_listen = (f"127.0.0.1:{port}" for port in allocate_ports(2))
     write_config(config_path, replace(config, mesh_listen=mesh_listen, api_listen=api_listen))
     fleet.start_all()
     fleet.start_node(3, config=config_path)
     wait_until(lambda: "halted: duplicate" in fleet.read_log(3))
-    wait_for_reason(fleet, 2, "duplicate: this node runs twice")
-    assert "duplicate: node-2 runs twice" in fleet.read_log(0) + fleet.read_log(1)
+    wait_for_reason(fleet, node, "duplicate: this node runs twice")
+    assert f"duplicate: node-{node} runs twice" in "".join(map(fleet.read_log, range(3)))
+    assert "a node that runs twice" in run_command("status", "--state", fleet.state).output
     fleet.wait_for_new_version(0, 1, 2)

@@ -58,6 +58,16 @@ def grow_roster(simulation, snapshot_round):
     run_rounds(simulation, 20)
 
 
+def fork_district(simulation):
+    """Restart DISTRICT on its old disks behind a cut, and heal that after a fork."""
+    cut_off_nodes(simulation, DISTRICT)
+    restart_nodes(simulation, DISTRICT, "old")
+    run_rounds(simulation, 10)
+    assert is_conflicting(*(simulation.get_hosts()[node].newest_epoch for node in (0, 4)))
+    cut_off_nodes(simulation, ())
+    run_rounds(simulation, 6)
+
+
 def check_resolution(simulation, winners, losers):
     """Check the state after a heal, that the halt is durable, and that blank disks end it."""
     assert all(s.reason.startswith("halted: fork") for s in list_statuses(simulation, losers))
@@ -105,12 +115,7 @@ def test_old_disks_of_a_whole_earlier_roster_ask_their_other_neighbors(profile, 
 def test_the_newer_roster_continues_after_a_fork_behind_a_cut(profile, seed, snapshot_round):
     with start_fleet(profile, seed) as simulation:
         grow_roster(simulation, snapshot_round)
-        cut_off_nodes(simulation, DISTRICT)
-        restart_nodes(simulation, DISTRICT, "old")
-        run_rounds(simulation, 10)
-        assert is_conflicting(*(simulation.get_hosts()[node].newest_epoch for node in (0, 4)))
-        cut_off_nodes(simulation, ())
-        run_rounds(simulation, 6)
+        fork_district(simulation)
         check_resolution(simulation, (4,), DISTRICT)
 
 
@@ -135,3 +140,13 @@ def test_one_of_two_chains_with_a_majority_each_continues(profile, seed, monkeyp
         run_rounds(simulation, 6)
         sides.sort(key=lambda side: -simulation.get_hosts()[side[0]].newest_epoch.number)
         check_resolution(simulation, *sides)
+
+
+def test_a_chain_without_a_quorum_loses_against_the_old_disks_of_most_devices(profile, seed):
+    with start_fleet(profile, seed) as simulation:
+        run_rounds(simulation, 2)
+        for node in DISTRICT:
+            simulation.apply_action(SnapshotDisk(node, 0))
+        run_rounds(simulation, 3)
+        fork_district(simulation)
+        check_resolution(simulation, DISTRICT, (4,))

@@ -23,6 +23,8 @@ def list_alarms(status: FleetStatus) -> list[str]:
     alarms += [f"{n.name}: {n.change_conflict}" for n in status.nodes if n.change_conflict][:1]
     if status.fleet is None or (health := status.fleet.health) is None:
         return alarms
+    if health.fork_count:
+        alarms.insert(0, f"{health.fork_count:,} devices report a fork, or a node that runs twice")
     if status.health_outdated:
         return [
             *alarms,
@@ -45,8 +47,6 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
     if names := [device.device_id for device in worst if device.cause == "stuck_sensor"]:
         faults.append(("sensors may be stuck", names))
     lines = [f"{text}, such as {', '.join(names[:MAX_NAME_COUNT])}" for text, names in faults]
-    if health.fork_count:
-        lines.append(f"{health.fork_count:,} devices report a fork, or a node that runs twice")
     if health.expiring_certificate_count:
         lines.append(
             f"the certificates of {health.expiring_certificate_count:,} devices expire within "

@@ -115,6 +115,9 @@ class DtlsSession(Session):
         self._request = b""
         self._recent_records: deque[tuple[bytes, bytes]] = deque(maxlen=RECENT_RECORD_COUNT)
 
+    def get_remote_host(self) -> str:
+        return str(self.address[0])
+
     def send_record(self, record: bytes) -> None:
         try:
             body = self.channel.encrypt_record(record)

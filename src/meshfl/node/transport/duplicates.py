@@ -1,8 +1,9 @@
 """Finds two running copies of one node, which could give both sides of a cut a quorum.
 
-A node that has two sessions with one peer sends a challenge on both. Answers from two different
-boots prove that both ran at once. The copy that answers at the configured address is the node. The
-other one is refused, and exchanges nothing with any peer until it is restarted.
+A node that has two sessions with one peer sends a challenge on both. The transports open a second
+one if the first comes from an unexpected host. Answers from two different boots prove that both ran
+at once. The copy that answers at the configured address is the node. The other one is refused, and
+exchanges nothing with any peer until it is restarted.
 
 If a copy has met a fork, either may be part of the quorum that continues, so neither is refused.
 """

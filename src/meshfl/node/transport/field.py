@@ -18,6 +18,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -26,7 +27,7 @@ from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
-from meshfl.node.addresses import parse_address
+from meshfl.node.addresses import Address, parse_address
 from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, TransportName
@@ -84,6 +85,9 @@ class Peer:
     # Answered dials since the peer's last valid record.
     dial_count: int = 0
     dialer: asyncio.Task[None] | None = None
+    host_check: asyncio.Task[None] | None = None
+    # When the peer last dialed from another host than the configured one.
+    mismatch_time: float = -math.inf
     receive_time: float = -math.inf
     # When the oldest datagram that awaits an answer was sent.
     request_time: float = math.inf
@@ -99,7 +103,8 @@ class Peer:
         return time.monotonic() - self.request_time > UNANSWERED_SECONDS
 
     def needs_session(self) -> bool:
-        return bool(self.held_records) and time.monotonic() - self.held_time < DIAL_DEMAND_SECONDS
+        demand_time = max(self.held_time if self.held_records else -math.inf, self.mismatch_time)
+        return time.monotonic() - demand_time < DIAL_DEMAND_SECONDS
 
 
 class FieldTransport(Transport):
@@ -221,6 +226,10 @@ class FieldTransport(Transport):
         if len(peer.sessions) > SESSIONS_PER_PEER:
             peer.sessions[0].close()
         self._compare_sessions(peer)
+        is_checking = peer.host_check is not None and not peer.host_check.done()
+        if session.dialed_name is None and peer.name in self._addresses and not is_checking:
+            address = parse_address(self._addresses[peer.name])
+            peer.host_check = asyncio.create_task(self._check_host(peer, session, address))
         unlisted_names = [name for name in self._peers if name not in self._addresses]
         for name in unlisted_names[:-MAX_UNLISTED_PEER_COUNT]:
             self._remove_peer(self._peers[name])
@@ -271,8 +280,8 @@ class FieldTransport(Transport):
         return self._peers.get(name) or self._peers.setdefault(name, Peer(name))
 
     def _remove_peer(self, peer: Peer) -> None:
-        if peer.dialer:
-            peer.dialer.cancel()
+        for task in filter(None, (peer.dialer, peer.host_check)):
+            task.cancel()
         for session in list(peer.sessions):
             session.close()
         del self._peers[peer.name]
@@ -294,7 +303,7 @@ class FieldTransport(Transport):
         self._start_dialer(peer)
 
     def _start_dialer(self, peer: Peer) -> None:
-        if peer.dialer is None or peer.dialer.done():
+        if peer.name in self._addresses and (peer.dialer is None or peer.dialer.done()):
             peer.dialer = asyncio.create_task(self._dial_peer(peer, self._addresses[peer.name]))
 
     async def _dial_peer(self, peer: Peer, address: str) -> None:
@@ -324,6 +333,13 @@ class FieldTransport(Transport):
 
     def _send_duplicate_message(self, session: Session, message: bytes) -> None:
         self._send_control_record(session, encode_record(RecordKind.DUPLICATE, 0, message))
+
+    async def _check_host(self, peer: Peer, session: Session, address: Address) -> None:
+        """Dial a peer that has dialed from another host than `address`, where a copy may run."""
+        with suppress(OSError):
+            if not await self._carrier.has_remote_host(session, address):
+                peer.mismatch_time = time.monotonic()
+                self._start_dialer(peer)
 
     def _compare_sessions(self, peer: Peer) -> None:
         if len(peer.sessions) == SESSIONS_PER_PEER:

@@ -54,12 +54,15 @@ class TlsSession(Session, asyncio.Protocol):
                 for record in self.channel.decrypt_records(data):
                     self._listener.receive_record(self, record)
         except ProtocolError as error:
-            peer = self.dialed_name or self._transport.get_extra_info("peername", ("a peer",))[0]
+            peer = self.dialed_name or self.get_remote_host()
             self._listener.record_refusal(f"{peer}: {error}")
             self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
+
+    def get_remote_host(self) -> str:
+        return str((self._transport.get_extra_info("peername") or ("a peer",))[0])
 
     def send_record(self, record: bytes) -> None:
         # Once the kernel's buffer is full, records are dropped like datagrams.
