@@ -1,0 +1,55 @@
+# Devices that changed kind, and devices with part of a week
+
+## Problem
+
+A fleet of 4 groups got up to 10 clusters when a quarter of its devices had changed kind and a fifth
+had short histories. All figures are measured with `benchmarks/cluster_changes.py`.
+
+The first guess blamed the short histories. Listing the surplus clusters' members refuted it: most
+held devices whose change the signature had missed, so that they lay between two groups. The old test
+needed a change of the daily shape of 0.4 standard deviations of the load. A change of level inflates
+that deviation, and a change of dynamics has no shape.
+
+## The test
+
+An F statistic each for the daily shape, the level and the logarithm of the increments' power, summed
+over their thresholds. Percent of devices with a detected change, on tuning seeds:
+
+| Thresholds: shape, level, power | Changed: named kinds | `weekly` | `dynamics` | Unchanged: `nuisance` | Households | Buildings |
+|---|---|---|---|---|---|---|
+| Old test | 87.8 | 73.3 | 5.2 | 0.5 | 0.6 | 3.7 |
+| 10, none, none | 98.5 | 90.6 | 41.5 | 4.8 | 7.8 | 15.1 |
+| 10, 60, 40 | 99.9 | 92.7 | 92.4 | 6.5 | 39.2 | 27.8 |
+| 12, 100, 50 | 99.8 | 90.6 | 89.2 | 3.5 | 21.8 | 20.2 |
+| 12, none, 50 | 99.8 | 89.6 | 86.9 | 3.4 | 10.7 | 14.0 |
+| 20, 150, 80 | 99.6 | 82.5 | 78.0 | 0.9 | 5.8 | 10.2 |
+
+Adopted: 13, 200, 50. The level mostly detects the start of the heating season, so its threshold is high.
+
+## Incomplete weeks
+
+With the new test, on 120 tuning fleets of named kinds and `nuisance`:
+
+| A group whose members lack days of the week | Passed | Most clusters |
+|---|---|---|
+| Becomes a cluster | 116 | 6 |
+| Is dropped, and each member joins its most likely cluster | 113 | 4 |
+| Joins the nearest group, measured without the weekly blocks (adopted) | 119 | 4 |
+
+Dropping fails because the unknown weekend block attracts members to a wrong cluster. Omitting short
+histories from the summary was not built: it would assign them the same way, and leave them uncounted.
+A fixed threshold on the imbalance joined true groups of a fleet with 11 days (ARI 0.987 to 0.759), so
+it is relative to the fleet's median. That fleet is seed 1017 of `cluster_nuisance.py`, which thus
+prompted one change.
+
+## Result
+
+| Fleets, none used for tuning | Passed before | After |
+|---|---|---|
+| Named kinds, `nuisance`, `dynamics`, `weekly`; 40 each | 22, 28, 0, 8 | 38, 38, 38, 10 |
+| Independent generator at 400 devices: `county`, `farm-lines`, `winter-homes`, `process-plants`; 8 each | 6, 0, 2, 0 | 8, 8, 8, 6 |
+
+Costs: 0.05 to 0.12% of the households move per day instead of 0.04 to 0.05%, measured together with
+`continuum-cuts.md`. In 25 alternating runs, a signature takes the same time on 15-minute data (233
+against 232 µs on a busy machine), and 91 against 83 µs on hourly real meters, of which more need the
+second pass.
