@@ -30,6 +30,7 @@ from meshfl.protocol.records import compute_hash
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 CHANGES_PATH = "/v1/changes"
+CHANGE_LOG_PATH = "/v1/change-log"
 
 Body = TypeVar("Body")
 
@@ -205,7 +206,7 @@ class NodeClient:
 
     def get_changes(self, start: int = 0, *, limit: int | None = None) -> ChangePage:
         query = f"?start={start}" + ("" if limit is None else f"&limit={limit}")
-        return self._get_json(CHANGES_PATH + query, ChangePage)
+        return self._get_json(CHANGE_LOG_PATH + query, ChangePage)
 
     def is_ready(self) -> bool:
         try:

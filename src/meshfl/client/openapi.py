@@ -138,8 +138,8 @@ OPERATIONS = (
         {404: "The model is not on this node"},
     ),
     Operation(
-        "getChanges",
-        "/v1/changes",
+        "getChangeLog",
+        "/v1/change-log",
         "The signed changes on this node",
         schema.ChangePage,
         INVALID_QUERY,
@@ -211,9 +211,7 @@ def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[st
 @cache
 def build_openapi_document() -> dict[str, Any]:
     components: dict[str, Any] = {}
-    paths: dict[str, dict[str, Any]] = {}
-    for operation in OPERATIONS:
-        paths.setdefault(operation.path, {}).update(build_path_item(operation, components))
+    paths = {operation.path: build_path_item(operation, components) for operation in OPERATIONS}
     return {
         "openapi": "3.1.0",
         "info": {

@@ -7,7 +7,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from meshfl.client import schema
-from meshfl.client.node import CHANGES_PATH
+from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
 from meshfl.errors import InputError, StorageError
 from meshfl.node.assembly import Node
 from meshfl.node.credentials import hash_certificate
@@ -25,7 +25,7 @@ class ChangeHandlers:
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
-            web.get(CHANGES_PATH, self._get_changes),
+            web.get(CHANGE_LOG_PATH, self._get_changes),
             web.post(CHANGES_PATH, self._post_changes),
         ]
 
