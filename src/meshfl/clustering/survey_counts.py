@@ -4,15 +4,39 @@ The partition's own counts give each supernode wholly to the cluster of its cent
 boundary, its devices choose different clusters, so those counts can be far too low.
 """
 
+import zlib
+from collections import defaultdict
+from collections.abc import Mapping
+
 import numpy as np
+from pyroaring import BitMap
 
 from meshfl.clustering.coarsening import compute_squared_distances
+from meshfl.clustering.encoding import Floats
 from meshfl.clustering.partition import decode_partition
 from meshfl.clustering.summary import decode_summary
 
 # A supernode may have devices beyond a boundary within this many of its root-mean-square radii.
 # See journal/member-counts.md for the measurements.
 REACH_RADIUS_COUNT = 1.0
+
+
+def compute_checksum(point: Floats) -> int:
+    return zlib.crc32(point.astype(np.int8).tobytes())
+
+
+def identify_members(
+    summary: bytes, partition: bytes, checksums: Mapping[int, int]
+) -> dict[int, BitMap]:
+    """Return, by cluster index, the devices in `checksums` whose signature is in the sample."""
+    sample = decode_summary(summary).sample
+    labels = decode_partition(partition).group_supernodes(sample).labels.tolist()
+    labels_by_checksum = dict(zip(map(compute_checksum, sample.centroids), labels, strict=True))
+    members: dict[int, BitMap] = defaultdict(BitMap)
+    for index, checksum in checksums.items():
+        if checksum in labels_by_checksum:
+            members[labels_by_checksum[checksum]].add(index)
+    return members
 
 
 def bound_surveyed_members(summary: bytes, partition: bytes) -> list[tuple[int, int]]:

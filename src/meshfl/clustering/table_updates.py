@@ -58,9 +58,16 @@ def update_table(
 
 
 def repartition_table(
-    table: bytes, old_ids: Sequence[str], new_ids: Sequence[str], surveyed: AbstractBitMap
+    table: bytes,
+    old_ids: Sequence[str],
+    new_ids: Sequence[str],
+    surveyed: AbstractBitMap,
+    identified: Mapping[int, AbstractBitMap],
 ) -> bytes:
-    """Return `table` for a new partition, in which the `surveyed` devices choose their clusters."""
+    """Return `table` for a new partition, in which the `surveyed` devices choose their clusters.
+
+    `identified` holds, by cluster index, those whose choice is known already.
+    """
     new_labels = np.full(UNKNOWN + 1, UNCOUNTED, np.uint8)
     new_labels[UNKNOWN] = UNKNOWN if old_ids else UNCOUNTED
     for cluster_index, cluster_id in enumerate(old_ids):
@@ -68,6 +75,8 @@ def repartition_table(
             new_labels[cluster_index] = new_ids.index(cluster_id)
     labels = new_labels[np.frombuffer(table, np.uint8)]
     labels[_to_indexes(surveyed)] = UNKNOWN
+    for cluster_index, members in identified.items():
+        labels[_to_indexes(members & surveyed)] = cluster_index
     return labels.tobytes()
 
 
