@@ -7,13 +7,19 @@ import pytest
 from msgspec import msgpack
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import list_versions, read_model, read_newest_epoch
+from meshfl.host.archive import encode_version, list_versions, read_model, read_newest_epoch
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.versions import NodeQuery, iterate_version_pages
 from meshfl.node.request_gate import RequestGate
-from meshfl.node.storage.data_directory import Identity, format_directory, open_directory
+from meshfl.node.storage.data_directory import (
+    Identity,
+    format_directory,
+    open_directory,
+    scrub_archive,
+)
 from meshfl.node.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
 from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.protocol.archive_messages import ArchivedVersion
 from meshfl.protocol.history import Stop
 from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
 
@@ -111,6 +117,22 @@ def test_large_store_of_readings_is_salvaged_after_a_corrupt_row_was_read(tmp_pa
         stores.readings.scan_prefix(b"readings/")
     with open_directory(tmp_path, IDENTITY) as stores:
         assert stores.readings.scan_prefix(b"readings/") == [(b"readings/2", b"reading")]
+
+
+def test_the_scrub_of_a_large_state_finds_a_damaged_version(tmp_path, monkeypatch):
+    monkeypatch.setattr("meshfl.node.storage.data_directory.MAX_VERIFIED_STATE_BYTES", 0)
+    rows = {}
+    for number in range(1, 601):
+        model = b"model %d." % number
+        version = Version("c1", number, number, compute_hash(model))
+        rows |= encode_version(ArchivedVersion(version, ("a", "b", "c"), None, model))
+    with open_directory(tmp_path, IDENTITY) as stores:
+        stores.state.write_batch(rows)
+    damage_marker(tmp_path / "state.sqlite", b"model 600.")
+    with pytest.raises(CorruptStoreError), open_directory(tmp_path, IDENTITY) as stores:
+        list(scrub_archive(stores.state))
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert [stored.version.round for stored in list_versions(stores.state)] == [*range(1, 600)]
 
 
 def test_state_that_refers_to_a_missing_row_is_set_aside(tmp_path):

@@ -33,7 +33,7 @@ from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.change_store import ChangeStore, read_provisioned_changes
-from meshfl.node.storage.data_directory import Stores
+from meshfl.node.storage.data_directory import Stores, scrub_archive
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.change_driver import describe_conflict
 from meshfl.node.transport.selection import create_transport
@@ -111,6 +111,7 @@ class Node:
             recorder.close()
 
     async def run_maintenance(self) -> None:
+        scrub_steps = scrub_archive(self.store)
         while True:
             self.credentials.log_expiry()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
@@ -119,6 +120,7 @@ class Node:
                 store.are_checkpoints_paused = is_being_copied(store.path)
             await self.store_changes()
             self._change_store.release_memory()
+            next(scrub_steps, None)
             await self.readings_writer.probe_failing_store()
 
     async def follow_reading_files(self, forecasting: Forecasting) -> None:

@@ -18,8 +18,8 @@ from meshfl.host.backups import mark_backup
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
 from meshfl.node.storage.store import SqliteStore
+from meshfl.node.storage.write_ahead_log import LOG_HEADER_BYTES, find_log_damage, get_log_path
 
-LOG_HEADER_BYTES = 32
 # Attempts end when both limits are passed. A node looks for the lock every 2 s.
 MIN_COPY_ATTEMPT_COUNT = 5
 COPY_TIMEOUT_SECONDS = 30.0
@@ -40,7 +40,9 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
         staging_directory = Path(staging_path)
         for name in names:
             copy_database(data_directory / name, staging_directory)
-            with SqliteStore(staging_directory / name) as store:
+            with SqliteStore(
+                staging_directory / name, verify_last_commit=name == READINGS_FILE
+            ) as store:
                 store.verify_content()
                 if (owner := read_identity(store)) and owner.node != node_name:
                     raise InputError(f"{data_directory} belongs to {owner.node}, not {node_name}")
@@ -57,7 +59,7 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
 
 def copy_database(database_path: Path, copy_directory: Path) -> None:
     """Copy a database and its log, with every write that was acknowledged before the call."""
-    log_path = _get_log_path(database_path)
+    log_path = get_log_path(database_path)
     deadline, attempt_count = time.monotonic() + COPY_TIMEOUT_SECONDS, 0
     with ExitStack() as stack:
         with suppress(FileNotFoundError):
@@ -69,13 +71,15 @@ def copy_database(database_path: Path, copy_directory: Path) -> None:
             (copy_directory / log_path.name).unlink(missing_ok=True)
             with suppress(FileNotFoundError):
                 shutil.copyfile(log_path, copy_directory / log_path.name)
-            if _read_revision(database_path) == revision:
+            if _read_revision(database_path) == revision and not _is_torn_copy(
+                copy_directory / database_path.name, database_path
+            ):
                 return
     raise StorageError(f"{database_path} changes too often to be copied; stop its node first")
 
 
 def is_being_copied(database_path: Path) -> bool:
-    with suppress(OSError), _get_log_path(database_path).open("rb") as log:
+    with suppress(OSError), get_log_path(database_path).open("rb") as log:
         try:
             fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -83,13 +87,17 @@ def is_being_copied(database_path: Path) -> bool:
     return False
 
 
-def _get_log_path(database_path: Path) -> Path:
-    return database_path.with_name(f"{database_path.name}-wal")
+def _is_torn_copy(copy_path: Path, database_path: Path) -> bool:
+    """A writer that overtakes the copy inside a reused log leaves old frames before new ones."""
+    if (damage := find_log_damage(copy_path)) is None:
+        return False
+    original_damage = find_log_damage(database_path)
+    return original_damage is None or original_damage.frame_index != damage.frame_index
 
 
 def _read_revision(database_path: Path) -> bytes | int:
     """Return the log's header, or the database's modification time if there is none."""
-    with suppress(FileNotFoundError), _get_log_path(database_path).open("rb") as log:
+    with suppress(FileNotFoundError), get_log_path(database_path).open("rb") as log:
         if header := log.read(LOG_HEADER_BYTES):
             return header
     return database_path.stat().st_mtime_ns

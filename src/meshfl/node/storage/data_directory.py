@@ -13,12 +13,18 @@ from typing import NamedTuple
 from msgspec import Struct, json
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import list_first_rows, read_states, select_complete_versions
+from meshfl.host.archive import (
+    ARCHIVE_PREFIXES,
+    list_first_rows,
+    read_states,
+    select_complete_versions,
+)
 from meshfl.host.store import Store
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_directory, sync_path
 from meshfl.node.files import lock_directory as lock_directory
 from meshfl.node.storage.salvage import salvage_rows
-from meshfl.node.storage.store import SqliteStore, encode_store
+from meshfl.node.storage.store import KEY_SUFFIX_BOUND, SqliteStore, encode_store
+from meshfl.node.storage.write_ahead_log import find_log_damage, get_log_path
 from meshfl.protocol.records import Epoch
 
 # Format 1 differs in its posted readings, which reading_migration.py converts.
@@ -29,9 +35,13 @@ READINGS_FILE = "readings.sqlite"
 QUARANTINE_PREFIX = "corrupt-"
 # Exists from when a running node found a corrupt row until both stores were verified in full.
 SUSPECT_FILE = "verify-at-start"
-# Verifying this much takes about 0.2 s. In a larger store of readings, the start time must not grow
-# with the years, so only the rows that are read are verified.
+# Verifying this much takes about 0.2 s. The start time must not grow with the years, so in a larger
+# store only the rows that are read are verified; see also scrub_archive.
 MAX_VERIFIED_READINGS_BYTES = 64 << 20
+MAX_VERIFIED_STATE_BYTES = 16 << 20
+SCRUB_ROW_COUNT = 256
+# Of a complete replacement for a corrupt store, until it is renamed.
+SALVAGED_SUFFIX = ".salvaged"
 # A one-device node posts about 150 kB of readings a year. A checkpoint follows every tenth post.
 READINGS_LOG_BYTES = 128 << 10
 IDENTITY_KEY = b"node/identity"
@@ -93,10 +103,16 @@ def encode_first_state(
 @contextmanager
 def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
     """Lock a data directory and open its stores. An absent store is created blank."""
-    with _create_and_lock(path), open_store(path / STATE_FILE, identity) as state:
-        readings_path, suspect_path = path / READINGS_FILE, path / SUSPECT_FILE
-        size_bytes = readings_path.stat().st_size if readings_path.exists() else 0
-        verify = size_bytes <= MAX_VERIFIED_READINGS_BYTES or suspect_path.exists()
+    state_path, readings_path = path / STATE_FILE, path / READINGS_FILE
+    suspect_path = path / SUSPECT_FILE
+
+    def needs_verification(store_path: Path, max_bytes: int) -> bool:
+        size_bytes = store_path.stat().st_size if store_path.exists() else 0
+        return size_bytes <= max_bytes or suspect_path.exists()
+
+    verify = needs_verification(state_path, MAX_VERIFIED_STATE_BYTES)
+    with _create_and_lock(path), open_store(state_path, identity, verify=verify) as state:
+        verify = needs_verification(readings_path, MAX_VERIFIED_READINGS_BYTES)
         with open_store(
             readings_path, identity, _read_generations(state), verify=verify
         ) as readings:
@@ -111,6 +127,15 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
                 with suppress(OSError):
                     suspect_path.touch()
                 raise
+
+
+def scrub_archive(store: Store) -> Iterator[None]:
+    """Read all saved versions once, a page per step. A damaged row raises CorruptStoreError."""
+    for prefix in ARCHIVE_PREFIXES:
+        start = prefix
+        while rows := store.scan_range(start, prefix + KEY_SUFFIX_BOUND, SCRUB_ROW_COUNT):
+            start = rows[-1][0] + b"\0"
+            yield
 
 
 @contextmanager
@@ -131,9 +156,16 @@ def open_store(
 ) -> SqliteStore:
     """Open and verify one store of a locked directory. A corrupt store is set aside."""
     check_owner = partial(_check_identity, path, identity, earlier_fleet_ids)
+    _install_salvaged_store(path)
+    # A damaged last commit may be a write that a power loss interrupted. Salvaging it costs no
+    # reading, but would cost the state its votes, whereas consensus tolerates an older state.
+    is_readings = path.name == READINGS_FILE
+    if not is_readings and (damage := find_log_damage(path)) and not damage.is_before_last_commit:
+        directory = _quarantine_files(path.parent, [get_log_path(path)])
+        logger.warning("discarding the damaged last commit of %s; see %s", path, directory)
     try:
         with ExitStack() as cleanup:
-            store = cleanup.enter_context(SqliteStore(path))
+            store = cleanup.enter_context(SqliteStore(path, verify_last_commit=is_readings))
             if verify:
                 store.verify_content()
             check_owner(store.read_value(IDENTITY_KEY))
@@ -171,21 +203,34 @@ def _replace_corrupt_store(path: Path, rows: dict[bytes, bytes]) -> None:
     """Copy the store aside, and replace it with its intact rows, less all protocol state.
 
     Partial protocol state could contradict the node's earlier votes. Without any, its devices
-    rejoin as empty. After a crash at any step, the next start repeats the procedure.
+    rejoin as empty. After a crash at any step, the next start completes the procedure.
     """
     kept_rows = {key: value for key, value in rows.items() if not key.startswith(b"host/")}
     kept_rows |= select_complete_versions(rows)
-    prefix = time.strftime(f"{QUARANTINE_PREFIX}%Y%m%dT%H%M%SZ-", time.gmtime())
-    quarantine_directory = Path(tempfile.mkdtemp(prefix=prefix, dir=path.parent))
-    sync_path(shutil.copyfile(path, quarantine_directory / path.name))
-    salvaged_path = quarantine_directory / "salvaged.sqlite"
-    with SqliteStore(salvaged_path) as store:
+    directory = _quarantine_files(path.parent, [path, *path.parent.glob(f"{path.name}-*")])
+    with SqliteStore(directory / "salvaged.sqlite") as store:
         store.write_batch(kept_rows)
-    for sidecar_path in path.parent.glob(f"{path.name}-*"):
-        sidecar_path.rename(quarantine_directory / sidecar_path.name)
-    sync_directory(quarantine_directory)
-    salvaged_path.replace(path)
+    store.path.replace(path.with_suffix(SALVAGED_SUFFIX))
     sync_directory(path.parent)
-    logger.error(
-        "kept %d rows of %s; the original is in %s", len(kept_rows), path, quarantine_directory
-    )
+    _install_salvaged_store(path)
+    logger.error("kept %d rows of %s; the original is in %s", len(kept_rows), path, directory)
+
+
+def _quarantine_files(data_directory: Path, paths: Iterable[Path]) -> Path:
+    """Return a new directory with durable copies of `paths`."""
+    prefix = time.strftime(f"{QUARANTINE_PREFIX}%Y%m%dT%H%M%SZ-", time.gmtime())
+    directory = Path(tempfile.mkdtemp(prefix=prefix, dir=data_directory))
+    for path in paths:
+        sync_path(shutil.copyfile(path, directory / path.name))
+    sync_directory(directory)
+    return directory
+
+
+def _install_salvaged_store(path: Path) -> None:
+    """Replace the store if its replacement is complete. The old log must go first."""
+    if (salvaged_path := path.with_suffix(SALVAGED_SUFFIX)).exists():
+        for sidecar_path in path.parent.glob(f"{path.name}-*"):
+            sidecar_path.unlink()
+        sync_directory(path.parent)
+        salvaged_path.replace(path)
+        sync_directory(path.parent)

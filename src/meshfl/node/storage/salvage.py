@@ -1,11 +1,18 @@
 """Reads the intact rows of a corrupt SQLite store."""
 
+import shutil
 import sqlite3
 import sys
 from contextlib import closing, suppress
 from pathlib import Path
 
-from meshfl.node.storage.store import PAGE_BYTES, SCHEMA, SELECT_ROWS, is_row_intact
+from meshfl.node.storage.store import SCHEMA, SELECT_ROWS, is_row_intact
+from meshfl.node.storage.write_ahead_log import (
+    PAGE_BYTES,
+    apply_frames,
+    find_log_damage,
+    get_log_path,
+)
 
 MIN_ROW_BYTES = 32
 # Deleted rows leave gaps: a page of chunks can span a thousand row identifiers.
@@ -16,7 +23,39 @@ PAGE_COUNT_FIELD = slice(28, 32)
 
 
 def salvage_rows(path: Path) -> dict[bytes, bytes]:
-    """Return the rows of a corrupt store that are still reachable and match their checksums."""
+    """Return the rows of a corrupt store that are still reachable and match their checksums.
+
+    The store is not modified. After damage to its log, the result is the union of the rows of each
+    variant of that log, and of those that SQLite reads if it discards only the last commit.
+    """
+    damage, rows = find_log_damage(path), {}
+    copy_path = path.with_name(f"salvage-{path.name}")
+    try:
+        if damage is None or not damage.is_before_last_commit:
+            _copy_database_file(path, copy_path)
+            with suppress(FileNotFoundError):
+                shutil.copy(get_log_path(path), get_log_path(copy_path))
+            rows = _salvage_file(copy_path)
+        for frames in reversed(damage.variants if damage else []):
+            _copy_database_file(path, copy_path)
+            apply_frames(copy_path, frames)
+            rows |= _salvage_file(copy_path)
+    finally:
+        _delete_database(copy_path)
+    return rows
+
+
+def _copy_database_file(path: Path, copy_path: Path) -> None:
+    _delete_database(copy_path)
+    shutil.copy(path, copy_path)
+
+
+def _delete_database(path: Path) -> None:
+    for file_path in path.parent.glob(f"{path.name}*"):
+        file_path.unlink()
+
+
+def _salvage_file(path: Path) -> dict[bytes, bytes]:
     with closing(sqlite3.connect(path)) as connection:
         if rows := _read_intact_rows(connection, path):
             return rows

@@ -14,6 +14,7 @@ from typing import Self
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import WriteBatch
 from meshfl.node.files import sync_directory, sync_path
+from meshfl.node.storage.write_ahead_log import PAGE_BYTES, find_log_damage, get_log_path
 
 # Inserting into the view `changes` writes or deletes rows, so that a batch is one statement.
 # Every call into SQLite releases the GIL, and regaining it from the event loop takes a while.
@@ -34,7 +35,6 @@ KEY_RANGE = "WHERE key >= ? AND key < ?"
 KEY_SUFFIX_BOUND = b"\xff" * 1025
 # SQLite allows 32,766 parameters in a statement.
 MAX_STATEMENT_ROWS = 10_000
-PAGE_BYTES = 4096
 # SQLite's default for wal_autocheckpoint.
 DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
 # Result codes that are no evidence against the file's content.
@@ -62,8 +62,14 @@ class SqliteStore:
     space: a new store that cannot be initialized reads as empty, and each write tries again.
     """
 
-    def __init__(self, path: Path, *, sync_writes: bool = True) -> None:
-        """Without `sync_writes`, the caller must sync the file after closing the store."""
+    def __init__(
+        self, path: Path, *, sync_writes: bool = True, verify_last_commit: bool = False
+    ) -> None:
+        """Without `sync_writes`, the caller must sync the file after closing the store.
+
+        Without `verify_last_commit`, a damaged last transaction of the log counts as an
+        interrupted write, and is discarded.
+        """
         self.path = path
         self._connections: list[sqlite3.Connection] = []
         self._has_schema = False
@@ -73,7 +79,12 @@ class SqliteStore:
         self._deferred_rows: dict[bytes, bytes | None] = {}
         # After a crash, the log can hold a commit that is readable but was never synced.
         with suppress(FileNotFoundError):
-            sync_path(path.with_name(f"{path.name}-wal"))
+            sync_path(get_log_path(path))
+        if (damage := find_log_damage(path)) and (
+            damage.is_before_last_commit or verify_last_commit
+        ):
+            part = "its header" if damage.frame_index < 0 else f"frame {damage.frame_index}"
+            raise CorruptStoreError(f"{get_log_path(path)} has a wrong checksum in {part}")
         try:
             with self._translate_errors():
                 self._writer = self._connect()

@@ -1,0 +1,111 @@
+"""Damage to the write-ahead log that a killed node has left behind."""
+
+import random
+import shutil
+from pathlib import Path
+
+import pytest
+
+from meshfl.host.archive import read_model, read_newest_epoch
+from meshfl.node.storage.data_directory import Identity, format_directory, open_directory
+from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
+from meshfl.protocol.records import build_epoch, compute_hash
+
+IDENTITY = Identity("fleet", "node-0")
+LOG_NAME = "readings.sqlite-wal"
+
+
+def write_killed_directory(tmp_path, commit_count):
+    """Return the files of a node that was killed after its last commit, and the rows."""
+    generator, rows = random.Random(0), {}
+    format_directory(tmp_path / "live", IDENTITY, [0], build_epoch(0, range(3)), [b"model"])
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        for number in range(commit_count):
+            batch = {b"row/%d" % number: generator.randbytes(100), b"row/count": b"%4d" % number}
+            stores.readings.write_batch(batch)
+            stores.state.write_batch(batch)
+            rows |= batch
+        return shutil.copytree(tmp_path / "live", tmp_path / "killed"), rows
+
+
+def list_frame_offsets(content):
+    offsets = range(LOG_HEADER_BYTES, len(content) - FRAME_BYTES + 1, FRAME_BYTES)
+    return [offset for offset in offsets if content[offset + 8 : offset + 16] == content[16:24]]
+
+
+def flip_bit(path, offset, bit=0):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1 << bit
+    path.write_bytes(content)
+    return content
+
+
+def read_rows(directory):
+    with open_directory(directory, IDENTITY) as stores:
+        return dict(stores.readings.scan_prefix(b"row/"))
+
+
+# After 55 commits, the log has restarted and ends with older frames.
+@pytest.mark.parametrize("commit_count", [8, 55])
+def test_a_flipped_bit_costs_at_most_the_row_that_holds_it(tmp_path, caplog, commit_count):
+    killed, rows = write_killed_directory(tmp_path, commit_count)
+    original, generator = (killed / LOG_NAME).read_bytes(), random.Random(1)
+    frames = list_frame_offsets(original)
+    offsets = [3, 10, 17, 30] + [
+        frame + offset
+        for frame in (frames[0], frames[len(frames) // 2], *frames[-2:])
+        for offset in (3, 7, 9, 20, 2000, 4000)
+    ]
+    for offset in offsets:
+        directory = shutil.copytree(killed, tmp_path / str(offset))
+        damaged = flip_bit(directory / LOG_NAME, offset, generator.randrange(8))
+        caplog.clear()
+        intact = {k: v for k, v in rows.items() if damaged.count(k + v) == original.count(k + v)}
+        assert intact.items() <= read_rows(directory).items(), offset
+        assert "wrong checksum" in caplog.text
+        assert next(directory.glob(f"corrupt-*/{LOG_NAME}")).read_bytes() == damaged
+
+
+@pytest.mark.parametrize("block_index", [0, 1, 9])
+def test_the_commits_after_a_zeroed_block_survive(tmp_path, block_index):
+    directory, rows = write_killed_directory(tmp_path, 8)
+    with (directory / LOG_NAME).open("r+b") as file:
+        file.seek(4096 * block_index)
+        file.write(bytes(4096))
+    assert read_rows(directory) == rows
+
+
+@pytest.mark.parametrize("removed_byte_count", [0, 1, FRAME_BYTES, FRAME_BYTES + 1])
+def test_an_interrupted_append_is_no_damage(tmp_path, removed_byte_count):
+    directory, rows = write_killed_directory(tmp_path, 8)
+    content = (directory / LOG_NAME).read_bytes()
+    (directory / LOG_NAME).write_bytes(content[: len(content) - removed_byte_count])
+    assert len(read_rows(directory)) == len(rows) - bool(removed_byte_count)
+    assert not any(directory.glob("corrupt-*"))
+
+
+@pytest.mark.parametrize(("frame_index", "expected_epoch"), [(1, -1), (-1, 0)])
+def test_only_damage_before_the_last_commit_discards_votes(tmp_path, frame_index, expected_epoch):
+    directory, _ = write_killed_directory(tmp_path, 8)
+    log_path = directory / "state.sqlite-wal"
+    flip_bit(log_path, list_frame_offsets(log_path.read_bytes())[frame_index] + 2000)
+    with open_directory(directory, IDENTITY) as stores:
+        assert read_newest_epoch(stores.state).number == expected_epoch
+        assert read_model(stores.state, compute_hash(b"model")) == b"model"
+    assert any(directory.glob("corrupt-*/state.sqlite-wal"))
+
+
+def test_a_crash_after_the_log_was_removed_loses_no_row(tmp_path, monkeypatch):
+    directory, rows = write_killed_directory(tmp_path, 8)
+    flip_bit(directory / LOG_NAME, LOG_HEADER_BYTES + 2000)
+    replace_path = Path.replace
+
+    def fail_at_installation(path, target):
+        if target.name == "readings.sqlite":
+            raise OSError("simulated crash")
+        return replace_path(path, target)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="simulated crash"):
+        patch.setattr(Path, "replace", fail_at_installation)
+        read_rows(directory)
+    assert read_rows(directory) == rows
