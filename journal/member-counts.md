@@ -27,6 +27,15 @@ cluster train while a moving member, cut off, still holds it.
 The first roll call took the lowest unknown indexes, so a dead node there would have blocked all others. It
 rotates now.
 
+The stricter checker then found two more faults in the campaign:
+
+- Radio seed 92: after a blackout between a survey and its record, every device joined again, and 8 silent
+  devices kept a cluster of 5 at a count of 8. Up to 512 devices, the root receives every signature, so
+  a checksum per device now lets it write the labels into the partition's own record. A larger fleet keeps
+  that window until its roll call.
+- Seed 2210: a new device needed one epoch to be confirmed and another to be admitted, so one lost vote took it
+  past 3 rounds. Admitting it at once only while confirmed voters exceed three quarters was too strict.
+
 **Cost.** Every node learns every device's cluster. On radio, 400,000 labels are up to 150 kB against 6 kB a
 round, so fleets above 8,192 indexes keep the anonymous counts there. Filling that table slowly would not
 help: each restarted device would fetch it whole, 1.9 kB per device and round on average (computed). Joiner

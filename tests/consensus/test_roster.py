@@ -3,7 +3,8 @@ from random import Random
 import pytest
 from pyroaring import BitMap
 
-from meshfl.consensus.roster import plan_roster
+from meshfl.consensus.quorum import Tally
+from meshfl.consensus.roster import plan_roster, select_admitted
 from meshfl.protocol.deltas import CHUNK_BYTES, compress_delta, expand_delta
 from meshfl.protocol.records import build_epoch, open_bundle
 
@@ -14,6 +15,13 @@ def test_an_admission_removes_no_absent_voter():
 
 def test_a_revoked_device_leaves_and_is_not_admitted():
     assert plan_roster(BitMap(range(4)), BitMap([0, 4, 5]), BitMap([0, 1, 5])) == BitMap([2, 3, 4])
+
+
+@pytest.mark.parametrize(("new_count", "expected_count"), [(9, 19), (10, 10)])
+def test_blank_devices_are_admitted_only_while_a_quorum_remains(new_count, expected_count):
+    roster = BitMap(range(10))
+    tally = Tally(10, 10, 0, 0, present=BitMap(range(10 + new_count)), confirmed=roster)
+    assert select_admitted(roster, tally) == BitMap(range(expected_count))
 
 
 def test_the_roster_is_never_empty():

@@ -5,18 +5,25 @@ device. So only a signed revocation removes a voter, and no sequence of cuts and
 a quorum to a minority of the devices that were admitted and not revoked.
 """
 
+from dataclasses import replace
+
 from pyroaring import AbstractBitMap
 
+from meshfl.consensus.quorum import Tally
 
-def select_admitted(
-    roster: AbstractBitMap, present: AbstractBitMap, confirmed: AbstractBitMap
-) -> AbstractBitMap:
-    """Return the `present` devices that may be voters of the next epoch.
+
+def select_admitted(roster: AbstractBitMap, tally: Tally) -> AbstractBitMap:
+    """Return the devices of `tally` that may be voters of the next epoch.
 
     A roster of mostly blank disks would have no quorum. So unconfirmed devices are admitted only if
-    the `confirmed` ones then still exceed three quarters of the roster.
+    `tally` would still be a quorum with each new device as an empty voter.
     """
-    return present if 4 * len(confirmed) > 3 * roster.union_cardinality(present) else confirmed
+    new_count = tally.present.difference_cardinality(roster)
+    enlarged = replace(
+        tally, roster_size=len(roster) + new_count, empty_count=tally.empty_count + new_count
+    )
+    has_quorum = enlarged.has_confirmed_majority() or enlarged.has_supermajority()
+    return tally.present if has_quorum else tally.confirmed
 
 
 def plan_roster(
