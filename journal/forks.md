@@ -54,6 +54,10 @@ when a higher resolution of the device's own chain arrives. In 160 simulated sce
 its isolated links and kept a stale warning; it now resumes them. On 17 real nodes the losing side halted
 63 ms after the first contact.
 
+If neither chain has the majority, rejoining one node at a time fails: 48 of 64 blank devices adopted their
+former chain again (simulated). They cannot refuse an undecided chain, whose quorum may need them, so the
+repair for that case stops all of one chain's nodes first.
+
 ## Copies
 
 The first detector compared two sessions of one peer. It missed the copy in the first test on five

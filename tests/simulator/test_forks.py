@@ -5,7 +5,7 @@ import pytest
 from meshfl.consensus import proposer
 from meshfl.consensus.forks import is_conflicting
 from meshfl.consensus.quorum import VoterStatus, count_votes, encode_vote, merge_vote_sets
-from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
+from meshfl.faults.actions import SetDeviceRunning, SnapshotDisk, StartNode, StopNode
 from meshfl.protocol.history import Decide, Serve
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
@@ -150,3 +150,22 @@ def test_a_chain_without_a_quorum_loses_against_the_old_disks_of_most_devices(pr
         run_rounds(simulation, 3)
         fork_district(simulation)
         check_resolution(simulation, DISTRICT, (4,))
+
+
+def test_two_chains_without_a_majority_pause_until_one_is_rejoined(profile, seed):
+    with start_fleet(profile, seed) as simulation:
+        grow_roster(simulation, 0)
+        for index in range(20, 26):
+            simulation.apply_action(SetDeviceRunning(4, index, False))
+        fork_district(simulation)
+        assert not run_rounds(simulation, 3)
+        for status in simulation.get_statuses().values():
+            assert status.state == "paused" and status.reason.startswith("fork: another chain")
+        restart_nodes(simulation, DISTRICT, "empty")
+        # 18 confirmed and 16 empty voters of 40 are no quorum.
+        assert not run_rounds(simulation, 2)
+        for index in range(20, 26):
+            simulation.apply_action(SetDeviceRunning(4, index, True))
+        run_rounds(simulation, 6)
+        for status in simulation.get_statuses().values():
+            assert (status.state, status.reason) == ("training", None)
