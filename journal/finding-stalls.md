@@ -27,6 +27,9 @@ members from their commits, and counts a device of unknown cluster against every
 records had a member table, this failed 9 of 500 campaign seeds that had always passed, for example
 with 20 voters of at most 23 members, recorded as 41. With the table, it failed none of 1,500 on streams.
 
+In seed 302, members committed a move and were paused before they could report it. Safety requires
+counting them in their former cluster, so the checker does too, until their next vote.
+
 A vote does not prove that a member answered the epoch's earlier waves. Under lossy links and rolling
 restarts, 3 of 350 seeds on radio and cluster trees skipped four epochs with a correct count. So an
 epoch whose waves reached different numbers of devices counts against a limit of 12 instead, unless

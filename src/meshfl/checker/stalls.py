@@ -57,10 +57,12 @@ def iterate_skipped_clusters(
     """Yield, for each record, the clusters that it skips although their majority voted for it.
 
     Members are recounted from the devices' own commits, since a record's count may be wrong. A
-    device whose cluster is unknown counts as an absent member of every cluster.
+    device whose cluster is unknown counts as an absent member of every cluster. No proposer
+    can know of a device's move before its next vote, so until then it counts as before, too.
     """
     voters = evidence.merge_voters("confirmed")
     members: dict[str, BitMap] = {}
+    known = BitMap()
     for parent, record in pairwise(log.records.values()):
         current = {
             head.cluster_id: evidence.commits.devices.get(
@@ -69,16 +71,17 @@ def iterate_skipped_clusters(
             for head in parent.heads
         }
         assigned, roster = BitMap().union(*current.values()), expand_ranges(parent.roster)
+        reported = assigned & voters[record.epoch_hash]
+        known |= reported
         members = {
-            cluster_id: (members.get(cluster_id, BitMap()) - assigned | devices) & roster
+            cluster_id: (members.get(cluster_id, BitMap()) - reported | devices) & roster
             for cluster_id, devices in current.items()
         }
         if record.parent_hash != parent.epoch_hash:
-            members = {}
+            members, known = {}, BitMap()
         elif record.partition_hash != parent.partition_hash:
             # A device that answered the survey may be counted in a cluster that it never commits.
-            members, current = {key: devices - assigned for key, devices in members.items()}, {}
-        unknown_count = len(roster) - sum(map(len, members.values()))
+            known, current = known - assigned, {}
         skips, epoch_hash = {}, record.epoch_hash
         is_unstable = (
             epoch_hash in evidence.unstable_hashes or epoch_hash in evidence.recovered_hashes
@@ -88,7 +91,7 @@ def iterate_skipped_clusters(
             if head.version == record.epoch or cluster_id not in members.keys() & current.keys():
                 continue
             present_count = current[cluster_id].intersection_cardinality(voters[epoch_hash])
-            member_count = len(members[cluster_id]) + unknown_count
+            member_count = len(members[cluster_id] | (roster - known))
             has_counted_majority = 2 * present_count > head.member_count
             has_majority = has_counted_majority or 2 * present_count > member_count
             frozen_ids = record.frozen_ids
