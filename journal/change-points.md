@@ -53,3 +53,7 @@ Costs: 0.05 to 0.12% of the households move per day instead of 0.04 to 0.05%, me
 `continuum-cuts.md`. In 25 alternating runs, a signature takes the same time on 15-minute data (233
 against 232 µs on a busy machine), and 91 against 83 µs on hourly real meters, of which more need the
 second pass.
+
+One fleet of the independent generator, `metropolis` at 2,000 devices, gets a 25th cluster on day 22
+(ARI 0.993), but on no other even day from 14 to 28. Three quarters of its heat pumps then detect a
+change. Shape thresholds of 16 and 20, and removing either other feature, did not help; none was adopted.
