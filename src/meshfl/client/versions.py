@@ -4,16 +4,17 @@ If the queried nodes are not the whole fleet, one of them also asks the witnesse
 A cluster's rounds are consecutive up to its head, so a version that nobody reported leaves a gap.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import copy
 from typing import NamedTuple
 
 from meshfl.client.fleet import FleetClient, sort_by_epoch
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import NodeSummary, SavedVersion
+from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import format_names
 from meshfl.protocol.archive_messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
+from meshfl.protocol.records import Version
 from meshfl.protocol.status import CURRENT_STATES, describe_freeze
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
@@ -36,20 +37,23 @@ class VersionSelection(NamedTuple):
         return [matches[key] for key in sorted(matches)]
 
     def describe_gaps(
-        self, found: Iterable[SavedVersion], head_rounds: Mapping[str, int]
+        self, found: Iterable[SavedVersion], heads: Iterable[ClusterInfo | SavedVersion | Version]
     ) -> list[str]:
         """Describe the rounds up to each cluster's head that may match, and that `found` lacks."""
         found, gaps = list(found), []
         if self.version is not None and self.select_versions(found):
             return []
-        for cluster_id, head_round in head_rounds.items():
-            chain = [saved for saved in found if saved.cluster_id == cluster_id]
-            saved_round = max((saved.round for saved in chain if saved.witnesses), default=0)
-            rounds = range(saved_round + 1 if self.newest_only else 1, head_round + 1)
+        for head in heads:
+            chain = [saved for saved in found if saved.cluster_id == head.cluster_id]
+            rounds = range(1, head.round + 1)
+            if self.newest_only and (
+                newest := self.select_versions(v for v in chain if v.witnesses)
+            ):
+                rounds = rounds[newest[0].round :] if newest[0].version < head.version else range(0)
             missing = set(rounds).difference(saved.round for saved in chain)
-            if missing and self.cluster_id in (None, cluster_id):
+            if missing and self.cluster_id in (None, head.cluster_id):
                 gaps.append(
-                    f"{len(missing):,} of the {head_round:,} rounds of {cluster_id} were not "
+                    f"{len(missing):,} of the {head.round:,} rounds of {head.cluster_id} were not "
                     f"found, up to round {max(missing)}"
                 )
         return gaps
@@ -60,6 +64,8 @@ class VersionListing(NamedTuple):
     # Each says why `versions` may lack a match.
     gaps: list[str]
     warnings: list[str]
+    # Some queried nodes failed, and the others may have missed newer epochs.
+    is_head_unknown: bool = False
 
 
 class VersionCatalog:
@@ -82,17 +88,18 @@ class VersionCatalog:
             causes = format_names([f"{n.name}: {error.cause}" for n, error in self._errors.items()])
             warnings.append(f"{len(self._errors):,} of {self._node_count:,} nodes failed; {causes}")
         device_count = sum(group.device_count for group in self._groups)
+        is_head_unknown = False
         if self._errors or not 0 < self._fleet.roster_size <= device_count:
             try:
                 found += self._query_mesh(selection)
             except NodeError as error:
                 warnings.append(f"the search over the mesh failed; {error}")
-            head_rounds = {cluster.cluster_id: cluster.round for cluster in self._fleet.clusters}
-            gaps = selection.describe_gaps(found, head_rounds)
+            gaps = selection.describe_gaps(found, self._fleet.clusters)
             if selection.version is None and not self._has_current_device():
-                gaps.append("no responding node takes part in rounds, so newer versions may exist")
+                warnings.append("no responding node takes part in rounds; newer versions may exist")
+                is_head_unknown = bool(self._errors)
         saved_versions = selection.select_versions(saved for saved in found if saved.witnesses)
-        return VersionListing(saved_versions, gaps, warnings)
+        return VersionListing(saved_versions, gaps, warnings, is_head_unknown)
 
     def get_model(self, saved: SavedVersion) -> bytes:
         if holder := self._holders.get(saved.model_hash):

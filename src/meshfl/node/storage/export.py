@@ -52,11 +52,11 @@ class VersionReader:
         One disk need not hold a whole chain, so its gaps are only warnings.
         """
         found = list(map(build_saved_version, list_versions(self._store)))
-        head_rounds = {saved.cluster_id: saved.round for saved in found}
+        heads: dict[str, SavedVersion | Version] = {saved.cluster_id: saved for saved in found}
         with suppress(CorruptStoreError):
             entries = read_newest_epoch(self._store).record.clusters
-            head_rounds.update((entry.head.cluster_id, entry.head.round) for entry in entries)
-        gaps = selection.describe_gaps(found, head_rounds)
+            heads.update((entry.head.cluster_id, entry.head) for entry in entries)
+        gaps = selection.describe_gaps(found, heads.values())
         warnings = [f"in this data directory, {gap}" for gap in gaps]
         return VersionListing(selection.select_versions(found), [], warnings)
 
