@@ -21,7 +21,7 @@ from meshfl.learning.workload import ForecastWorkload
 from meshfl.readings.buffer import load_buffer
 from meshfl.readings.fleet import open_fleet
 
-AGE_HOURS = (0, 2, 6, 24, 36, 48, 72, 120, 168, 240)
+AGE_HOURS = (0, 2, 6, 24, 48, 72, 168)
 SIGNATURE_HOURS = 48
 ORIGINS_PER_AGE = 12
 

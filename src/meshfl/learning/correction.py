@@ -29,7 +29,7 @@ NEWTON_STEP_COUNT = 2
 PRIOR_ORIGINS = 200.0
 # The mean forgets with this time constant, since its distance from the median follows the season.
 MEAN_MEMORY_STEPS = 2000
-# The mean of a noisy load moves by this many widths of its interval per unit of the last day's mean
+# An irregular load's mean moves by this many widths of its interval per unit of the last day's mean
 # anomaly, which is in units of the device's scale and clipped to MAX_DAY_ANOMALY.
 DAY_ANOMALY_GAIN = 0.3
 MAX_DAY_ANOMALY = 0.5
@@ -213,8 +213,7 @@ def apply_correction(
             results[2:, :, block] = results[1, :, block] + intervals.compute_offsets(
                 spreads, quantiles, inputs.volatility, inputs.window, [block]
             )
-    loads = LoadDistribution(*results)
-    return loads._replace(mean=loads.mean + _compute_weather_offsets(loads, inputs.day_anomalies))
+    return LoadDistribution(*results)
 
 
 def blend_forecasts(
@@ -277,13 +276,13 @@ def _fit_mean(features: Floats, errors: Floats, is_scored: Floats) -> Floats:
     return regression.solve_step(gram, errors @ features.mT, 1e-5)
 
 
-def _compute_weather_offsets(loads: LoadDistribution, day_anomalies: Floats) -> Floats:
+def compute_weather_offsets(loads: LoadDistribution, day_anomalies: Floats) -> Floats:
     """Return what to add to `loads.mean`. All values are in units of the device's scale.
 
     A regression on a noisy device lets the last day's anomaly decay, because much of it is noise.
     In a total the noise cancels and the weather remains, so totals would lag a cold spell. An
-    offset is at most 0.15 widths, which bounds its share of the device's error, and vanishes for
-    a smooth load, whose regression already follows the weather.
+    offset is at most 0.15 widths, which bounds its share of the device's error. A regular load
+    gets none, since its regression already follows the weather (journal/expected-load.md).
     """
     widths, limits = loads.upper - loads.lower, MAX_DAY_ANOMALY * np.abs(loads.mean)
     noise_shares = np.minimum(widths, 1) ** 2

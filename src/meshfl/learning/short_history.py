@@ -25,12 +25,14 @@ _MEMORY_STEPS = 288
 # Its coefficients leave their prior after this many examples, and count fully at three times that.
 _MIN_EXAMPLE_COUNT = 12
 # The prior of the features of _build_features, and its weight as a number of examples.
-_PRIOR_COEFFICIENTS = np.array([0, 0, 0.15, 0.45])
+_PRIOR_COEFFICIENTS = np.array([0, 0, 0.4, 0.15, 0.45])
 _PRIOR_EXAMPLE_COUNT = 2
+# A steady trend is extrapolated with the square root of the lead, up to this lead.
+_MAX_TREND_LEADS = 9
 # A feature is clipped to this multiple of its mean magnitude.
 _MAX_FEATURE_MULTIPLE = 4
 # A lone reading is a fault if it departs from its neighbors by this many mean changes per step,
-# and either is zero or departs by this multiple of their level.
+# and either is zero or departs by this multiple of the highest lasting load.
 _MIN_FAULT_CHANGES = 6
 _MIN_FAULT_LEVELS = 2
 # Fewer readings hardly show the mean change, so that multiple grows in inverse proportion.
@@ -83,7 +85,7 @@ def _replace_faults(readings: _Doubles) -> _Doubles:
         mean_change = np.abs(levels[1:] - levels[:-1]).mean()
     deviations = np.abs(readings - levels)
     multiple = _MIN_FAULT_LEVELS * max(_MIN_SCREENING_READINGS / len(readings), 1)
-    is_fault = (deviations > multiple * np.abs(levels)) | (readings == 0)
+    is_fault = (deviations > multiple * np.abs(levels).max()) | (readings == 0)
     is_fault &= deviations > _MIN_FAULT_CHANGES * mean_change
     replaced = np.where(is_fault, levels, readings)
     if is_fault[-1]:
@@ -93,8 +95,6 @@ def _replace_faults(readings: _Doubles) -> _Doubles:
 
 def _predict_changes(series: _Doubles, slot_count: int, horizon: int) -> _Doubles:
     """Return the change from the last value of `series` to each lead. NaN is a gap."""
-    if len(series) <= _MIN_EXAMPLE_COUNT:
-        return np.zeros(horizon)
     features = _build_features(series, slot_count, horizon)
     changes = stack_shifts(np.append(series[1:], np.full(horizon, np.nan)), horizon) - series
     is_known = changes == changes
@@ -115,8 +115,8 @@ def _predict_changes(series: _Doubles, slot_count: int, horizon: int) -> _Double
 def _build_features(series: _Doubles, slot_count: int, horizon: int) -> _Doubles:
     """Return [lead, feature, origin], with 0 for what is unknown.
 
-    The features are the last change, the changes before it, and yesterday's change over the same
-    lead, both as it was and smoothed.
+    The features are the last change, the changes before it, the smallest of the last three changes
+    if they have one sign, and yesterday's change over the same lead, both as it was and smoothed.
     """
     radius, trend_steps = 1 + slot_count // 96, max(slot_count // 32, 1)
     origin = slot_count + radius
@@ -129,8 +129,13 @@ def _build_features(series: _Doubles, slot_count: int, horizon: int) -> _Doubles
     features = np.empty((horizon, len(_PRIOR_COEFFICIENTS), len(series)))
     features[:, 0] = series - lags[origin - 1]
     features[:, 1] = lags[origin - 1] - lags[origin - 1 - trend_steps]
-    features[:, 2] = lags[radius + leads] - lags[radius]
-    features[:, 3] = (smoothed[leads] - smoothed[0]) / width
+    changes = np.diff(lags[-4:], axis=0)
+    steady = np.maximum(changes.min(axis=0), 0) + np.minimum(changes.max(axis=0), 0)
+    features[:, 2] = (
+        steady * np.sqrt(np.minimum(np.arange(1, horizon + 1), _MAX_TREND_LEADS))[:, None]
+    )
+    features[:, 3] = lags[radius + leads] - lags[radius]
+    features[:, 4] = (smoothed[leads] - smoothed[0]) / width
     features[np.isnan(features)] = 0
     # A large jump, such as a load transfer, neither continues nor recurs.
     known_counts = np.maximum(np.count_nonzero(features, axis=2, keepdims=True), 1)
