@@ -23,8 +23,8 @@ def forecast_histories(histories, step_seconds=900):
 
 
 def test_the_first_readings_are_repeated_within_their_rounding():
-    loads = generate_smooth_load(1, 96, 0)[:12]
-    forecasts = forecast_histories([loads[: count + 1] for count in range(12)])
+    loads = generate_smooth_load(1, 96, 0)[:3]
+    forecasts = forecast_histories([loads[: count + 1] for count in range(3)])
     assert np.abs(forecasts / loads[:, None, None] - 1).max() < 2**-7
 
 

@@ -24,7 +24,7 @@ class FleetSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     step_seconds: Annotated[int, Meta(gt=0)] = 900
     # IANA name; calendar features use it.
     time_zone: str = "UTC"
-    # ISO 3166 code of the country or subdivision whose public holidays count as Sundays, or empty.
+    # ISO 3166 code of the country or subdivision that sets the weekend and holidays, or empty.
     holidays: str = ""
     horizon: Annotated[int, Meta(gt=0)] = 4
     # "linear", "mlp" or "module:Class".

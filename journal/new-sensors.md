@@ -1,0 +1,47 @@
+# Sensors without history, incomplete steps and wrong clocks
+
+## The first days
+
+A sensor with under 1.5 days served the median of two hours, which suits a household but lags a smooth
+load. Measured with `benchmarks/forecast_cold_start.py` on SimBench's autumn grids, as the median's MAE
+at the first lead over that of the last reading. Rows are separate samples of 80 to 300 starts.
+
+| Design | 0 to 2 h | 2 to 6 h | 6 to 24 h | 36 to 48 h |
+|---|---|---|---|---|
+| Median of two hours, then the local model | 1.55 | 1.74 | 1.92 | 1.20 (`load_kw`: 2.04) |
+| Last reading plus a regression of the change | 1.01 | 0.97 | 0.89 | 1.20 |
+| The same until two days, fitted only from 12 examples on | 1.02 | 0.98 | 0.90 | 0.88 |
+| Spikes judged against the highest load, not the adjacent one | 1.00 | 0.98 | 0.87 | |
+| A prior of 0.4 on a trend of three changes with one sign (chosen) | 0.97 | 0.94 | 0.87 | |
+
+Fitting from the first example cost sums of households 4% in the first hours. A prior of 0.8 gained
+another 3% on the grids and cost those sums 1%. They remain at 1.00 to 1.01 on the first day: they have no
+trend to learn, and forecasts see only rounded readings.
+
+An unexpected second fault: on day 3, with the cluster's model, the ratio over all grids was 1.27, and 8
+on one. A band from two days hid ordinary excursions. Averaging with the short-history forecast for a week
+helped in part (1.14 to 1.00 on days 6 and 7), but cost other fleets up to 6% and repeated yesterday's steps.
+That led to clipping the regression's features. Starting from the newest reading while it continues an
+excursion gave 0.88 on day 3, and was kept. Three grids without a daily cycle still reach 1.2 to 3.6.
+
+A short-history forecast takes 0.4 ms instead of 0.13 ms (one run on a busy machine).
+
+## Incomplete steps
+
+The first 5-minute reading of a step made that step the origin, although it is noisier and 5 minutes older
+than the step's mean. Serving now waits for the step, so the forecast is identical before and after
+such a reading. Two rules were rejected by reasoning, without being built:
+
+- Comparing counts with the previous step delays a 15-minute sensor whose jitter put two readings into one step.
+- The interval between the two newest readings moves the origin backward at a step's second reading.
+
+The interval across the step's boundary is fixed by its first reading, and is a function of the log, so
+neither a restart nor the order of arrival changes it. Files keep only counts, and use the smaller of two steps'.
+
+## Clocks
+
+The stored bound on the clock only grew, so that a clock reset to 1970 hid no acknowledged reading. One
+post under a clock a year ahead therefore pinned the origin for a year. Trusting the clock instead would
+bring the first fault back. `readings/post_dates.py` decides by evidence: a jump in the readings, or a
+current post. If the clock was ahead for a long continuous run, the origin can still lead by the tolerated
+hour until the clock has passed those readings, or they are withdrawn.
