@@ -1,0 +1,47 @@
+"""Decides when the proposer repeats a collect wave, because a relay died with a cluster's sum.
+
+Each sum is sent once, so the orphans of that relay do not send theirs again in the same wave.
+Members keep their update for the epoch, so a repeated wave needs no training.
+"""
+
+from collections.abc import Sequence
+
+from meshfl.consensus.majority import count_required_members
+from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.records import Epoch
+
+# Bounds the time for which clusters that fail in turn delay the others.
+MAX_RETRY_COUNT = 3
+
+
+class CollectRetry:
+    def __init__(self) -> None:
+        self._head_hash = b""
+        self._retry_count = 0
+        # The indexes of the clusters that had their majority in the previous collect wave.
+        self._complete_indexes: set[int] = set()
+
+    def is_needed(self, head: Epoch, sums: Sequence[ClusterSum]) -> bool:
+        """Record a collect wave after `head`, and return whether to repeat it.
+
+        A cluster that has lost its majority for good causes one retry, in one epoch.
+        """
+        entries = head.record.clusters
+        if head.hash != self._head_hash:
+            self._head_hash, self._retry_count = head.hash, 0
+            self._complete_indexes = {
+                index
+                for index, entry in enumerate(entries)
+                if entry.head.version == head.number or entry.answered_count is None
+            }
+        expected_indexes = self._complete_indexes
+        member_counts = {total.cluster_index: total.member_count for total in sums}
+        self._complete_indexes = {
+            index
+            for index, entry in enumerate(entries)
+            if member_counts.get(index, 0) >= count_required_members(entry.member_count)
+        }
+        if expected_indexes <= self._complete_indexes:
+            return False
+        self._retry_count += 1
+        return self._retry_count <= MAX_RETRY_COUNT

@@ -1,0 +1,58 @@
+"""A collect wave that lost a cluster's sum is repeated within its epoch."""
+
+import pytest
+from msgspec.structs import replace
+
+from meshfl.device.tasks.collect import CollectTask
+from meshfl.protocol.history import Decide, Save, WaveEnd
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.simulator.light_fleet import LightFleet
+from tests.mesh.support import run_to_round
+from tests.support.simulated_fleet import (
+    check_promises,
+    collect_entries,
+    find_smallest_cluster,
+    get_newest_epoch,
+    set_running,
+    start_simulation,
+)
+
+FLEET = LightFleet(120, 4, 3, round_interval_seconds=900)
+
+
+def count_collect_waves(entries):
+    return sum(isinstance(e.event, WaveEnd) and e.event.kind == "collect" for e in entries)
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_sums_that_are_lost_in_successive_waves_skip_no_version(profile, monkeypatch):
+    add_answer, lost_indexes = CollectTask.add_answer, {}
+
+    def add_answer_without_sum(task, child, answer):
+        lost_index = lost_indexes.setdefault(task.request.header.wave_id, len(lost_indexes))
+        if task.waves.parent == NO_DEVICE and lost_index < 2:
+            sums = tuple(total for total in answer.sums if total.cluster_index != lost_index)
+            answer = replace(answer, sums=sums)
+        add_answer(task, child, answer)
+
+    with start_simulation(FLEET, profile) as simulation:
+        run_to_round(simulation, 3)
+        monkeypatch.setattr(CollectTask, "add_answer", add_answer_without_sum)
+        entries = collect_entries(simulation, 1200, Decide | Save | WaveEnd)
+        head = get_newest_epoch(simulation)
+    assert count_collect_waves(entries) == 3
+    assert sum(isinstance(entry.event, Decide) for entry in entries) == 1
+    saved_ids = {entry.event.cluster_id for entry in entries if isinstance(entry.event, Save)}
+    assert saved_ids == set(head.cluster_indexes)
+    check_promises(simulation)
+
+
+def test_a_cluster_that_has_lost_its_majority_causes_one_retry():
+    with start_simulation(FLEET) as simulation:
+        run_to_round(simulation, 3)
+        (root,) = [i for host in simulation.get_hosts().values() for i in host.get_proposers()]
+        _, members = find_smallest_cluster(simulation)
+        set_running(simulation, [index for index in members if index != root], False)
+        entries = collect_entries(simulation, 3000, Decide | WaveEnd)
+    assert sum(isinstance(entry.event, Decide) for entry in entries) == 3
+    assert count_collect_waves(entries) == 4
