@@ -9,14 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.admin.cluster_uplinks import plan_cluster_uplinks
+from meshfl.admin.node_tree import Graph, label_components, restrict_to_node_tree
 from meshfl.admin.uplinks import NO_UPLINK, plan_uplinks
 from meshfl.errors import InputError
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
 Integers = NDArray[np.integer[Any]]
 Coordinates = NDArray[np.floating[Any]]
-# A scipy.sparse.csr_array. SciPy is imported on first use.
-Graph = Any
 
 EMBEDDING_LANDMARK_COUNT = 6
 MAX_CENTER_SWEEPS = 12
@@ -90,11 +89,16 @@ def format_node_name(node: int) -> str:
 
 
 def plan_placement(
-    fleet: Topology, failure_domains: Sequence[int], *, has_cluster_trees: bool = False
+    fleet: Topology,
+    failure_domains: Sequence[int],
+    *,
+    has_cluster_trees: bool = False,
+    has_stream_links: bool = False,
 ) -> Placement:
     """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
 
     With one device per node, the nodes are the sensors themselves, so node i hosts row i.
+    With `has_stream_links`, the uplinks minimize the hops between nodes before those inside them.
     """
     device_count, node_count = len(fleet.device_ids), len(failure_domains)
     if device_count > MAX_DEVICE_COUNT:
@@ -118,7 +122,11 @@ def plan_placement(
     device_nodes = np.repeat(region_nodes, np.diff(boundaries))
     election_ranks = _rank_candidates(graph, np.take(failure_domains, device_nodes))
     center = int(election_ranks.argmin())
-    uplinks = plan_uplinks(graph.indptr, graph.indices, center, device_nodes)
+    tree_graph = graph
+    # Cluster trees cross nodes freely, so their fleets would gain little.
+    if has_stream_links and not has_cluster_trees and 1 < node_count < device_count:
+        tree_graph = restrict_to_node_tree(graph, center, device_nodes)
+    uplinks = plan_uplinks(tree_graph.indptr, tree_graph.indices, center, device_nodes)
     cluster_uplinks = uplinks[:, :0]
     if has_cluster_trees:
         cluster_uplinks = plan_cluster_uplinks(graph.indptr, graph.indices, uplinks[:, 0])
@@ -145,14 +153,6 @@ def _build_graph(links: Integers, device_count: int) -> Graph:
     return csr_array((np.ones(2 * len(sources)), endpoints), shape=(device_count, device_count))
 
 
-def _label_components(graph: Graph) -> Integers:
-    from scipy.sparse.csgraph import connected_components
-
-    # Strong components need no transpose, and equal the weak ones in a symmetric graph.
-    labels: Integers = connected_components(graph, connection="strong")[1]
-    return labels
-
-
 def _measure_hops(graph: Graph, source: int) -> Integers:
     """Return each device's hop distance from `source`, or -1 if it is unreachable."""
     from scipy.sparse.csgraph import breadth_first_order
@@ -175,7 +175,7 @@ def _measure_hops(graph: Graph, source: int) -> Integers:
 def _embed_graph(links: Integers, device_count: int) -> Coordinates:
     """Return hop distances to mutually distant landmarks, with the components joined in a chain."""
     graph = _build_graph(links, device_count)
-    representatives = np.unique(_label_components(graph), return_index=True)[1]
+    representatives = np.unique(label_components(graph), return_index=True)[1]
     if len(representatives) > 1:
         chain = np.column_stack([representatives[:-1], representatives[1:]])
         graph = graph + _build_graph(chain, device_count)
@@ -225,7 +225,7 @@ def _order_by_centrality(graph: Graph) -> Integers:
     Each sweep adds the device farthest from the best candidate as a landmark. The candidate is a
     center once its bound equals its eccentricity.
     """
-    labels = _label_components(graph)
+    labels = label_components(graph)
     component_sizes = np.bincount(labels)
     is_detached = labels != component_sizes.argmax()
     bounds = np.where(is_detached, 2 * len(labels) - component_sizes[labels], 0)

@@ -55,10 +55,15 @@ def provision_fleet(
         )
     sites = plan_sites(node_count, hosts, api_port, remote_api)
     domains = [site.failure_domain for site in sites]
-    placement = plan_placement(fleet, domains, has_cluster_trees=settings.has_cluster_trees)
     if transport is None:
-        has_one_device_per_node = len(sites) == len(placement.device_ids)
+        has_one_device_per_node = len(sites) == len(fleet.device_ids)
         transport = TransportName.DTLS if has_one_device_per_node else TransportName.STREAM
+    placement = plan_placement(
+        fleet,
+        domains,
+        has_cluster_trees=settings.has_cluster_trees,
+        has_stream_links=transport == TransportName.STREAM,
+    )
     state_directory.mkdir(parents=True, exist_ok=True)
     # Of two concurrent calls, only one passes this line.
     (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)

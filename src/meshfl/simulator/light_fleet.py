@@ -66,7 +66,12 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
         aggregation_mode=fleet.aggregation_mode,
     )
     load_node_data = partial(LightWorkload, fleet, compute_signature_pool(), options.seed)
-    placement = plan_placement(mesh, domains, has_cluster_trees=settings.has_cluster_trees)
+    placement = plan_placement(
+        mesh,
+        domains,
+        has_cluster_trees=settings.has_cluster_trees,
+        has_stream_links=options.profile.radio is None,
+    )
     return SimulationPlan(placement, settings, load_node_data, options)
 
 
