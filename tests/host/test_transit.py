@@ -26,18 +26,21 @@ def host(monkeypatch):
 def test_messages_toward_another_node_go_first(host):
     inbox, _, queue = host
     inbox += [(0, 2, "a"), (0, 1, "b"), (0, 2, "c"), (1, 0, "d")]
-    assert [message for *_, message in queue.take_messages(0)] == ["b", "d", "a", "c"]
+    assert [message for *_, message in queue.take_messages(0)] == ["b", "d"]
+    inbox += [(0, 2, "e"), (0, 1, "f")]
+    assert [message for *_, message in queue.take_messages(0)] == ["f", "a", "c", "e"]
 
 
 def test_a_device_gets_its_messages_in_order_while_it_becomes_a_transit_device(host):
     inbox, devices, queue = host
     inbox += [(0, 2, "a"), (0, 2, "b")]
+    assert not list(queue.take_messages(0))
     assert next(queue.take_messages(0))[2] == "a"
     devices[2].waves.children, devices[1].waves.children = {REMOTE: None}, {}
     inbox += [(0, 2, "c")]
     assert [message for *_, message in queue.take_messages(1)] == ["b", "c"]
     inbox += [(0, 1, "d"), (0, 2, "e")]
-    assert [message for *_, message in queue.take_messages(2)] == ["e", "d"]
+    assert [message for now in (2, 3) for *_, message in queue.take_messages(now)] == ["e", "d"]
 
 
 def test_an_overloaded_host_delivers_deferred_messages_first(host):

@@ -21,10 +21,13 @@ class MessageQueue:
         """A device with a deferred message must not become a priority target."""
         return not self._deferred
 
-    def take_messages(self, priority_targets: Set[int]) -> Iterator[Envelope]:
+    def take_messages(
+        self, priority_targets: Set[int], *, is_priority_only: bool = False
+    ) -> Iterator[Envelope]:
         """Yield messages until none is left, including those that are sent meanwhile.
 
         Those to `priority_targets` go first. If it is empty, the order is that of arrival.
+        With `is_priority_only`, the messages to other targets stay queued.
         """
         inbox, deferred = self.inbox, self._deferred
         if not priority_targets:
@@ -38,7 +41,7 @@ class MessageQueue:
                     yield envelope
                 else:
                     deferred.append(envelope)
-            if not deferred:
+            if is_priority_only or not deferred:
                 return
             yield deferred.popleft()
 
