@@ -9,6 +9,7 @@ from typing import Protocol, cast
 
 from meshfl.errors import ProtocolError
 from meshfl.node.credentials import NodeCertificate, parse_certificate
+from meshfl.node.transport.peer_timeout import PeerTimeout
 from meshfl.protocol.frames import MAX_FRAME_BYTES
 
 FRAMING_VERSION = 1
@@ -74,7 +75,7 @@ class Connection(asyncio.Protocol):
         # From the peer's GREETING and its newest OPEN frame.
         self.greeted_change_count: int | None = None
         self.opened_id: bytes | None = None
-        self.silent_ticks = 0
+        self.timeout = PeerTimeout()
         self.close_reason = "the connection was closed"
         self.is_refused = False
         self.closed = asyncio.Event()
@@ -96,7 +97,7 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self.drops_input or not self.is_open:
             return
-        self.silent_ticks = 0
+        self.timeout.record_bytes()
         try:
             for kind, payload in self._decoder.decode_frames(data):
                 if self.is_open and kind != FrameKind.KEEPALIVE:

@@ -40,17 +40,11 @@ from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.node.transport.dialing import Resolver, dial_any_address
 from meshfl.node.transport.duplicates import DuplicateDetector
+from meshfl.node.transport.peer_timeout import TICKS_PER_TIMEOUT, PeerTimeout
 from meshfl.protocol.frames import WIRE_FORMAT_VERSION
 
-# Silence is counted in ticks of the event loop, which reads all sockets between two ticks. A node
-# that is itself paused or overloaded therefore never times out a peer whose bytes have arrived.
-TICKS_PER_TIMEOUT = 12
-TICKS_PER_KEEPALIVE = 2
-# Local lag predicts the lag of peers, which run the same round. The timeout rises to LAG_WEIGHT
-# times a tick's delay, and decays by LAG_DECAY per tick.
-LAG_WEIGHT = 4
-LAG_DECAY = 0.95
-MAX_TIMEOUT_TICKS = 5 * TICKS_PER_TIMEOUT
+# An accepted connection carries nothing else. A dialed one gets a keepalive in every tick.
+TICKS_PER_KEEPALIVE = 3
 MIN_REDIAL_SECONDS = 0.05
 MAX_REDIAL_SECONDS = 1.0
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
@@ -106,7 +100,7 @@ class StreamTransport(Transport):
             self._leave_mesh,
         )
         self._resolver = Resolver()
-        self._timeout_ticks = float(TICKS_PER_TIMEOUT)
+        self._dial_timeout = PeerTimeout()
 
     async def run(self, listening_socket: socket.socket) -> None:
         """Accept, dial and monitor connections until cancelled."""
@@ -171,6 +165,7 @@ class StreamTransport(Transport):
     def receive_frame(self, connection: Connection, kind: FrameKind, payload: bytes) -> None:
         link = self._get_link(connection.certificate.name)
         if kind == FrameKind.HOST and connection is link.inbound:
+            connection.timeout.record_traffic()
             if link.is_up:
                 self._listener.receive_frame(link.name, payload)
         elif kind == FrameKind.GREETING and connection.greeted_change_count is None:
@@ -314,7 +309,7 @@ class StreamTransport(Transport):
 
     async def _dial_peer(self, name: str, address: str) -> Connection | None:
         async def dial_address(ip_address: Address) -> Connection:
-            lag_factor = self._timeout_ticks / TICKS_PER_TIMEOUT
+            lag_factor = self._dial_timeout.timeout_ticks / TICKS_PER_TIMEOUT
             async with asyncio.timeout(self._config.peer_timeout_seconds * lag_factor):
                 _, connection = await asyncio.get_running_loop().create_connection(
                     lambda: Connection(self, name), *ip_address, ssl=self._credentials.dial_context
@@ -344,13 +339,12 @@ class StreamTransport(Transport):
         while True:
             await self._measure_loop_lag(tick_seconds)
             tick += 1
-            lag_ticks = min(LAG_WEIGHT * self.loop_lag_seconds / tick_seconds, MAX_TIMEOUT_TICKS)
-            self._timeout_ticks = max(TICKS_PER_TIMEOUT, lag_ticks, LAG_DECAY * self._timeout_ticks)
+            lag_ticks = self.loop_lag_seconds / tick_seconds
+            self._dial_timeout.advance_tick(lag_ticks)
             for connection in list(self._connections):
-                connection.silent_ticks += 1
-                if connection.silent_ticks > self._timeout_ticks:
+                if connection.timeout.advance_tick(lag_ticks):
                     self._abort_silent_connection(connection)
                 elif connection.certificate.is_expired:
                     connection.abort("the certificate of its handshake has expired")
-                elif tick % TICKS_PER_KEEPALIVE == 0:
+                elif connection.dialed_name or tick % TICKS_PER_KEEPALIVE == 0:
                     connection.send_frame(FrameKind.KEEPALIVE)
