@@ -9,8 +9,6 @@ from typing import NamedTuple
 from meshfl.protocol.workload import Workload
 
 SLICE_SECONDS = 20e-6
-# Encoding, decoding and merging one message.
-MESSAGE_SECONDS = 10e-6
 
 
 class KernelCost(NamedTuple):

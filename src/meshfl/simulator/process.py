@@ -16,7 +16,7 @@ from meshfl.host.store import WriteBatch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.changes import SimulatedChanges
 from meshfl.simulator.connections import Connections, Peer
-from meshfl.simulator.costs import MESSAGE_SECONDS, SLICE_SECONDS, KernelCost, MeteredWorkload
+from meshfl.simulator.costs import SLICE_SECONDS, KernelCost, MeteredWorkload
 from meshfl.simulator.events import (
     Connect,
     Disconnect,
@@ -111,7 +111,7 @@ class SimulatedProcess:
         self._data.reveal_readings(host.newest_epoch)
         if self.medium is None:
             previous_count, self._message_count = self._message_count, host.counters.messages_sent
-            seconds = (self._message_count - previous_count) * MESSAGE_SECONDS
+            seconds = (self._message_count - previous_count) * self._profile.message_seconds
             self._idle_time += seconds * self._profile.processor_slowdown
         elif charges := self.medium.radios.remote_charges:
             self._connections.send_charges(charges, self._idle_time)

@@ -38,7 +38,9 @@ class LinkProfile:
     keepalive_timeout_seconds: float = 3.0
     # A closed connection reopens within this time once both nodes can communicate.
     redial_seconds: float = 0.25
-    # Multiplies the costs in simulator.costs.
+    # Processor time for encoding, decoding and merging one message.
+    message_seconds: float = 10e-6
+    # Multiplies `message_seconds` and the costs in simulator.costs.
     processor_slowdown: float = 1.0
     # With a radio, every device has its own radio and processor, and `hop_seconds` applies to
     # every device link. Without, a node has one core and links inside it take no time.
@@ -61,6 +63,15 @@ LINK_PROFILES = {
     "wisun-150-interference": replace(
         _WISUN_150,
         radio=RadioProfile(150_000, frame_loss=0.01, unicast_share=0.75, interference=0.1),
+    ),
+    # One-core virtual machines with back-to-back rounds; see journal/many-machines.md.
+    "datacenter": LinkProfile(
+        hop_seconds=0.002,
+        jitter_seconds=0.001,
+        keepalive_timeout_seconds=1.0,
+        redial_seconds=1.0,
+        message_seconds=15e-6,
+        processor_slowdown=2.0,
     ),
 }
 

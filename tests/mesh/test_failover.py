@@ -1,0 +1,58 @@
+"""Failover on stream links, with the faults and the analysis of benchmarks/many_machines."""
+
+import math
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from benchmarks.many_machines import gaps, schedule
+from benchmarks.many_machines.simulate import SimulatedRun, measure_tree
+from meshfl.protocol.history import Entry, HeadSummary, Propose, Save
+from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import list_roots
+
+
+@pytest.mark.parametrize(("kind", "nodes"), [("freeze", [3, 20]), ("cut", range(12))])
+def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(kind, nodes):
+    options = SimulationOptions(profile=LINK_PROFILES["datacenter"])
+    with Simulation(plan_light_fleet(LightFleet(900, 30), options)) as simulation:
+        run = SimulatedRun(simulation, is_verbose=False)
+        run.run_until(1.5)
+        planned_hop_count = measure_tree(simulation)[1]
+        result = run.run_fault(schedule.Fault(kind, 1.5, 5.0, frozenset(nodes)))
+        assert result["after_start"]["cluster_count"] == result["after_end"]["cluster_count"] == 2
+        assert result["after_start"]["unsaved_count"] == result["after_end"]["unsaved_count"] == 0
+        assert result["proposers"][1] == result["proposers"][2]
+        assert len(list_roots(simulation)) == 1
+        assert measure_tree(simulation)[1] <= planned_hop_count + 2
+        unplanned_count = sum(
+            device.waves.parent not in host.specs[index].uplinks
+            for host in simulation.get_hosts().values()
+            for index, device in host._devices.items()
+        )
+        # Only the path from the new root to the planned one stays reversed.
+        assert unplanned_count <= 10
+
+
+def test_a_cluster_without_a_new_version_counts_as_never_recovered():
+    heads = tuple(HeadSummary(name, 3, 0, 0, "", "", "") for name in ("a", "b"))
+    events = {
+        1.0: Propose(2, "", "", (), "", heads),
+        2.5: Save("a", 2, 1, "", ()),
+        2.6: Save("b", 2, 1, "", ()),
+        3.0: Propose(3, "", "", (), "", heads),
+        4.0: Save("a", 3, 2, "", ()),
+    }
+    timeline = gaps.Timeline(Entry(time, "node-0", [0], event) for time, event in events.items())
+    assert timeline.measure_recovery(2.0, 10.0, "ab") == {"a": 2.0, "b": math.inf}
+    assert timeline.measure_rounds(10.0)["p99_seconds"] == 7.4
+
+
+def test_members_behind_an_absent_node_do_not_count_toward_a_majority():
+    member_counts = [Counter(a=1, b=2), Counter(), Counter(a=1, b=1), Counter(a=1, b=1)]
+    line = np.array([(0, 1), (1, 2), (2, 3)])
+    assert gaps.list_majority_clusters(member_counts, line, {1}) == {"a"}
