@@ -280,10 +280,12 @@ def test_bounded_comparisons_list_every_lacking_witness_in_turn():
     assert listed == set(hashes[:500])
 
 
-def test_a_long_history_is_indexed_once_and_searched_in_pages():
+# A recovery continues at version numbers of over 32 bits.
+@pytest.mark.parametrize("first", [1, 1 << 41])
+def test_a_long_history_is_indexed_once_and_searched_in_pages(first):
     versions = [
         ArchivedVersion(Version("c1", n, n, compute_hash(b"model")), ("a", "b"), 0.5, b"model")
-        for n in range(1, 5001)
+        for n in range(first, first + 5000)
     ]
     missing = [versions[10], versions[4500]]
 
@@ -298,11 +300,12 @@ def test_a_long_history_is_indexed_once_and_searched_in_pages():
         return archive
 
     holder, requester = open_archive([]), open_archive(missing)
-    assert [digest.rank_sum for digest in holder.build_digests("a", 5001)] == [10_000] * 2
+    assert [digest.rank_sum for digest in holder.build_digests("a", first + 5000)] == [10_000] * 2
     supplied, last_version = [], -1
     while last_version < MAX_VERSION:
         request = RestoreRequest(0, "b", (last_version + 1, ""), MAX_VERSION, 64)
         request = requester.describe_held_versions(request)
+        assert sum(len(bitmap) for _, bitmap in request.held) < 100
         reply = holder.read_versions("a", request)
         supplied += reply.versions
         last_version = min(request.max_version, reply.max_version)
@@ -318,6 +321,14 @@ def test_a_search_merges_the_witnesses_that_the_suppliers_know():
     search.start_search(1, RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
     search.handle_reply(7, RestoreReply(0, (second,)))
     assert [sorted(archived.witnesses) for archived in replies[0].versions] == [list("abce")]
+
+
+def test_a_search_ends_when_its_last_link_goes_down():
+    tree, replies = SimpleNamespace(parent=7, children={}), []
+    search = ArchiveSearch(Mock(), tree, WitnessArchive(MemoryStore()), "c")
+    search.start_search(1, RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
+    search.handle_link_down(7)
+    assert replies == [RestoreReply(0, (), holder_count=0)]
 
 
 def test_a_version_whose_model_is_lost_does_not_hide_the_others():

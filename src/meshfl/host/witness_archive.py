@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from itertools import islice
 
 from msgspec.structs import replace
+from pyroaring import BitMap64
 
 from meshfl.host import archive
 from meshfl.host.store import Store
@@ -16,7 +17,6 @@ from meshfl.protocol.archive_messages import (
     VersionQuery,
     WitnessGroup,
 )
-from meshfl.protocol.records import decode_indexes, encode_indexes
 from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
 
@@ -53,7 +53,10 @@ class WitnessArchive:
                 numbers.setdefault(group, []).append(number)
                 if len(numbers) >= max(MAX_HELD_GROUP_COUNT, 2 * cluster_count):
                     max_version = number
-        held = tuple((group, encode_indexes(values)) for group, values in numbers.items())
+        held = tuple(
+            (group, BitMap64(values, optimize=True).serialize())
+            for group, values in numbers.items()
+        )
         return replace(request, max_version=min(max_version, request.max_version), held=held)
 
     def read_versions(self, device_id: str, request: RestoreRequest) -> RestoreReply:
@@ -61,7 +64,7 @@ class WitnessArchive:
         if device_id == request.device_id or not self.index.list_shared_summaries(*pair):
             return RestoreReply(request.nonce, ())
         held = [
-            (group.cluster_id, group.get_rank(*pair), decode_indexes(numbers))
+            (group.cluster_id, group.get_rank(*pair), BitMap64.deserialize(numbers))
             for group, numbers in request.held
         ]
         groups, max_version = self._scan_shared_groups(device_id, request)

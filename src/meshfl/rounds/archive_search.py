@@ -23,7 +23,7 @@ from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.witness_filter import may_contain
 from meshfl.rounds.witnesses import merge_witnesses
 
-# A search that a broken link interrupts never ends. It is evicted by later ones.
+# A search whose neighbor fails unnoticed never ends. It is evicted by later ones.
 MAX_SEARCH_COUNT = 1024
 
 SearchRequest = RestoreRequest | VersionQuery
@@ -89,6 +89,11 @@ class ArchiveSearch:
             search.pending.remove(source)
             search.reply = _merge_replies(search.request, search.reply, reply)
             self._finish_if_complete(reply.nonce)
+
+    def handle_link_down(self, neighbor: int) -> None:
+        """Finish without `neighbor`. A reply's `holder_count` shows whether it missed a holder."""
+        for nonce in list(self._searches):
+            self.handle_reply(neighbor, RestoreReply(nonce, ()))
 
     def _finish_if_complete(self, nonce: int) -> None:
         if not self._searches[nonce].pending:
