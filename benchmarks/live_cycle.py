@@ -6,6 +6,7 @@ time before the round, and includes the fits that expire with its readings.
 
 Single forecasts of Zipf-distributed devices are timed during those phases: first at a fixed rate,
 then, in further cycles, from connections that each send a request as soon as the last is answered.
+The last cycle follows a restart of all nodes, as soon as they have completed a round.
 
 Exits 1 if a request fails, a forecast ignores a reading or a round, a sampled forecast differs from
 one computed offline, or the histories do not prove the promises.
@@ -238,7 +239,7 @@ def run_benchmark(arguments, directory):
         f"Cycle at {arguments.connections} connections": [(0, arguments.connections)]
         * arguments.cycles,
     }
-    cycle_count = sum(map(len, plan.values()))
+    cycle_count = sum(map(len, plan.values())) + 1
     with ProcessPoolExecutor(arguments.nodes) as executor:
         prepare = partial(prepare_node, fleet.path, 96 * arguments.stored_days, cycle_count)
         bodies_by_node = list(executor.map(prepare, entries))
@@ -254,14 +255,26 @@ def run_benchmark(arguments, directory):
                 text = format_cycles(cycles[label][-1:], arguments.devices)
                 print(f"Round {observer.completed_round}: {text}", flush=True)
     check_outcome(local_fleet)
-    recompute_forecasts(local_fleet, driver.sampled_forecasts)
+    with LocalFleet(fleet, state, node_arguments) as local_fleet:
+        restarted = CycleDriver(local_fleet, [bodies[-1:] for bodies in bodies_by_node], load)
+        restarted.wait_until(
+            lambda: local_fleet.observer.completed_round > observer.completed_round
+        )
+        print(
+            f"Restarted nodes completed a round in {local_fleet.elapsed_seconds:.1f} s", flush=True
+        )
+        cycles["First cycle after a restart"] = [restarted.run_cycle(arguments.rate, 0)]
+    check_outcome(local_fleet)
+    recompute_forecasts(local_fleet, driver.sampled_forecasts + restarted.sampled_forecasts)
     verdict = verify_histories(local_fleet.history_paths)
     print(verdict.format_text())
-    for label in plan:
+    for label in cycles:
         print(f"{label}: {format_cycles(cycles[label], arguments.devices)}")
-    memory_bytes = driver.sampler.peak_resident_bytes / arguments.devices
+    memory_bytes = (
+        max(d.sampler.peak_resident_bytes for d in (driver, restarted)) / arguments.devices
+    )
     print(f"Memory per device: {memory_bytes / 1000:.1f} kB (peak RSS)")
-    if any(math.inf in cycle.latencies for label in plan for cycle in cycles[label]):
+    if any(math.inf in cycle.latencies for label in cycles for cycle in cycles[label]):
         sys.exit("error: a single forecast failed")
     return 0 if verdict.passed else 1
 

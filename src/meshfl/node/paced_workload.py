@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import Sequence
 
+from meshfl.learning.fits import FitStore
 from meshfl.learning.serving import Forecast
 from meshfl.learning.workload import ForecastWorkload
 from meshfl.protocol.settings import FleetSettings
@@ -21,8 +22,10 @@ MAX_BATCH_GROWTH = 1.25
 class PacedWorkload(ForecastWorkload):
     """A request waits for the batch in progress, whose duration depends on the machine."""
 
-    def __init__(self, settings: FleetSettings, buffer: ReadingBuffer) -> None:
-        super().__init__(settings, buffer)
+    def __init__(
+        self, settings: FleetSettings, buffer: ReadingBuffer, fit_store: FitStore | None = None
+    ) -> None:
+        super().__init__(settings, buffer, fit_store)
         self._full_batch_size = self.batch_size
         self._pacing_end_time = 0.0
 

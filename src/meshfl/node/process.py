@@ -119,6 +119,7 @@ async def _serve(
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
             tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
+            tasks.append(asyncio.create_task(node.forecasting.fit_cache.run_writes()))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]
         if node.transport.field_links:
             provisioning = read_provisioning(options.config_path)
