@@ -1,7 +1,9 @@
 """A typed, blocking client of one node's HTTP API."""
 
 import ipaddress
+import random
 import ssl
+import time
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from functools import cache
@@ -29,6 +31,8 @@ from meshfl.errors import InputError, MeshflError
 from meshfl.protocol.records import compute_hash
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
+# A request that an overloaded node refuses is repeated for this multiple of the client's timeout.
+RETRY_TIMEOUT_FACTOR = 6
 CHANGES_PATH = "/v1/changes"
 CHANGE_LOG_PATH = "/v1/change-log"
 
@@ -42,6 +46,14 @@ class NodeError(MeshflError):
         super().__init__(f"{url}: {cause}")
         self.cause = cause
         self.status = status
+
+
+class NodeOverloadError(NodeError):
+    """The node refused a request without processing it."""
+
+    def __init__(self, url: str, cause: str, retry_after_seconds: float) -> None:
+        super().__init__(url, cause, HTTPStatus.SERVICE_UNAVAILABLE)
+        self.retry_after_seconds = retry_after_seconds
 
 
 def parse_url(url: str) -> SplitResult:
@@ -216,7 +228,22 @@ class NodeClient:
         return True
 
     def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
-        """Return the body of a 2xx response. Follows no redirect and uses no proxy."""
+        """Return the body of a 2xx response. Follows no redirect and uses no proxy.
+
+        Repeats the request after a 503 response with `Retry-After`.
+        """
+        deadline = time.monotonic() + RETRY_TIMEOUT_FACTOR * self.timeout_seconds
+        while True:
+            try:
+                return self._attempt_request(method, path, body)
+            except NodeOverloadError as error:
+                # Jitter keeps refused clients from returning at the same time.
+                delay_seconds = error.retry_after_seconds + random.random()
+                if time.monotonic() + delay_seconds > deadline:
+                    raise
+            time.sleep(delay_seconds)
+
+    def _attempt_request(self, method: str, path: str, body: bytes | None) -> bytes:
         headers = self._select_headers(method, path)
         try:
             with closing(self._create_connection()) as connection:
@@ -233,7 +260,13 @@ class NodeClient:
             cause = msgspec.json.decode(content, type=ErrorBody).error
         except msgspec.DecodeError:
             cause = response.reason
-        raise NodeError(self.url, f"{cause} (HTTP {response.status})", response.status)
+        cause, retry_after = (
+            f"{cause} (HTTP {response.status})",
+            response.getheader("Retry-After", ""),
+        )
+        if response.status == HTTPStatus.SERVICE_UNAVAILABLE and retry_after.isdecimal():
+            raise NodeOverloadError(self.url, cause, float(retry_after))
+        raise NodeError(self.url, cause, response.status)
 
     def _download_model(self, path: str, model_hash: str) -> bytes:
         model = self.send_request("GET", path)

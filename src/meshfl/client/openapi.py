@@ -49,6 +49,7 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
 INVALID_QUERY = {400: "A query parameter is invalid"}
 MESH_QUERY_ERRORS = {503: "No device of the node runs, or the witnesses did not answer in time"}
+OVERLOAD_ERROR = "With Retry-After: the node is overloaded, and the request had no effect"
 COMMON_ERRORS = {
     401: "The API does not listen on loopback, and the token is missing or wrong",
     403: "The token does not permit this request",
@@ -189,6 +190,7 @@ def build_parameter(name: str, location: str) -> dict[str, Any]:
 
 def build_path_item(operation: Operation, components: dict[str, Any]) -> dict[str, Any]:
     errors = {**COMMON_ERRORS, **(POST_ERRORS if operation.request else {}), **operation.errors}
+    errors[503] = ". ".join(filter(None, [errors.get(503), OVERLOAD_ERROR]))
     responses = {
         "200": {"description": "Success", "content": build_content(operation.response, components)}
     }

@@ -4,8 +4,8 @@ import asyncio
 import time
 from collections.abc import Callable
 
-# A request on a new connection takes about seven iterations of the event loop, and the loop accepts
-# one connection per iteration. A single `sleep(0)` would put a computation between each two.
+# A request on a new connection takes about seven iterations of the event loop. A single `sleep(0)`
+# would put a computation between each two.
 IDLE_ITERATION_COUNT = 8
 IDLE_ITERATION_SECONDS = 0.0001
 IO_BUDGET_SECONDS = 0.02

@@ -11,7 +11,7 @@ from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
 from meshfl.errors import InputError, StorageError
 from meshfl.node.assembly import Node
 from meshfl.node.credentials import hash_certificate
-from meshfl.node.http.requests import build_json, parse_query, read_body
+from meshfl.node.http.requests import BodyReader, build_json, decode_body, parse_query
 
 
 class ChangeQuery(Struct):
@@ -22,6 +22,7 @@ class ChangeQuery(Struct):
 class ChangeHandlers:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._body_reader = BodyReader(node.driver.request_gate)
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -49,8 +50,13 @@ class ChangeHandlers:
         return build_json(page)
 
     async def _post_changes(self, request: web.Request) -> web.Response:
+        async with self._body_reader.read_body(request) as body:
+            signed_changes = decode_body(body, list[bytes], "a list of base64 strings")
+            return await self._store_changes(signed_changes)
+
+    async def _store_changes(self, signed_changes: list[bytes]) -> web.Response:
         has_conflict = False
-        for signed_change in await read_body(request, list[bytes], "a list of base64 strings"):
+        for signed_change in signed_changes:
             self._node.receive_change(signed_change)
             # Only the last one counts, since a higher term adopts the changes before it.
             has_conflict = self._node.changes.is_conflicting(signed_change)

@@ -37,6 +37,13 @@ class ApiConnection:
     closed: asyncio.Event = field(default_factory=asyncio.Event)
 
 
+async def accept_connection(listening_socket: socket.socket) -> socket.socket:
+    """Yield only if the kernel's queue is empty, where admission control cannot see a request."""
+    with suppress(BlockingIOError):
+        return listening_socket.accept()[0]
+    return (await asyncio.get_running_loop().sock_accept(listening_socket))[0]
+
+
 class ConnectionLimiter:
     def __init__(self) -> None:
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -68,7 +75,7 @@ class ConnectionLimiter:
 
         while True:
             try:
-                accepted, _ = await loop.sock_accept(listening_socket)
+                accepted = await accept_connection(listening_socket)
             except OSError as error:
                 self._log_warning(f"the API cannot accept a connection: {error.strerror}")
                 await asyncio.sleep(RETRY_SECONDS)

@@ -13,11 +13,13 @@ from meshfl.errors import InputError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import (
     DEVICE_PATH,
+    BodyReader,
     build_json,
+    decode_body,
     find_device,
     get_forecasting,
-    read_body,
 )
+from meshfl.readings.log import Entries
 from meshfl.readings.posted import build_entries
 
 EXPECTED_FIELDS = '"timestamp": ISO 8601 with an offset, "load_kw": number or null'
@@ -37,6 +39,7 @@ class PostedDeviceReading(PostedReading):
 class ReadingHandlers:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._body_reader = BodyReader(node.driver.request_gate)
 
     def build_routes(self) -> list[web.RouteDef]:
         return [
@@ -46,29 +49,37 @@ class ReadingHandlers:
 
     async def _post_readings(self, request: web.Request) -> web.Response:
         spec = find_device(self._node, request)
-        readings = await read_body(request, list[PostedReading], f"[{{{EXPECTED_FIELDS}}}]")
-        return await self._store_readings(spec.index, readings)
+        expected = f"[{{{EXPECTED_FIELDS}}}]"
+        async with self._body_reader.read_body(request) as body:
+            entries = _build_entries(spec.index, decode_body(body, list[PostedReading], expected))
+            return await self._store_entries(entries)
 
     async def _post_node_readings(self, request: web.Request) -> web.Response:
+        async with self._body_reader.read_body(request) as body:
+            return await self._store_entries(self._decode_node_readings(body))
+
+    def _decode_node_readings(self, body: bytearray) -> Entries:
         expected = f'[{{"device_id": text, {EXPECTED_FIELDS}}}]'
-        readings = await read_body(request, list[PostedDeviceReading], expected)
+        readings = decode_body(body, list[PostedDeviceReading], expected)
         try:
             devices = [self._node.device_indexes[reading.device_id] for reading in readings]
         except KeyError as error:
             raise web.HTTPNotFound(
                 text=f"{self._node.config.name} has no device {error}; nothing was stored"
             ) from None
-        return await self._store_readings(devices, readings)
+        return _build_entries(devices, readings)
 
-    async def _store_readings(
-        self, devices: int | list[int], readings: Sequence[PostedReading]
-    ) -> web.Response:
-        timestamps = _parse_timestamps([reading.timestamp for reading in readings])
-        loads = [math.nan if r.load_kw is None else r.load_kw for r in readings]
-        entries = build_entries(devices, timestamps, loads)
+    async def _store_entries(self, entries: Entries) -> web.Response:
         indexes = await get_forecasting(self._node).reading_writer.append_entries(entries)
         self._node.driver.schedule_slice()
-        return build_json(schema.ReadingReceipt(len(readings), indexes))
+        return build_json(schema.ReadingReceipt(len(entries), indexes))
+
+
+def _build_entries(devices: int | list[int], readings: Sequence[PostedReading]) -> Entries:
+    """Callers must free `readings` before they wait: they take seven times the entries' memory."""
+    timestamps = _parse_timestamps([reading.timestamp for reading in readings])
+    loads = [math.nan if r.load_kw is None else r.load_kw for r in readings]
+    return build_entries(devices, timestamps, loads)
 
 
 def _parse_timestamps(texts: list[str]) -> list[float]:

@@ -1,7 +1,8 @@
 """Request parsing and response encoding, shared by the HTTP handlers."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -13,9 +14,13 @@ from meshfl.client import schema
 from meshfl.errors import InputError
 from meshfl.node.assembly import Node
 from meshfl.node.forecasting import Forecasting
+from meshfl.node.http.admission import Budget
+from meshfl.node.request_gate import RequestGate
 from meshfl.protocol.settings import DeviceSpec
 
 MAX_BODY_BYTES = 8 << 20
+# The server buffers this much of a body, even if no handler reads it.
+SMALL_BODY_BYTES = 64 << 10
 BODY_TIMEOUT_SECONDS = 30.0
 DEVICE_PATH = "/v1/devices/{id:[^/]+}"
 
@@ -35,14 +40,49 @@ def get_forecasting(node: Node) -> Forecasting:
     return node.forecasting
 
 
-async def read_body(request: web.Request, body_type: type[T], expected: str) -> T:
-    if (request.content_length or 0) > MAX_BODY_BYTES:
-        raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, request.content_length or 0)
+class BodyReader:
+    """Bounds the size of all bodies in progress. Small ones never wait for large ones."""
+
+    def __init__(self, request_gate: RequestGate) -> None:
+        self._request_gate = request_gate
+        self._small_budget = Budget(MAX_BODY_BYTES, "bytes of small request bodies")
+        # One slow upload of any size excludes no other.
+        self._large_budget = Budget(2 * MAX_BODY_BYTES, "bytes of large request bodies")
+
+    @asynccontextmanager
+    async def read_body(self, request: web.Request) -> AsyncIterator[bytearray]:
+        """The body counts toward the budget until the context exits."""
+        size_bytes = request.content_length or MAX_BODY_BYTES
+        _check_body_size(size_bytes)
+        body = bytearray()
+        await _extend_body(body, request, SMALL_BODY_BYTES)
+        if len(body) <= SMALL_BODY_BYTES:
+            async with self._small_budget.reserve_capacity(len(body)):
+                yield body
+            return
+        async with self._large_budget.reserve_capacity(size_bytes):
+            await _extend_body(body, request, MAX_BODY_BYTES)
+            _check_body_size(len(body))
+            await self._request_gate.wait_for_turn()
+            yield body
+
+
+async def _extend_body(body: bytearray, request: web.Request, limit_bytes: int) -> None:
+    """Read until `body` is complete or exceeds `limit_bytes`."""
     try:
         async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
-            body = await request.read()
+            while len(body) <= limit_bytes and (chunk := await request.content.readany()):
+                body += chunk
     except (OSError, HttpProcessingError, web.RequestPayloadError):
         raise InputError("the request body is incomplete") from None
+
+
+def _check_body_size(size_bytes: int) -> None:
+    if size_bytes > MAX_BODY_BYTES:
+        raise web.HTTPRequestEntityTooLarge(MAX_BODY_BYTES, size_bytes)
+
+
+def decode_body(body: bytearray, body_type: type[T], expected: str) -> T:
     try:
         return msgspec.json.decode(body, type=body_type)
     except msgspec.MsgspecError as error:
