@@ -29,11 +29,21 @@ A short-history forecast takes 0.4 ms instead of 0.13 ms (one run on a busy mach
 ## Incomplete steps
 
 The first 5-minute reading of a step made that step the origin, although it is noisier and 5 minutes older
-than the step's mean. Serving now waits for the step, so the forecast is identical before and after
-such a reading. Two rules were rejected by reasoning, without being built:
+than the step's mean. Measured with `benchmarks/forecast_fine_readings.py`, on sums of households:
 
-- Comparing counts with the previous step delays a 15-minute sensor whose jitter put two readings into one step.
-- The interval between the two newest readings moves the origin backward at a step's second reading.
+| Design | MAE after reading 1 of 4, over that before | After 2 | After 3 |
+|---|---|---|---|
+| The partial mean as if it were complete | 1.149 | 0.984 | 0.930 |
+| Waiting for the complete step (1 by construction) | 1 | 1 | 1 |
+| Both origins, the later weighted by the squared fraction (chosen, untuned) | 0.995 | 0.970 | 0.932 |
+
+Waiting was built first. It failed the test of the released state, because an acknowledged reading no
+longer moved `origin`, which is the only way for a client to see that the reading is used.
+
+The fraction needs the sensor's interval. Two rules were rejected by reasoning, without being built:
+
+- Comparing counts with the previous step misjudges a 15-minute sensor whose jitter put two readings into one step.
+- The interval between the two newest readings can lower a step's weight at its second reading.
 
 The interval across the step's boundary is fixed by its first reading, and is a function of the log, so
 neither a restart nor the order of arrival changes it. Files keep only counts, and use the smaller of two steps'.

@@ -14,7 +14,6 @@ BLOCK_STEPS = 1 << 15
 # A device counts as reporting at a coarser interval only after this many readings.
 _MIN_COARSE_READINGS = 25
 _MAX_COARSE_INTERVAL_SECONDS = 3600
-_MIN_COMPLETE_FRACTION = 0.9
 
 # First step, float32 means, and unsigned counts of any one width.
 EncodedBlock = tuple[int, bytes, bytes]
@@ -24,8 +23,8 @@ class Cadence(NamedTuple):
     """Describes the end of a file whose readings are finer than the step."""
 
     readings_per_step: int
-    # Whether the last step has nearly all of them.
-    is_complete: bool
+    # The share of them that the last step has.
+    last_fraction: float
 
 
 class History(NamedTuple):
@@ -109,8 +108,7 @@ class StepAverager:
         # Jitter gives a single step one reading too many.
         if (usual_count := min(usual_count, self._get_count(end_step - 3))) < 2:
             return None
-        is_complete = self._get_count(end_step - 1) >= _MIN_COMPLETE_FRACTION * usual_count
-        return Cadence(usual_count, is_complete)
+        return Cadence(usual_count, min(self._get_count(end_step - 1) / usual_count, 1))
 
     def _get_count(self, step: int) -> int:
         block = self._blocks.get(step // BLOCK_STEPS)
