@@ -41,4 +41,6 @@ sent 1.7 kB of restored versions.
 **Bug found by the test.** A node reported ready when its last reply had arrived, before that was
 durable.
 
+The filter no longer decides alone who asks; see `witness-digests.md`.
+
 **Left.** A witness that is destroyed for good is not replaced, so a version's copies only ever fall from 3.

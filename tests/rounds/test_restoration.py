@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
-from meshfl.host.archive import encode_version, list_versions, read_model
+from meshfl.host.archive import encode_version, list_keys_after, list_versions, read_model
 from meshfl.host.witness_archive import WitnessArchive
 from meshfl.protocol import witness_digests as digests
 from meshfl.protocol.archive_messages import (
@@ -310,6 +310,18 @@ def test_a_long_history_is_indexed_once_and_searched_in_pages(first):
         supplied += reply.versions
         last_version = min(request.max_version, reply.max_version)
     assert supplied == missing
+
+
+def test_a_witness_does_not_offer_the_deleted_versions_of_a_superseded_chain():
+    store, batch = MemoryStore(), {}
+    archive = WitnessArchive(store)
+    version = Version("c1", 5, 4, compute_hash(b"model"))
+    archive.add_versions([ArchivedVersion(version, (), 0.5, b"model", ("a", "b"))])
+    archive.extend_batch(batch, [])
+    store.write_batch(batch)
+    assert WitnessArchive(store).is_witness("a")
+    store.write_batch(dict.fromkeys(list_keys_after(store, 4)))
+    assert not WitnessArchive(store).is_witness("a")
 
 
 def test_a_search_merges_the_witnesses_that_the_suppliers_know():

@@ -24,7 +24,6 @@ from meshfl.protocol.witness_filter import (
     compute_first_recent_version,
 )
 
-_INDEX_PREFIX = b"host/index/"
 # A scan of this many rows takes about 10 ms. It exceeds the number of clusters.
 SCAN_ROW_COUNT = 2048
 
@@ -44,9 +43,9 @@ class WitnessIndex:
         self._unwritten_rows = unwritten_rows
         self._summaries: dict[WitnessGroup, VersionSummary] = {}
         self.by_device: dict[str, dict[WitnessGroup, VersionSummary]] = {}
-        if store.read_value(_INDEX_PREFIX) is None:
+        if store.read_value(archive.INDEX_PREFIX) is None:
             self._index_store(store)
-        for _, value in list(store.scan_prefix(_INDEX_PREFIX))[1:]:
+        for _, value in list(store.scan_prefix(archive.INDEX_PREFIX))[1:]:
             self._insert_group(*msgpack.decode(value, type=tuple[WitnessGroup, VersionSummary]))
 
     def list_cluster_ids(self) -> list[str]:
@@ -104,7 +103,7 @@ class WitnessIndex:
             groups, last_version = scan_groups(store, last_version + 1, MAX_VERSION)
             for number, group in groups:
                 self.add_version(group, number)
-        self._unwritten_rows[_INDEX_PREFIX] = b""
+        self._unwritten_rows[archive.INDEX_PREFIX] = b""
 
     def _insert_group(self, group: WitnessGroup, summary: VersionSummary) -> None:
         self._summaries[group] = summary
@@ -117,7 +116,7 @@ class WitnessIndex:
         summary.checksum += sign * _hash_version(group, number)
         if number == summary.last_version:
             summary.has_last_version = sign > 0
-        key = _INDEX_PREFIX + compute_hash(msgpack.encode(group))
+        key = archive.INDEX_PREFIX + compute_hash(msgpack.encode(group))
         self._unwritten_rows[key] = msgpack.encode((group, summary)) if summary.count else None
         if not summary.count:
             del self._summaries[group]

@@ -1,0 +1,64 @@
+# Comparing witnesses in every round
+
+**Problem.** A witness asked for its versions once, at its confirmation, and took a short reply for the
+end. Only devices that had heard the announcement of a save answered. So a saved version was lost on 7 real
+nodes although disks were replaced one at a time: two witnesses were cut off before the announcement.
+Under churn, a holder that was down or had just changed its parent was missed for good.
+
+| Option | Verdict |
+|---|---|
+| Ask again a few times | Rejected on paper: a blank device cannot know when it has all, nor when a holder returns |
+| Every blank device asks whenever a new holder appears | Rejected: with 200 witnesses the Bloom filter matches 9% of all devices, 36,000 of 400,000 (computed) |
+| Holders compare per-pair digests in the collect wave, and the proposal lists who lacks something | Chosen. Equal digests cancel at the first common relay, and only true witnesses ask |
+
+Simulated; the first column is release 0.2.0, so it also has the older rejoining.
+
+| Case | Before | After |
+|---|---|---|
+| 150 devices, 20% churn per hour, 180 disk replacements: copies missing when the node is ready | 417 | 8 |
+| 64 campaign schedules: schedules that end with a missing copy | 3 | 2 |
+| The same: requests | 707 | 532 |
+| 10,000 devices, 5% churn, 6 replacements of 500 devices: requests, and those of non-witnesses | | 19 and 0 |
+
+In the 2 schedules, all three witnesses had lost the version; the campaign does not wait for readiness. The
+8 copies were not traced. A blank device is ready if no holder answers a collect wave, and is listed when one
+does. 400,000 devices were not run. By construction a proposal lists at most 32 witnesses on field links, and
+an answer has about 1.7 kB of digests at most.
+
+## What it needed
+
+- **Names at the certification.** The wave tells each witness the others, and the disk keeps that list until
+  an announcement covers it. A digest weighs a version 1 if named and 2 if saved, so a missed announcement
+  is repaired too.
+- **The head counts as named only.** The announcement rides on the comparing wave, and disks record it at
+  different times. Leaving the head out instead would let a witness of only that version become ready.
+- **Requests say what they hold,** as a bitmap per list of witnesses. One bitmap would not converge when two
+  certifications name different devices.
+- **A rotating interval.** Dead witnesses never cancel, so a fixed order would let them fill every slot.
+- **The filter stays** for routing, and to rule a restart out at once. A device that missed the proposal used
+  to ask along the tree. It now asks its parent for the filter.
+
+## The index
+
+A node held the name of every saved version in memory, and verified every row at its start. It now stores
+one summary per distinct list of witnesses, verifies a store over 16 MB in the background, and streams
+listings. With 525,000 versions written directly into a one-device node's store (measured):
+
+| | Before | After |
+|---|---|---|
+| Start | 7.6 s | 1.5 s, as with none |
+| Resident | 232 MB | 86 MB; 84 MB with none |
+| Peak after a full listing | 829 MB | 86 MB |
+
+The index still grows with each new list of witnesses, that is with faults near the root. A store of an
+earlier release is indexed once, at its first start.
+
+**Wrong guesses.** Version numbers do not fit 32 bits: a recovery continues above 10^12. A relay that waited
+for a neighbor whose link was down probably explains one restoration of 65 s, a timeout plus 5 s; it now
+answers without that neighbor.
+
+## Listing through a gateway
+
+The same echo lists versions for `export`. The client cannot know which witnesses it missed, but a chain's
+rounds are consecutive, so it checks them against each head. Refusing to export without a quorum was tried
+and dropped: one surviving witness must be enough.
