@@ -18,6 +18,7 @@ from meshfl.node.storage.store import SqliteStore
 from meshfl.node.transport.connection import FrameDecoder, FrameKind, encode_frame
 from meshfl.protocol.messages import LinkDown
 from meshfl.readings.buffer import load_buffer
+from meshfl.simulator.store import MemoryStore
 
 
 def mutate_bytes(data, generator):
@@ -59,9 +60,10 @@ def start_hosts(fleet):
         )
         workload = ForecastWorkload(settings, buffer)
         with SqliteStore(fleet.get_directory(node) / "data/state.sqlite") as store:
-            host = Host(
-                settings, specs, failure_domain=node, store=store, workload=workload, seed=node
-            )
+            memory_store = MemoryStore(dict(store.scan_prefix(b"")))
+        host = Host(
+            settings, specs, failure_domain=node, store=memory_store, workload=workload, seed=node
+        )
         host.start(0.0)
         hosts.append(host)
     for host, other in (hosts, hosts[::-1]):
