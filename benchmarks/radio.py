@@ -259,9 +259,7 @@ class RadioRun:
             flush=True,
         )
         if self._traffic is not None:
-            print("  mean:", self._traffic.format_causes(np.flatnonzero(byte_counts), byte_counts))
-            for index in byte_counts.argsort()[:-4:-1]:
-                print(f"  device {index}:", self._traffic.format_causes([index], byte_counts))
+            print(self._traffic.format_report())
         return [seconds for seconds, _ in rounds]
 
 

@@ -2,10 +2,12 @@
 
 from collections import Counter, defaultdict
 
+from meshfl.host.host import Host
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.host.port import DevicePort
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.mesh_messages import Reply
+from meshfl.simulator.radio_changes import RadioChanges
 
 LISTED_CAUSE_COUNT = 16
 ANSWER_FIELDS = ("sums", "votes", "survey", "health", "witness_filter")
@@ -32,6 +34,8 @@ class TrafficCounter:
 
     def __init__(self, header_bytes):
         self._sizes = sizes = defaultdict(Counter)
+        self._totals = totals = Counter()
+        add_wire_bytes, send_change_packet = Host.add_wire_bytes, RadioChanges._send_packet
         multicast, send_packet = DevicePort.multicast, PacketExchange._send_packet
 
         def count_multicast(port, targets, message):
@@ -45,20 +49,40 @@ class TrafficCounter:
             sizes[source][classify_packet(packet)] += size - sum(map(len, packet.fragments))
             send_packet(exchange, source, target, packet, now)
 
+        def count_wire_bytes(host, index, byte_count):
+            totals[index] += byte_count
+            add_wire_bytes(host, index, byte_count)
+
+        def count_change_packet(changes, device, neighbor, data):
+            previous_total = totals[device]
+            send_change_packet(changes, device, neighbor, data)
+            sizes[device]["signed changes"] += totals[device] - previous_total
+
+        RadioChanges._send_packet = count_change_packet
+        Host.add_wire_bytes = count_wire_bytes
         DevicePort.multicast = count_multicast
         DevicePort.send = lambda port, target, message: count_multicast(port, (target,), message)
         PacketExchange._send_packet = count_packet
 
     def clear_counts(self):
         self._sizes.clear()
+        self._totals.clear()
 
-    def format_causes(self, indexes, byte_counts):
-        """Return the mean bytes by cause of the devices `indexes`, whose totals are given."""
-        total = Counter()
+    def format_report(self, interval_count=1):
+        """Return the bytes per interval by cause: the mean, and those of the 3 busiest devices."""
+        groups = {"mean": list(self._totals)}
+        groups |= {f"device {index}": [index] for index, _ in self._totals.most_common(3)}
+        return "\n".join(
+            f"  {name}: {self._format_causes(indexes, interval_count)}"
+            for name, indexes in groups.items()
+        )
+
+    def _format_causes(self, indexes, interval_count):
+        sizes = Counter()
         for index in indexes:
-            total.update(self._sizes[index])
-        total["handshakes and retries"] = byte_counts[indexes].sum() - total.total()
+            sizes.update(self._sizes[index])
+        sizes["handshakes and retries"] = sum(map(self._totals.get, indexes)) - sizes.total()
         return ", ".join(
-            f"{cause} {size / len(indexes):,.0f}"
-            for cause, size in total.most_common(LISTED_CAUSE_COUNT)
+            f"{cause} {size / max(1, len(indexes)) / interval_count:,.0f}"
+            for cause, size in sizes.most_common(LISTED_CAUSE_COUNT)
         )

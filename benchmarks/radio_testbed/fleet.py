@@ -18,8 +18,12 @@ from benchmarks.radio_testbed.namespaces import (
     create_namespaces,
     find_missing_requirement,
 )
+from meshfl.admin.placement import plan_placement
 from meshfl.api import connect_fleet
 from meshfl.client.node import NodeError
+from meshfl.readings.fleet import open_fleet
+from meshfl.simulator.channel import Channel, draw_link_qualities
+from meshfl.simulator.profiles import RadioProfile
 
 MESH_PORT, API_PORT = 7600, 7700
 MESHFL_COMMAND = [sys.executable, "-m", "meshfl"]
@@ -35,6 +39,11 @@ def add_fleet_options(parser):
     parser.add_argument("init_arguments", nargs="*", help="after --: options of meshfl init")
     parser.add_argument("--devices", type=int, default=40)
     parser.add_argument("--degree", type=int, default=20, help="mean number of neighbors")
+    parser.add_argument("--shadowing-db", type=float, default=0, help="6 gives dead and poor links")
+    parser.add_argument(
+        "--outage-share", type=float, default=0, help="of a flapping link's minutes"
+    )
+    parser.add_argument("--flapping-link-share", type=float, default=1)
     add_radio_options(parser)
 
 
@@ -79,6 +88,33 @@ def write_fleet(directory, options, end_time):
     return links
 
 
+def build_radio_profile(options):
+    return RadioProfile(
+        options.bits_per_second,
+        options.loss,
+        shadowing_db=options.shadowing_db,
+        flapping_link_share=options.flapping_link_share,
+        outage_share=options.outage_share,
+    )
+
+
+def create_link_losses(fleet_directory, options):
+    """Return the `get_link_loss` of a Medium whose links are those that the simulator draws."""
+    fleet, start_time = open_fleet(fleet_directory), time.monotonic()
+    placement = plan_placement(fleet, range(options.devices))
+    qualities = draw_link_qualities(fleet, placement, build_radio_profile(options), options.seed)
+    channel, indexes = (
+        Channel(placement, qualities, options.seed),
+        placement.rows.argsort().tolist(),
+    )
+
+    def get_link_loss(source, target, frame_share):
+        channel.time = time.monotonic() - start_time
+        return channel.get_loss(indexes[source], indexes[target], frame_share) if qualities else 0.0
+
+    return get_link_loss
+
+
 class RadioFleet:
     """Node i has the address in line i of `directory`/hosts.txt."""
 
@@ -89,13 +125,14 @@ class RadioFleet:
         addresses = (f"{namespace.host}:{MESH_PORT}\n" for namespace in self.namespaces)
         (directory / "hosts.txt").write_text("".join(addresses))
 
-    def connect_nodes(self, links):
+    def connect_nodes(self, links, get_link_loss=lambda source, target, frame_share: 0.0):
         """Start the medium. Call this once `state_directory` is provisioned."""
         options, self.links = self._options, links
         self.clients = connect_fleet(self.state_directory).nodes
         self.medium = Medium(
             self.namespaces,
             links,
+            get_link_loss,
             bits_per_second=options.bits_per_second,
             hop_seconds=options.hop_seconds,
             loss=options.loss,
@@ -159,4 +196,4 @@ def provision_fleet(fleet, options, readings_end_time):
     command = [*MESHFL_COMMAND, "init", "fleet", "--state", "state", "--hosts", "@hosts.txt"]
     command += ["--api-port", str(API_PORT), "--remote-api", *options.init_arguments]
     subprocess.run(command, cwd=fleet.directory, check=True, stdout=subprocess.DEVNULL)
-    fleet.connect_nodes(links)
+    fleet.connect_nodes(links, create_link_losses(fleet.directory / "fleet", options))

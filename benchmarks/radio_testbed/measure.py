@@ -13,6 +13,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from contextlib import suppress
+from random import Random
 
 import psutil
 
@@ -35,11 +36,12 @@ MILESTONE_ROUNDS = {"first_model": 1, "third_round": 3}
 
 
 class RealRun:
-    def __init__(self, fleet):
+    def __init__(self, fleet, options):
         self._fleet, self._start_time = fleet, time.monotonic()
         self._capture_directory = fleet.directory / "capture"
         self.wait_for_round, self.wait_seconds = fleet.wait_for_round, time.sleep
-        for node in fleet.nodes:
+        for node in Random(options.seed).sample(fleet.nodes, options.devices):
+            time.sleep(options.boot_spread_seconds / options.devices)
             command = [*MESHFL_COMMAND, "node", fleet.get_config_path(node)]
             command += ["--history", fleet.directory / f"node-{node}.jsonl"]
             fleet.start_node(node, [*command, "--capture", self._capture_directory])
@@ -153,13 +155,14 @@ def measure_fleet(fleet, run, options):
 def main():
     parser = argparse.ArgumentParser(usage=__doc__)
     add_fleet_options(parser)
+    parser.add_argument("--boot-spread-seconds", type=float, default=0)
     parser.add_argument("--settle-seconds", type=float, default=60)
     parser.add_argument("--window-seconds", type=float, default=900, help="0 skips the window")
     parser.add_argument("--simulate", action="store_true", help="then compare with the simulator")
     options = parser.parse_args()
     with open_testbed(options.devices, options) as fleet:
         provision_fleet(fleet, options, time.time())
-        real_run = RealRun(fleet)
+        real_run = RealRun(fleet, options)
         result = measure_fleet(fleet, real_run, options)
         fleet.kill_nodes(fleet.nodes)
         if options.simulate and result["first_model"]["seconds"] is not None:

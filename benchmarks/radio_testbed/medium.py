@@ -11,8 +11,12 @@ import time
 from random import Random
 from typing import NamedTuple
 
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
+from meshfl.simulator.profiles import RadioProfile
+
 # With IPv4 and UDP, this gives the 80 header bytes of the simulator's wisun profiles.
 FRAME_HEADER_BYTES = 52
+FULL_FRAME_BYTES = MAX_DATAGRAM_BYTES + RadioProfile.header_bytes
 MAX_BACKLOG_SECONDS = 5.0
 # By the first byte of a UDP payload.
 DATAGRAM_CAUSES = {0xE0: "handshake", 0xE1: "handshake", 0xE4: "reset", 0xE5: "reset"}
@@ -49,7 +53,11 @@ def parse_packet(packet):
 
 
 class Medium:
-    def __init__(self, namespaces, links, *, bits_per_second, hop_seconds, loss, seed):
+    def __init__(
+        self, namespaces, links, get_link_loss, *, bits_per_second, hop_seconds, loss, seed
+    ):
+        """`get_link_loss` takes two nodes and a share of a full frame. It applies after `loss`."""
+        self._get_link_loss = get_link_loss
         self.transmissions = []
         self.overflow_count = 0
         # The worst delay that this process added to a packet. If large, the machine is overloaded.
@@ -84,7 +92,9 @@ class Medium:
             return
         for node in (source, target):
             idle_times[node] = max(idle_times[node], now) + 8 * frame_bytes / self._bits_per_second
-        if (source, target) not in self.blocked_links and self._random.random() >= self._loss:
+        link_loss = self._get_link_loss(source, target, frame_bytes / FULL_FRAME_BYTES)
+        is_received = self._random.random() < (1 - self._loss) * (1 - link_loss)
+        if is_received and (source, target) not in self.blocked_links:
             arrival_time = max(idle_times[source], idle_times[target]) + self._hop_seconds
             self._loop.call_at(arrival_time, self._deliver_packet, target, packet, arrival_time)
 

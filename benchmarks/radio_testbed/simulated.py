@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import replace
 
-from benchmarks.radio_testbed.fleet import POLL_SECONDS
+from benchmarks.radio_testbed.fleet import POLL_SECONDS, build_radio_profile
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.node.config import read_config
 from meshfl.readings.fleet import open_fleet
@@ -16,14 +16,11 @@ class SimulatedRun:
     """Has the methods of measure.RealRun."""
 
     def __init__(self, fleet, options):
-        profile = LINK_PROFILES["wisun-150"]
-        radio = replace(
-            profile.radio, bits_per_second=options.bits_per_second, frame_loss=options.loss
-        )
+        profile = replace(LINK_PROFILES["wisun-150"], radio=build_radio_profile(options))
         self.simulation = FleetSimulation(
             open_fleet(fleet.directory / "fleet"),
             read_config(fleet.get_config_path(0)).settings,
-            SimulationOptions(options.seed, replace(profile, radio=radio)),
+            SimulationOptions(options.seed, profile),
             node_count=options.devices,
         )
 

@@ -196,6 +196,7 @@ def simulate_fleet(
         run.churn_per_hour,
         worker_count or choose_worker_count(device_count),
         run.capture_directory,
+        change_batch_seconds=settings.round_interval_seconds,
     )
     simulation = FleetSimulation(
         run.fleet,

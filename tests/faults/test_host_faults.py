@@ -24,7 +24,7 @@ class FakeHost:
         self.stopped.add(index)
         self.stop_times.append(now)
 
-    def start_device(self, index, now):
+    def start_device(self, index, now, *, wipe=False):
         self.stopped.remove(index)
 
 

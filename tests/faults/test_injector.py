@@ -129,3 +129,18 @@ def test_permanent_churn_replaces_devices_at_its_rate():
     while injector.next_deadline < 200 * 3600:
         replacement_count += len(injector.take_actions(injector.next_deadline))
     assert 1100 < replacement_count < 1300
+
+
+def test_a_device_crash_spreads_its_stops_and_its_returns():
+    spreads = {"stop_spread_seconds": 5, "return_spread_seconds": 100}
+    injector = create_injector(
+        schedule.DeviceCrash(targets=("all",), fraction=0.5, duration_seconds=50, **spreads)
+    )
+    times = {False: {}, True: {}}
+    while not injector.is_finished:
+        now = injector.next_deadline
+        for action in injector.take_actions(now):
+            times[action.is_running][action.device] = now
+    assert times[False].keys() == times[True].keys()
+    assert len({time for time in times[False].values() if 0 < time < 5}) == 6
+    assert len({time for time in times[True].values() if 50 < time < 150}) == 6

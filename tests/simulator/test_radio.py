@@ -83,3 +83,14 @@ def test_interference_occupies_the_radio_of_a_third_device():
         medium.get_delays(0, 1, PROFILE.payload_bytes, False, 0.0)
     expected_seconds = 5000 * 0.1 * FRAME_SECONDS / 0.75
     assert medium.radios.charge_airtime(2, 0.0, 0.0) == pytest.approx(expected_seconds, rel=0.1)
+
+
+def test_a_silent_neighbor_is_dialed_again_and_its_answer_completes_a_handshake():
+    medium, sent_bytes = create_medium("wisun-150")
+    for now in (100, 102, 104):
+        medium.use_session(0, 1, 0.0, now)
+    assert not sent_bytes
+    medium.use_session(0, 1, 0.0, 106)
+    assert sent_bytes == {0: 2 * (PROFILE.handshake_flight_bytes[0] + PROFILE.header_bytes)}
+    medium.use_session(0, 1, 106.5, 107)
+    assert medium.handshake_count == 1

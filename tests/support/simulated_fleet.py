@@ -11,8 +11,10 @@ from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
 
 
-def start_simulation(fleet, profile="lan", seed=0):
-    return Simulation(plan_light_fleet(fleet, SimulationOptions(seed, LINK_PROFILES[profile])))
+def start_simulation(fleet, profile="lan", seed=0, **options):
+    return Simulation(
+        plan_light_fleet(fleet, SimulationOptions(seed, LINK_PROFILES[profile], **options))
+    )
 
 
 def collect_entries(simulation, seconds, event_type=Decide):

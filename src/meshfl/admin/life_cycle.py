@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Raw, msgpack
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph, find_separated_devices
@@ -39,9 +39,10 @@ from meshfl.node.changes import (
     CertificateRevocation,
     Change,
     DeviceReset,
-    EnrollmentBatch,
     LinkChange,
+    NodeContact,
     RevocationBatch,
+    build_enrollment_batch,
     list_chain_hashes,
     sign_change,
 )
@@ -76,6 +77,10 @@ class FleetIndex:
             raise FieldError(message, "device_id", device_id)
         return self.devices[device_id]
 
+    def get_contact(self, index: int) -> NodeContact:
+        record = self.hosts[index]
+        return NodeContact(record.entry.name, record.entry.mesh_address, record.initial_devices)
+
     def find_node(self, name: str) -> NodeRecord:
         if name not in self.nodes:
             message = f"the fleet has no node {name!r}; {files.NODE_LIST_FILE} lists the names"
@@ -106,22 +111,10 @@ def enroll_devices(
         record.enrolled_devices.append(spec.index)
         adjust_device_count(record, 1)
         registry.device_ids.append(device.device_id)
-    hosts = {i: fleet.hosts[i].entry for spec in specs for i in (spec.index, *spec.neighbors)}
-    addresses = {entry.name: entry.mesh_address for entry in hosts.values()}
-    ranges = registry.get_initial_devices(addresses)
-    _provision_nodes(
-        state,
-        new_records,
-        partial(
-            EnrollmentBatch,
-            specs=[Raw(msgpack.encode(spec)) for spec in specs],
-            device_nodes={index: entry.name for index, entry in hosts.items()},
-            addresses=addresses,
-            initial_devices={name: bounds for name, bounds in ranges.items() if range(*bounds)},
-        ),
-    )
+    build_change = partial(build_enrollment_batch, specs=specs, get_contact=fleet.get_contact)
+    _provision_nodes(state, new_records, build_change)
     state.save_registry()
-    return [hosts[spec.index] for spec in specs]
+    return [fleet.hosts[spec.index].entry for spec in specs]
 
 
 def replace_device(

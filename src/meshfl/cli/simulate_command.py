@@ -13,7 +13,10 @@ def run_simulate(
     fleet_path: options.FleetArgument,
     link_profile: Annotated[
         str,
-        typer.Option(metavar="NAME", help="lan, wisun-150, wisun-50 or wisun-150-interference."),
+        typer.Option(
+            metavar="NAME",
+            help="lan, wisun-150, wisun-50, wisun-150-imperfect, or another of docs/simulator.md.",
+        ),
     ] = "lan",
     nodes: Annotated[
         int | None,

@@ -21,6 +21,7 @@ class NodeConditions(Struct, frozen=True, forbid_unknown_fields=True, repr_omit_
     clock_jump_seconds: float = 0.0
     # In addition to the run's --churn.
     churn_per_hour: float = 0.0
+    churn_wipe_share: float = 0.0
 
 
 class BaseAction(Struct, frozen=True, tag=True):

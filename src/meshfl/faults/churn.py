@@ -1,7 +1,7 @@
 """Temporary churn among the devices of one host.
 
 One round stands for 15 minutes. A round's departures are spread over the duration of the previous
-round, and each device returns one such duration later with its disk intact. During the bootstrap,
+round, and each device returns one such duration later. During the bootstrap,
 and whenever no epoch arrives for 15 minutes, devices leave at the rate per clock hour. On field
 radio they always do, since a round there takes its real time.
 """
@@ -32,7 +32,7 @@ class DeviceHost(Protocol):
 
     def stop_device(self, index: int, now: float) -> None: ...
 
-    def start_device(self, index: int, now: float) -> None: ...
+    def start_device(self, index: int, now: float, *, wipe: bool = False) -> None: ...
 
 
 class DepartureProcess:
@@ -94,6 +94,8 @@ class Churn:
         *,
         follows_rounds: bool = True,
     ) -> None:
+        # The share of the returning devices whose disk is blank.
+        self.wipe_share = 0.0
         self._host = host
         self._follows_rounds = follows_rounds
         self._random = Random(seed)
@@ -136,7 +138,8 @@ class Churn:
         for index in [index for index, time in self._return_times.items() if time <= now]:
             del self._return_times[index]
             if index in self._host.specs and self._host.get_status(index) is None:
-                self._host.start_device(index, now)
+                wipe = self.wipe_share > 0 and self._random.random() < self.wipe_share
+                self._host.start_device(index, now, wipe=wipe)
 
     def _stop_devices(self, count: int, now: float) -> None:
         if len(self._indexes) != len(self._host.specs):

@@ -195,13 +195,34 @@ class FaultInjector:
                 yield self._wait_for_end(fault)
 
     def _run_device_crash(self, fault: schedule.DeviceCrash) -> Task:
-        devices = self._tracker.resolve_devices(fault.targets)
-        located = [(self._tracker.get_node(device), device) for device in devices]
-        self._actions += [actions.SetDeviceRunning(*pair, False) for pair in located]
+        tracker, end = self._tracker, self._wait_for_end(fault)
+        devices = tracker.resolve_devices(fault.targets)
+        if fault.fraction < 1:
+            devices = self._random.sample(devices, round(fault.fraction * len(devices)))
+        stopped: set[int] = set()
+
+        def set_running(device: int, is_running: bool) -> None:
+            (stopped.remove if is_running else stopped.add)(device)
+            node, wipe = tracker.get_node(device), is_running and fault.wipe
+            self._actions.append(actions.SetDeviceRunning(node, device, is_running, wipe))
+
         try:
-            yield self._wait_for_end(fault)
+            for time, device in self._draw_times(devices, fault.stop_spread_seconds):
+                yield end.limit_to(time)
+                if time <= self._now:
+                    set_running(device, False)
+            yield end
+            for time, device in self._draw_times(sorted(stopped), fault.return_spread_seconds):
+                yield Wait(time)
+                set_running(device, True)
         finally:
-            self._actions += [actions.SetDeviceRunning(*pair, True, fault.wipe) for pair in located]
+            for device in sorted(stopped):
+                set_running(device, True)
+
+    def _draw_times(self, devices: list[int], spread_seconds: float) -> list[tuple[float, int]]:
+        if not spread_seconds:
+            return [(self._now, device) for device in devices]
+        return sorted((self._now + self._random.random() * spread_seconds, d) for d in devices)
 
     def _run_rolling_restart(self, fault: schedule.RollingRestart, position: int) -> Task:
         for node in self._tracker.resolve_nodes((fault.targets,))[0]:
@@ -306,7 +327,11 @@ def _combine_conditions(state: NodeState) -> NodeConditions:
             case schedule.ClockSkew():
                 conditions = replace(conditions, clock_rate=fault.rate)
             case schedule.DeviceChurn():
-                conditions = replace(conditions, churn_per_hour=fault.fraction_per_hour)
+                conditions = replace(
+                    conditions,
+                    churn_per_hour=fault.fraction_per_hour,
+                    churn_wipe_share=fault.wipe_share,
+                )
             case schedule.LossyLinks():
                 links = LinkConditions(
                     fault.loss, fault.duplication, fault.reordering, fault.max_delay_seconds

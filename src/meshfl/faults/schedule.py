@@ -82,6 +82,12 @@ class DeviceCrash(BaseFault, frozen=True, kw_only=True, tag="device_crash"):
 
     targets: Targets = ("random",)
     wipe: bool = False
+    # Only a random sample of the targets stops.
+    fraction: Probability = 1.0
+    # Each stops at a uniform time within this long, unless the fault has ended by then.
+    stop_spread_seconds: Seconds = 0.0
+    # Each returns at a uniform time within this long after the fault's duration.
+    return_spread_seconds: Seconds = 0.0
 
 
 class Pause(BaseFault, frozen=True, kw_only=True, tag="pause"):
@@ -129,6 +135,8 @@ class DeviceChurn(BaseFault, frozen=True, kw_only=True, tag="churn"):
     """Devices leave for one round or, if `permanent`, are replaced by new devices."""
 
     fraction_per_hour: Probability = 0.05
+    # The share of the returning devices whose disk is blank.
+    wipe_share: Probability = 0.0
     permanent: bool = False
     max_replacements: Count = MAX_DEVICE_COUNT
 

@@ -47,6 +47,8 @@ class FieldLinkOptions:
     # Gets (source, target, now) before each packet to a neighbor that the device has not heard
     # since its boot. The simulator charges the transport's handshake there.
     open_session: Callable[[int, int, float], None] | None = None
+    # Gets (source, target, time of the last reception, now) before each other packet.
+    use_session: Callable[[int, int, float, float], None] | None = None
 
 
 class PacketExchange:
@@ -117,12 +119,14 @@ class PacketExchange:
             if self._is_current(deadline, index):
                 self.change_links(index)
         changed, self.changed_links = self.changed_links, {}
-        open_session = self._options.open_session
+        open_session, use_session = self._options.open_session, self._options.use_session
         for source, links in changed.items():
             previous_deadline = links.deadline
             for target, packet in links.take_packets(now):
                 if open_session is not None and not links.has_heard(target):
                     open_session(source, target, now)
+                elif use_session is not None:
+                    use_session(source, target, links.get_receive_time(target), now)
                 self._send_packet(source, target, packet, now)
             if links.deadline != previous_deadline and links.deadline < math.inf:
                 heapq.heappush(deadlines, (links.deadline, source))

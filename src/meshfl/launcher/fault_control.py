@@ -74,6 +74,7 @@ class FaultHooks(DriverHooks):
 
     def apply_conditions(self, conditions: NodeConditions) -> None:
         self._clock.set_skew(conditions, time.monotonic())
+        self._churn.wipe_share = conditions.churn_wipe_share
         self._churn.set_rate(self._base_churn_per_hour + conditions.churn_per_hour, self.get_time())
 
 

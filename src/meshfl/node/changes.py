@@ -5,9 +5,9 @@ the changes in that order and pass them on, which needs no consensus.
 """
 
 import hashlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate
-from typing import Annotated, Protocol, TypeVar
+from typing import Annotated, NamedTuple, Protocol, TypeVar
 
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
@@ -124,6 +124,31 @@ Change = SingleChange | EnrollmentBatch | RevocationBatch
 T = TypeVar("T")
 _SIGNED_DECODER = msgpack.Decoder(tuple[memoryview, bytes])
 _CHANGE_DECODER: "msgpack.Decoder[Change]" = msgpack.Decoder(Change)
+
+
+class NodeContact(NamedTuple):
+    name: str
+    address: str
+    initial_devices: tuple[int, int]
+
+
+def build_enrollment_batch(
+    sequence: int,
+    specs: Sequence[DeviceSpec],
+    get_contact: Callable[[int], NodeContact],
+    new_nodes: bytes = b"",
+) -> EnrollmentBatch:
+    """`get_contact` returns the node of a device index."""
+    hosts = {i: get_contact(i) for spec in specs for i in (spec.index, *spec.neighbors)}
+    listed = list(hosts.values())
+    return EnrollmentBatch(
+        sequence,
+        [Raw(msgpack.encode(spec)) for spec in specs],
+        {index: node.name for index, node in hosts.items()},
+        {node.name: node.address for node in listed},
+        {node.name: node.initial_devices for node in listed if range(*node.initial_devices)},
+        new_nodes,
+    )
 
 
 def decode_specs(batch: EnrollmentBatch) -> Iterator[DeviceSpec]:

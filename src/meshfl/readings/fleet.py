@@ -43,12 +43,15 @@ class Fleet:
         """Meters, indexed by [row, axis]; None unless every device has x and y."""
         return self._devices[1]
 
-    @cached_property
+    @property
     def links(self) -> NDArray[np.int64]:
         """Each undirected link once, as a pair of ascending rows."""
-        from meshfl.readings.topology import read_links
+        return self._link_table[0]
 
-        return read_links(self.path / "links.csv", self.device_ids)
+    @property
+    def link_losses(self) -> NDArray[np.float64] | None:
+        """The `loss` of each of `links`, or NaN; None if links.csv has no such column."""
+        return self._link_table[1]
 
     @property
     def step_seconds(self) -> int:
@@ -89,6 +92,12 @@ class Fleet:
         from meshfl.readings.topology import read_devices
 
         return read_devices(self.path / "devices.csv")
+
+    @cached_property
+    def _link_table(self) -> tuple[NDArray[np.int64], NDArray[np.float64] | None]:
+        from meshfl.readings.topology import read_links
+
+        return read_links(self.path / "links.csv", self.device_ids)
 
     @cached_property
     def _source(self) -> ReadingSource:

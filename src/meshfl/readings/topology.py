@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.cells import encode_text, normalize_identifier, parse_numbers, parse_text
-from meshfl.readings.tables import open_named_columns, write_csv
+from meshfl.readings.tables import TableFile, open_named_columns, write_csv
 
 _SUMMARY_LABEL = re.compile(
     r"(grand |sub-?)?(totals?|totale|totaal|sum|summe|gesamt|gesamtergebnis|average|count):?",
@@ -67,10 +68,17 @@ def read_devices(
     return device_ids, positions if np.isfinite(positions).all() else None
 
 
+class LinkTable(NamedTuple):
+    # Each undirected link once, as a pair of ascending rows.
+    links: NDArray[np.int64]
+    # None without a `loss` column, and NaN for its empty cells.
+    losses: NDArray[np.float64] | None
+
+
 def read_links(
     path: Path, device_ids: Sequence[str], parse_ids: ColumnParser = parse_text
-) -> NDArray[np.int64]:
-    """Return each undirected link once, as a pair of ascending rows. Self-links are dropped."""
+) -> LinkTable:
+    """Self-links are dropped. A link that is listed twice has the higher of its losses."""
     table, columns = open_named_columns(path, "source", "target")
     find_rows = partial(compute.index_in, value_set=pa.array(device_ids, pa.string()))
     with ThreadPoolExecutor(len(columns)) as executor:
@@ -87,9 +95,25 @@ def read_links(
     unlinked_rows = np.flatnonzero(np.bincount(rows + 1, minlength=len(device_ids) + 1)[1:] == 0)
     refuse_summary_row((device_ids[row] for row in unlinked_rows.tolist()), "links")
     lower, upper = np.minimum(*pairs), np.maximum(*pairs)
-    keys = np.sort((lower * len(device_ids) + upper)[lower != upper])
+    listed_keys = (lower * len(device_ids) + upper)[lower != upper]
+    keys = np.sort(listed_keys)
     keys = keys[np.diff(keys, prepend=-1) != 0]
-    return np.column_stack(np.divmod(keys, len(device_ids)))
+    losses = None
+    if (loss_column := table.find_column("loss")) is not None:
+        losses, listed_losses = np.full(len(keys), np.nan), _read_losses(table, loss_column)
+        np.fmax.at(losses, keys.searchsorted(listed_keys), listed_losses[lower != upper])
+    return LinkTable(np.column_stack(np.divmod(keys, len(device_ids))), losses)
+
+
+def _read_losses(table: TableFile, column_index: int) -> NDArray[np.float64]:
+    [column] = table.read_columns([column_index])
+    losses = parse_numbers(table, column)
+    if len(invalid_rows := np.flatnonzero((losses < 0) | (losses > 1))):
+        raise table.build_value_error(
+            parse_text(column)[invalid_rows[0]].as_py(),
+            "is not a loss between 0 and 1; write 5% as 0.05, or rename the column `loss`",
+        )
+    return losses
 
 
 def read_labels(
@@ -111,11 +135,12 @@ def write_topology(
     device_ids: Sequence[str],
     positions: NDArray[np.float64] | None,
     links: NDArray[np.int64],
+    losses: NDArray[np.float64] | None = None,
 ) -> None:
     identifiers = pa.array(device_ids, pa.string())
     axes = {} if positions is None else {"x": positions[:, 0], "y": positions[:, 1]}
     write_csv(directory / "devices.csv", {"device_id": identifiers, **axes})
-    write_csv(
-        directory / "links.csv",
-        {"source": identifiers.take(links[:, 0]), "target": identifiers.take(links[:, 1])},
-    )
+    columns = {"source": identifiers.take(links[:, 0]), "target": identifiers.take(links[:, 1])}
+    if losses is not None:
+        columns["loss"] = pa.array(losses, mask=np.isnan(losses))
+    write_csv(directory / "links.csv", columns)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from meshfl.admin.placement import Placement, format_node_name
-from meshfl.simulator.events import Disconnect, Frame, RadioCharges
+from meshfl.simulator.events import ChangePacket, Disconnect, Event, Frame, RadioCharges
 from meshfl.simulator.profiles import LinkProfile
 
 
@@ -28,13 +28,14 @@ class Connections:
         placement: Placement,
         profile: LinkProfile,
         random: Random,
-        send_event: Callable[[float, int, Frame | RadioCharges | Disconnect], None],
+        send_event: Callable[[float, int, Event], None],
     ) -> None:
         self.peers = {
             peer: Peer(peer, format_node_name(peer), placement.node_ranges[peer])
             for peer in placement.get_peer_nodes(node)
         }
         self.boot_count = 0
+        self.initial_device_count = len(placement.device_ids)
         self._peers_by_name = {peer.name: peer for peer in self.peers.values()}
         self._node = node
         self._profile = profile
@@ -48,6 +49,11 @@ class Connections:
             if own_charges and peer.blocked_frames is None:
                 arrival_time = time + self._profile.hop_seconds
                 self._send_event(arrival_time, peer.node, RadioCharges(own_charges))
+
+    def send_change_packet(self, packet: ChangePacket, time: float) -> None:
+        for peer in self.peers.values():
+            if packet.target in peer.devices and peer.blocked_frames is None:
+                self._send_event(time + self._profile.hop_seconds, peer.node, packet)
 
     def send_frame(
         self, peer_name: str, data: bytes, time: float, target_boot_count: int | None = None

@@ -7,6 +7,8 @@ from meshfl.protocol.settings import DeviceSpec
 
 # The source of the events that no node sends.
 CONTROLLER = -1
+# Rises with each boot of a device: its node's boot count, and a sequence number in that boot.
+BootId = tuple[int, int]
 
 
 class Frame(Struct, frozen=True, tag=True):
@@ -56,6 +58,18 @@ class Revoke(Struct, frozen=True, tag=True):
 
 class PostChanges(Struct, frozen=True, tag=True):
     signed_changes: list[bytes]
+    # The enrolled device whose node directory holds them, if they are not posted to an API.
+    device: int | None = None
+
+
+class ChangePacket(Struct, frozen=True, tag=True):
+    """A message about signed changes on radio. Without `data`, it stands for a new session."""
+
+    source: int
+    target: int
+    source_boot_id: BootId
+    target_boot_id: BootId | None
+    data: bytes
 
 
 class WriteDone(Struct, frozen=True, tag=True):
@@ -73,6 +87,7 @@ Event = (
     | Enroll
     | Revoke
     | PostChanges
+    | ChangePacket
     | WriteDone
     | NodeAction
 )

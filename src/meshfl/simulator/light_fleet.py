@@ -20,6 +20,7 @@ from meshfl.admin.placement import Coordinates, Integers, plan_placement
 from meshfl.learning.signature import compute_signatures
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import AggregationMode, FleetSettings
+from meshfl.simulator.channel import draw_link_qualities
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan
 from meshfl.synthetic.generator import generate_fleet
 from meshfl.synthetic.geometry import generate_mesh
@@ -72,7 +73,8 @@ def plan_light_fleet(fleet: LightFleet, options: SimulationOptions | None = None
         has_cluster_trees=settings.has_cluster_trees,
         has_stream_links=options.profile.radio is None,
     )
-    return SimulationPlan(placement, settings, load_node_data, options)
+    qualities = draw_link_qualities(mesh, placement, options.profile.radio, options.seed)
+    return SimulationPlan(placement, settings, load_node_data, options, qualities)
 
 
 @cache

@@ -4,18 +4,31 @@ A lost frame is not retried here; that is the link layer's job.
 """
 
 import math
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from random import Random
+from typing import NamedTuple
 
 from meshfl.host.host import Host
+from meshfl.node.transport.field import (
+    ACKNOWLEDGMENT_SECONDS,
+    DIAL_DEMAND_SECONDS,
+    UNANSWERED_SECONDS,
+)
+from meshfl.simulator.channel import Channel, hash_to_fraction
 from meshfl.simulator.profiles import RadioProfile
 from meshfl.simulator.radio import Radios
 
 # The transport repeats a lost flight after this time, which doubles (RFC 6347, section 4.2.4.1).
 FLIGHT_TIMEOUT_SECONDS = 1.0
+MAX_FLIGHT_TIMEOUT_SECONDS = 4.0
 # The transport dials again if a neighbor is still unheard after this time.
 REDIAL_SECONDS = 30.0
-_HASH_RANGE = 1 << 24
+
+
+class Handshake(NamedTuple):
+    end_time: float
+    succeeds: bool
 
 
 class Medium:
@@ -23,15 +36,23 @@ class Medium:
 
     host: Host
 
-    def __init__(self, profile: RadioProfile, hop_seconds: float, seed: int) -> None:
+    def __init__(
+        self, profile: RadioProfile, hop_seconds: float, seed: int, channel: Channel | None = None
+    ) -> None:
         self.radios = Radios(profile, hop_seconds)
         self.handshake_count = 0
+        # By device and heard neighbor, when the oldest packet that may await an answer was sent.
+        # The driver removes a device that stops.
+        self.sessions: dict[int, dict[int, float]] = defaultdict(dict)
+        self.on_session: Callable[[int, int], None] = lambda source, target: None
+        # By (source, target), until when an unanswered redial is paid for.
+        self._redial_end_times: dict[tuple[int, int], float] = {}
         self._profile = profile
         self._hop_seconds = hop_seconds
-        self._seed = seed
+        self._seed, self._channel = seed, channel
         self._random = Random(seed)
-        # By (source, target), when each recent handshake ends; in the order of their starts.
-        self._handshake_end_times: dict[tuple[int, int], float] = {}
+        # By (source, target), the recent handshakes in the order of their starts.
+        self._handshakes: dict[tuple[int, int], Handshake] = {}
 
     def get_delays(
         self, source: int, target: int, size_bytes: int, is_remote: bool, now: float
@@ -39,38 +60,67 @@ class Medium:
         [delay] = self.radios.get_delays(source, target, size_bytes, is_remote, now)
         if self._profile.interference:
             self._charge_neighbors(source, target, self.radios.compute_airtime(size_bytes), now)
-        if (wait_seconds := self._handshake_end_times.get((source, target), now) - now) > 0:
+        handshake = self._handshakes.get((source, target))
+        if handshake and (wait_seconds := handshake.end_time - now) > 0:
+            if not handshake.succeeds:
+                return ()
             hop_seconds = 0.0 if is_remote else self._hop_seconds
             delay = max(delay, wait_seconds + self.radios.compute_airtime(size_bytes) + hop_seconds)
-        return () if self._is_lost(source, target, now + delay) else (delay,)
+        return () if self._is_frame_lost(source, target, size_bytes, now + delay) else (delay,)
 
     def open_session(self, source: int, target: int, now: float) -> None:
         """Charge a whole handshake now, even if `target` is dead, unless one is under way."""
-        end_times = self._handshake_end_times
-        while end_times and end_times[oldest := next(iter(end_times))] + REDIAL_SECONDS < now:
-            del end_times[oldest]
-        if (source, target) in end_times:
-            return
-        self.handshake_count += 1
-        time, sender, receiver = now, source, target
-        for size_bytes in self._profile.handshake_flight_bytes:
-            frame_count = math.ceil(size_bytes / self._profile.payload_bytes)
-            timeout_seconds = FLIGHT_TIMEOUT_SECONDS
-            time = self._send_flight(sender, receiver, size_bytes, time, now)
-            while timeout_seconds < REDIAL_SECONDS and any(
-                self._is_lost(sender, receiver, time) for _ in range(frame_count)
-            ):
-                time = self._send_flight(sender, receiver, size_bytes, time + timeout_seconds, now)
-                timeout_seconds *= 2
-            time += self._hop_seconds
-            sender, receiver = receiver, sender
-        end_times[source, target] = time
+        handshakes = self._handshakes
+        while handshakes and handshakes[oldest := next(iter(handshakes))][0] + REDIAL_SECONDS < now:
+            del handshakes[oldest]
+        if previous := handshakes.get((source, target)):
+            if previous.succeeds or previous.end_time > now:
+                return
+            del handshakes[source, target]
+        handshake = handshakes[source, target] = self._run_handshake(source, target, now)
+        self.handshake_count += handshake.succeeds
+
+    def use_session(self, source: int, target: int, receive_time: float, now: float) -> None:
+        """Charge the dials of a neighbor that owes an answer, and their handshake if it answers."""
+        request_times = self.sessions[source]
+        if target not in request_times:
+            request_times[target] = -math.inf
+            self.on_session(source, target)
+        if request_times[target] <= receive_time:
+            if self._redial_end_times.pop((source, target), -math.inf) >= receive_time:
+                self.handshake_count += self._run_handshake(source, target, now).succeeds
+            if now - receive_time > ACKNOWLEDGMENT_SECONDS:
+                request_times[target] = now
+        elif now - request_times[target] > UNANSWERED_SECONDS:
+            self._redial_neighbor(source, target, now)
 
     def apply_charges(self, charges: Iterable[tuple[int, float, int]], now: float) -> None:
         """Apply another node's `Radios.remote_charges`."""
         for device, airtime, sent_bytes in charges:
             if device in self.host.specs:
                 self._charge_device(device, airtime, sent_bytes, now)
+
+    def _redial_neighbor(self, source: int, target: int, now: float) -> None:
+        """A lone packet causes two first flights, and a series one per retry of the dialer."""
+        end_time = self._redial_end_times.get((source, target), -math.inf)
+        if end_time <= now:
+            self._redial_end_times[source, target] = now + MAX_FLIGHT_TIMEOUT_SECONDS
+            for _ in range(1 if now < end_time + DIAL_DEMAND_SECONDS else 2):
+                self._send_flight(source, target, self._profile.handshake_flight_bytes[0], now, now)
+
+    def _run_handshake(self, sender: int, receiver: int, now: float) -> Handshake:
+        time, deadline = now, now + DIAL_DEMAND_SECONDS
+        for size_bytes in self._profile.handshake_flight_bytes:
+            timeout_seconds = FLIGHT_TIMEOUT_SECONDS
+            time = self._send_flight(sender, receiver, size_bytes, time, now)
+            while self._is_frame_lost(sender, receiver, size_bytes, time):
+                if time + timeout_seconds >= deadline:
+                    return Handshake(deadline, succeeds=False)
+                time = self._send_flight(sender, receiver, size_bytes, time + timeout_seconds, now)
+                timeout_seconds = min(2 * timeout_seconds, MAX_FLIGHT_TIMEOUT_SECONDS)
+            time, deadline = time + self._hop_seconds, now + REDIAL_SECONDS
+            sender, receiver = receiver, sender
+        return Handshake(time, succeeds=True)
 
     def _send_flight(
         self, sender: int, receiver: int, size_bytes: int, start_time: float, now: float
@@ -97,9 +147,17 @@ class Medium:
             if neighbor != target and self._random.random() < self._profile.interference:
                 self._charge_device(neighbor, airtime, 0, now)
 
+    def _is_frame_lost(self, source: int, target: int, size_bytes: int, time: float) -> bool:
+        if self._channel:
+            header_bytes = self._profile.header_bytes
+            frame_share = (size_bytes + header_bytes) / (self._profile.payload_bytes + header_bytes)
+            if self._random.random() < self._channel.get_loss(source, target, frame_share):
+                return True
+        return self._is_lost(source, target, time)
+
     def _is_lost(self, source: int, target: int, time: float) -> bool:
         """Half of the loss is independent, and half falls into bursts that take every frame."""
         probability = self._profile.frame_loss / 2
         slot = int(time / self._profile.burst_seconds)
-        draw = (hash((slot, source, target, self._seed)) >> 16) % _HASH_RANGE / _HASH_RANGE
+        draw = hash_to_fraction(slot, source, target, self._seed)
         return draw < probability or self._random.random() * (1 - probability) < probability

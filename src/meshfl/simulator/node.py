@@ -19,11 +19,12 @@ from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, 
 from meshfl.host.archive import format_store
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
-from meshfl.host.recorder import Recorder
+from meshfl.host.recorder import RecordCallback, Recorder
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.protocol import history
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.workload import Workload
+from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections
 from meshfl.simulator.disk import Disk, DiskImage
 from meshfl.simulator.events import (
@@ -81,6 +82,8 @@ class SimulatedNode:
         self._connections = Connections(
             number, plan.placement, plan.options.profile, self._random, self._send_event
         )
+        qualities, seed = plan.link_qualities, plan.options.seed
+        self._channel = Channel(plan.placement, qualities, seed) if qualities else None
         # When a shutdown that has begun ends at the latest.
         self._stop_time: float | None = None
         self._message_count = self._device_error_count = 0
@@ -180,16 +183,22 @@ class SimulatedNode:
             peer.connection_id = None
         self.process = SimulatedProcess(
             partial(self._create_host, self._random.getrandbits(64)),
+            self._record_event,
             self._data,
             self.disk.store,
             self._connections,
+            self._channel,
             self._plan.options,
             self._random,
             self._time,
         )
 
     def _create_host(
-        self, seed: int, workload: Workload, field_links: FieldLinkOptions | None
+        self,
+        seed: int,
+        workload: Workload,
+        field_links: FieldLinkOptions | None,
+        record: RecordCallback,
     ) -> Host:
         return Host(
             self._plan.settings,
@@ -201,7 +210,7 @@ class SimulatedNode:
             hop_seconds=self._plan.options.profile.estimated_hop_seconds,
             field_links=field_links,
             revoked_devices=self._revoked_devices,
-            record=self._record_event,
+            record=record,
             capture=self._capture.write_message if self._capture else None,
         )
 
@@ -226,6 +235,8 @@ class SimulatedNode:
     def _provision_device(self, enrollment: Enroll) -> None:
         """Update what the next boot is told. A running process gets the event as an input."""
         spec = enrollment.spec
+        if self._channel:
+            self._channel.add_successor(spec.index, enrollment.source_index)
         for neighbor in (self._specs[index] for index in spec.neighbors if index in self._specs):
             neighbors = (*neighbor.neighbors, spec.index)
             self._specs[neighbor.index] = replace(neighbor, neighbors=neighbors)

@@ -12,12 +12,16 @@ from meshfl.faults.clock import SkewedClock
 from meshfl.faults.links import FaultyLinks
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
+from meshfl.host.recorder import RecordCallback
 from meshfl.host.store import WriteBatch
+from meshfl.protocol import history
 from meshfl.protocol.workload import Workload
-from meshfl.simulator.changes import SimulatedChanges
+from meshfl.simulator.changes import StreamChanges
+from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections, Peer
 from meshfl.simulator.costs import SLICE_SECONDS, KernelCost, MeteredWorkload
 from meshfl.simulator.events import (
+    ChangePacket,
     Connect,
     Disconnect,
     Enroll,
@@ -31,6 +35,7 @@ from meshfl.simulator.events import (
 from meshfl.simulator.medium import Medium
 from meshfl.simulator.node_data import NodeData
 from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.radio_changes import RadioChanges
 from meshfl.simulator.store import MemoryStore
 
 # Monotonic clocks have no common origin, neither between nodes nor between boots.
@@ -46,10 +51,12 @@ class SimulatedProcess:
 
     def __init__(
         self,
-        create_host: Callable[[Workload, FieldLinkOptions | None], Host],
+        create_host: Callable[[Workload, FieldLinkOptions | None, RecordCallback], Host],
+        record_event: RecordCallback,
         data: NodeData,
         store: MemoryStore,
         connections: Connections,
+        channel: Channel | None,
         options: SimulationOptions,
         random: Random,
         time: float,
@@ -59,7 +66,7 @@ class SimulatedProcess:
         self.inputs: deque[tuple[int, Event]] = deque()
         self._data, self._store, self._connections = data, store, connections
         self._profile = profile = options.profile
-        self._random = random
+        self._random, self._channel = random, channel
         self._clock = SkewedClock(random.random() * MAX_CLOCK_OFFSET_SECONDS)
         self._base_churn_per_hour = options.churn_per_hour
         self._idle_time = time
@@ -70,17 +77,27 @@ class SimulatedProcess:
         self.medium: Medium | None = None
         field_links = None
         if profile.radio:
-            self.medium = Medium(profile.radio, profile.hop_seconds, random.getrandbits(64))
-            field_links = FieldLinkOptions(
-                profile.radio.header_bytes, open_session=self.medium.open_session
+            self.medium = Medium(
+                profile.radio, profile.hop_seconds, random.getrandbits(64), channel
             )
-        self.host = create_host(MeteredWorkload(data.workload, self._charge_devices), field_links)
+            field_links = FieldLinkOptions(
+                profile.radio.header_bytes,
+                open_session=self.medium.open_session,
+                use_session=self.medium.use_session,
+            )
+        self._record_event = record_event
+        workload = MeteredWorkload(data.workload, self._charge_devices)
+        self.host = create_host(workload, field_links, self._observe_event)
         self._now = self._clock.get_local_time(time)
         if self.medium:
             self.medium.host, self.host.link_model = self.host, self.medium
             for peer in connections.peers.values():
                 self._set_connection(peer, RADIO_CONNECTION_ID)
-        self._changes = SimulatedChanges(self.host, store, connections, profile.radio, self._now)
+        self._changes: RadioChanges | StreamChanges = (
+            RadioChanges(self.host, store, connections, self.medium, self._now)
+            if self.medium
+            else StreamChanges(self.host, store, connections, self._now)
+        )
         self.host.start(self._now)
         self._churn = Churn(
             self.host,
@@ -102,6 +119,8 @@ class SimulatedProcess:
         host = self.host
         now = self._now = max(self._now, self._clock.get_local_time(time))
         self._idle_time = time + SLICE_SECONDS
+        if self._channel:
+            self._channel.time = time
         while self.inputs:
             self._apply_input(*self.inputs.popleft(), time)
         self._churn.advance(now)
@@ -139,6 +158,11 @@ class SimulatedProcess:
         except StorageError:
             self._has_write_succeeded = False
 
+    def _observe_event(self, devices: list[int], event: history.Event) -> None:
+        if type(self._changes) is RadioChanges:
+            self._changes.observe_event(devices, event)
+        self._record_event(devices, event)
+
     def _get_timer_time(self) -> float:
         host_deadline, churn_deadline = self.host.next_deadline, self._churn.next_deadline
         deadline = min(
@@ -160,11 +184,14 @@ class SimulatedProcess:
         peers = self._connections.peers
         match event:
             case Frame() if event.connection_id == peers[source].connection_id:
-                self._changes.receive_frame(source, event, self._now)
+                if type(self._changes) is StreamChanges:
+                    self._changes.receive_frame(source, event, self._now)
                 if event.target_boot_count is None:
                     self.host.receive_frame(peers[source].name, event.data, self._now)
             case PostChanges():
-                self._changes.add_changes(event.signed_changes, self._now)
+                self._changes.post_changes(event, self._now)
+            case ChangePacket() if type(self._changes) is RadioChanges:
+                self._changes.receive_packet(event, self._now)
             case RadioCharges() if self.medium:
                 self.medium.apply_charges(event.charges, self._now - self._profile.hop_seconds)
             case WriteDone():
@@ -193,6 +220,7 @@ class SimulatedProcess:
         self._store.is_full = conditions.is_disk_full
         self._write_delay_seconds = conditions.write_delay_seconds
         self._clock.set_skew(conditions, time)
+        self._churn.wipe_share = conditions.churn_wipe_share
         self._churn.set_rate(self._base_churn_per_hour + conditions.churn_per_hour, self._now)
         self.host.link_model = self.medium
         if conditions.links.is_faulty:

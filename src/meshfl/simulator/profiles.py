@@ -22,6 +22,11 @@ class RadioProfile:
     unicast_share: float = 1.0
     # The probability that a frame also occupies the radio of each other neighbor of its sender.
     interference: float = 0.0
+    # If positive, links have path loss, fading and shadowing with this standard deviation.
+    shadowing_db: float = 0.0
+    # This share of the links is down in `outage_share` of the minutes; see simulator.channel.
+    flapping_link_share: float = 1.0
+    outage_share: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -55,14 +60,17 @@ _WISUN_150 = LinkProfile(
     processor_slowdown=50.0,
     radio=RadioProfile(150_000, frame_loss=0.01),
 )
+# With frequency hopping over 10 channels, a neighbor shares the sender's one time in ten.
+_SHARED_RADIO = RadioProfile(150_000, frame_loss=0.01, unicast_share=0.75, interference=0.1)
 LINK_PROFILES = {
     "lan": LinkProfile(),
     "wisun-150": _WISUN_150,
     "wisun-50": replace(_WISUN_150, radio=RadioProfile(50_000, frame_loss=0.1)),
-    # With frequency hopping over 10 channels, a neighbor shares the sender's one time in ten.
-    "wisun-150-interference": replace(
+    "wisun-150-interference": replace(_WISUN_150, radio=_SHARED_RADIO),
+    "wisun-150-flapping": replace(_WISUN_150, radio=replace(_SHARED_RADIO, outage_share=0.1)),
+    "wisun-150-imperfect": replace(
         _WISUN_150,
-        radio=RadioProfile(150_000, frame_loss=0.01, unicast_share=0.75, interference=0.1),
+        radio=replace(_SHARED_RADIO, shadowing_db=6.0, flapping_link_share=0.2, outage_share=0.25),
     ),
     # One-core virtual machines with back-to-back rounds; see journal/many-machines.md.
     "datacenter": LinkProfile(

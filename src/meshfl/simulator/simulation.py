@@ -7,7 +7,7 @@ for any number of worker processes.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import count
 from operator import attrgetter
 from typing import Self
@@ -18,16 +18,17 @@ from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, Sta
 from meshfl.faults.injector import FaultInjector
 from meshfl.host.archive import read_model
 from meshfl.host.host import Host
+from meshfl.node.changes import PolicyChange
 from meshfl.protocol.history import Entry
 from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
-from meshfl.simulator.changes import sign_directive
 from meshfl.simulator.events import CONTROLLER, Enroll, Event, PostChanges, Revoke
 from meshfl.simulator.network import Network
 from meshfl.simulator.node import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.shard import Shard
+from meshfl.simulator.signing import ChangeSigner
 from meshfl.simulator.store import MemoryStore
 from meshfl.simulator.workers import WorkerPool
 
@@ -50,8 +51,8 @@ class Simulation:
         # The devices that exist, and those that were replaced.
         self.device_count = len(placement.device_ids)
         self.revoked_devices = BitMap()
-        # The operator's chain of directives.
-        self.signed_changes: list[bytes] = []
+        self._signer = ChangeSigner(placement, options.change_batch_seconds)
+        self.signed_changes = self._signer.signed_changes
         self.injector = FaultInjector(options.faults, placement, options.seed)
         self.entry_listeners: list[Callable[[Entry], object]] = [self.injector.observe_entry]
         self.action_listeners: list[Callable[[Action], None]] = []
@@ -64,6 +65,7 @@ class Simulation:
         self._new_indexes = count(len(placement.device_ids))
         # The current device at each site whose first device was replaced.
         self._site_devices: dict[int, int] = {}
+        self._enrollments: dict[int, Enroll] = {}
         nodes = range(len(placement.node_ranges))
         worker_count = min(options.worker_count, len(nodes))
         self._shard = WorkerPool(plan, worker_count) if worker_count > 1 else Shard(plan, nodes)
@@ -145,33 +147,37 @@ class Simulation:
         # An enrolled device is ranked after all others, as on a real fleet.
         spec = DeviceSpec(index, f"{placement.device_ids[site]}+{index}", neighbors, index)
         nodes = placement.get_nodes([site, *neighbor_sites]).tolist()
+        self._enrollments[index] = Enroll(nodes[0], devices.get(site, site), spec)
         for node in sorted(set(nodes)):
-            self._send_event(self.time, node, Enroll(nodes[0], devices.get(site, site), spec))
+            self._send_event(self.time, node, self._enrollments[index])
         self.device_count += 1
         return index
 
-    def revoke_device(self, index: int) -> None:
-        """Every node learns of it at once, as from an operator who reaches all sides of a cut."""
-        for node in range(len(self.plan.placement.node_ranges)):
+    def revoke_device(self, index: int, nodes: Sequence[int] = ()) -> None:
+        """Tell `nodes`, or else all nodes, as an operator would who reaches all sides of a cut."""
+        for node in nodes or range(len(self.plan.placement.node_ranges)):
             self._send_event(self.time, node, Revoke(index))
         self.device_count -= 1
         self.revoked_devices.add(index)
 
     def issue_directive(self, node: int, directive: Directive) -> None:
         """Sign `directive`, and post all changes so far to `node`, which ignores them if down."""
-        self.signed_changes.append(sign_directive(self.signed_changes, directive))
+        self._signer.sign_change(PolicyChange(0, directive))
         self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
 
     def _run_window(self, end_time: float) -> bool:
         """Return False if nothing can happen any more."""
         for action in self.injector.take_actions(self.time):
             self.apply_action(action)
+        if self._signer.deadline <= self.time:
+            self._publish_replacements()
         self._network.advance(self.time)
         end_time = min(
             end_time,
             self._shard.next_time + self.plan.options.profile.hop_seconds,
             self._network.next_deadline,
             self.injector.next_deadline,
+            self._signer.deadline,
         )
         if end_time == math.inf:
             return False
@@ -192,5 +198,16 @@ class Simulation:
 
     def _replace_device(self, site: int) -> None:
         retired_index = self._site_devices.get(site, site)
-        self._site_devices[site] = self.enroll_device(site)
-        self.revoke_device(retired_index)
+        index = self._site_devices[site] = self.enroll_device(site)
+        if self.plan.options.change_batch_seconds is None:
+            self.revoke_device(retired_index)
+        else:
+            self.revoke_device(retired_index, [self._enrollments[index].node])
+            self._signer.add_replacement(retired_index, self._enrollments[index].spec, self.time)
+
+    def _publish_replacements(self) -> None:
+        """Each new device brings the changes, and the operator posts them to node 0."""
+        indexes, changes = self._signer.sign_replacements(), self.signed_changes.copy()
+        for index in indexes:
+            self._send_event(self.time, self._enrollments[index].node, PostChanges(changes, index))
+        self._send_event(self.time, 0, PostChanges(changes))

@@ -139,7 +139,7 @@ def _write_mesh(
         if extra_count := len(device_ids) - len(meter_ids):
             readings.add_note(f"{extra_count} of the listed devices have no readings.")
     if options.links_path:
-        links = read_links(options.links_path, device_ids, parse_normalized_identifiers)
+        links, losses = read_links(options.links_path, device_ids, parse_normalized_identifiers)
         if (part_count := label_components(len(device_ids), links).max() + 1) > 1:
             readings.add_note(
                 f"The given mesh has {part_count} disconnected parts; training starts only in a "
@@ -150,12 +150,12 @@ def _write_mesh(
         if positions is None:
             random = np.random.default_rng(options.seed)
             positions = random.permutation(generate_mesh(len(device_ids), "square", random)[0])
-        links = build_mesh(positions)
+        links, losses = build_mesh(positions), None
         readings.add_note(
             f"No mesh was given (--links), so a mesh of {len(links):,} links was synthesized "
             f"from {basis} positions."
         )
-    write_topology(directory, device_ids, positions, links)
+    write_topology(directory, device_ids, positions, links, losses)
     if options.labels_path:
         labels = read_labels(
             options.labels_path, device_ids, parse_ids=parse_normalized_identifiers

@@ -1,0 +1,212 @@
+"""Computes a run's results from its history and the true link qualities.
+
+A site is the mesh position of an initial device index. It is connected while good links that never
+flap join it to a majority of the fleet.
+"""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+
+from benchmarks.radio_field.cases import INTERVAL_SECONDS
+from meshfl.faults.actions import ReplaceDevice, SetCuts
+from meshfl.protocol import history
+from meshfl.simulator.channel import list_directed_links
+
+SAMPLE_SECONDS = 30
+# A version is expected on all connected members this long after its save.
+SERVE_TIMEOUT_SECONDS = 780
+GOOD_LOSS = 0.1
+MAX_LAG_ROUNDS = 3
+# A cluster is expected to save only while more than this share of its members is connected.
+MAJORITY_SHARE = 0.55
+NO_CLUSTER = 0
+
+
+def list_stable_links(plan):
+    links, qualities = np.column_stack(list_directed_links(plan.placement)), plan.link_qualities
+    if qualities is None:
+        return links
+    # If all links flap, none is excluded for it.
+    is_steady = qualities.outage_shares == qualities.outage_shares.min()
+    return links[is_steady & (qualities.losses <= GOOD_LOSS)]
+
+
+class FieldMetrics:
+    """Call `take_sample` every SAMPLE_SECONDS. Arrays are indexed by site."""
+
+    def __init__(self, case, simulation):
+        self._case, self._simulation = case, simulation
+        self._stable_links = self._uncut_links = list_stable_links(simulation.plan)
+        # By device index.
+        self._sites = np.arange(case.devices)
+        self._current_indexes = np.arange(case.devices)
+        self._is_running = np.zeros(case.devices, bool)
+        self._connect_times = np.full(case.devices, math.inf)
+        self._member_clusters, self._served_clusters = np.zeros((2, case.devices), int)
+        self._served_versions, self._max_lags = np.zeros((2, case.devices), int)
+        self._byte_counts = np.zeros(case.devices, int)
+        self.interval_bytes = []
+        self._cluster_numbers = defaultdict(lambda: len(self._cluster_numbers) + 1)
+        # By cluster number, the save time of each version. NO_CLUSTER has those of all clusters.
+        self._save_times = defaultdict(dict)
+        self._minority_times = defaultdict(list)
+        self._cluster_spans, self._proposals, self._clusters = {}, {}, set()
+        # By root, the start of its newest collect wave; and the same by the version that it saved.
+        self._collect_times, self._round_start_times = {}, {}
+        # By version, pairs of a time and the number of devices that began to serve it then.
+        self._serve_counts = defaultdict(list)
+        self._checked_versions = set()
+        self._expected_count = self._current_count = 0
+        self._model_seconds = math.inf
+        simulation.entry_listeners.append(self._add_entry)
+        simulation.action_listeners.append(self._add_action)
+
+    def _add_action(self, action):
+        if isinstance(action, ReplaceDevice):
+            self._current_indexes[action.site] = len(self._sites)
+            self._sites = np.append(self._sites, action.site)
+        elif isinstance(action, SetCuts):
+            node_count = self._case.node_count
+            keys = self._simulation.plan.placement.get_nodes(self._stable_links) @ [node_count, 1]
+            blocked_keys = [first * node_count + second for first, second in action.blocked_pairs]
+            self._uncut_links = self._stable_links[~np.isin(keys, blocked_keys)]
+
+    def _get_sites(self, indexes):
+        """Omit replaced devices: a successor starts before its predecessor stops."""
+        sites = self._sites[indexes]
+        return sites[self._current_indexes[sites] == indexes]
+
+    def _add_entry(self, entry):
+        numbers = self._cluster_numbers
+        match event := entry.event:
+            case history.Start() | history.Stop():
+                sites = self._get_sites(entry.devices)
+                self._is_running[sites] = isinstance(event, history.Start)
+                self._connect_times[sites], self._served_versions[sites] = math.inf, 0
+            case history.Serve():
+                sites = self._get_sites(entry.devices)
+                self._served_clusters[sites] = numbers[event.cluster_id]
+                self._served_versions[sites] = event.version
+                self._serve_counts[event.version].append((entry.time, len(sites)))
+            case history.Commit() if event.cluster_id:
+                self._member_clusters[self._get_sites(entry.devices)] = numbers[event.cluster_id]
+            case history.Save():
+                for cluster in (numbers[event.cluster_id], NO_CLUSTER):
+                    self._save_times[cluster].setdefault(event.version, entry.time)
+                if start_time := self._collect_times.get(entry.devices[0]):
+                    self._round_start_times.setdefault(event.version, start_time)
+            case history.WaveEnd(kind="collect"):
+                self._collect_times[entry.devices[0]] = entry.time - event.duration_seconds
+            case history.Propose():
+                self._proposals[event.epoch_hash] = {numbers[h.cluster_id] for h in event.heads}
+            case history.Decide():
+                self._set_clusters(self._proposals[event.epoch_hash], entry.time)
+            case history.Traffic() if entry.devices:
+                np.add.at(self._byte_counts, self._sites[entry.devices], event.byte_counts)
+
+    def _set_clusters(self, clusters, time):
+        case, spans, self._clusters = self._case, self._cluster_spans, clusters
+        for cluster in spans.keys() - clusters:
+            spans[cluster][1] = min(spans[cluster][1], time)
+        start_time = max(case.start_time, time) if spans else case.start_time
+        for cluster in clusters:
+            spans.setdefault(cluster, [start_time, case.end_time])
+
+    def _find_connected_sites(self):
+        links = self._uncut_links[self._is_running[self._uncut_links].all(axis=1)]
+        graph = coo_array((np.ones(len(links)), links.T), shape=(self._case.devices,) * 2)
+        labels = connected_components(graph.multiply(graph.T), directed=False)[1]
+        is_connected = labels == np.bincount(labels).argmax()
+        return is_connected & (is_connected.mean() > 0.5)
+
+    def take_sample(self, now):
+        case, is_connected = self._case, self._find_connected_sites()
+        self._connect_times = np.where(is_connected, np.minimum(self._connect_times, now), math.inf)
+        member_counts = np.bincount(self._member_clusters)
+        connected_counts = np.bincount(self._member_clusters, is_connected)
+        is_minority = connected_counts <= np.maximum(2, MAJORITY_SHARE * member_counts)
+        for cluster in np.flatnonzero(is_minority & (member_counts > 0)).tolist():
+            self._minority_times[cluster].append(now)
+        if now >= case.boot_seconds and self._model_seconds == math.inf:
+            # A device that has restarted since the boot counts only after one interval.
+            limit = max(case.boot_seconds + SAMPLE_SECONDS, now - INTERVAL_SECONDS)
+            has_model = self._served_versions[self._connect_times <= limit] > 0
+            if len(has_model) and has_model.mean() >= 0.99:
+                self._model_seconds = now - case.boot_seconds
+        for version, save_time in list(self._save_times[NO_CLUSTER].items()):
+            if version not in self._checked_versions and now >= save_time + SERVE_TIMEOUT_SECONDS:
+                self._checked_versions.add(version)
+                self._check_version(version, now)
+        if now >= case.start_time and (now - case.start_time) % INTERVAL_SECONDS == 0:
+            self._simulation.record_traffic()
+            if now > case.start_time and self._byte_counts.any():
+                self.interval_bytes.append(self._byte_counts.copy())
+            self._byte_counts[:] = 0
+
+    def _check_version(self, version, now):
+        is_measured = self._save_times[NO_CLUSTER][version] >= self._case.start_time
+        for site in np.flatnonzero(self._connect_times <= now - INTERVAL_SECONDS).tolist():
+            served_version = int(self._served_versions[site])
+            cluster = (self._served_clusters if served_version else self._member_clusters)[site]
+            # A device that has no cluster yet is compared with the one that saved least.
+            clusters = [cluster] if cluster in self._clusters else self._clusters
+            chains = [self._save_times[other] for other in clusters]
+            # A device without a model lags by the versions saved since it was connected.
+            min_time = 0 if served_version else float(self._connect_times[site])
+            lag = min(
+                sum(served_version < v <= version and time >= min_time for v, time in chain.items())
+                for chain in chains
+            )
+            self._max_lags[site] = max(self._max_lags[site], lag)
+            if is_measured and all(version in chain for chain in chains):
+                self._expected_count += 1
+                self._current_count += lag == 0
+
+    def _compute_saved_share(self):
+        """Return the share of the possible (cluster, interval) pairs that have a save.
+
+        Intervals follow the rounds' phase: a gap of 1,350 s between saves is one missed interval.
+        """
+        expected_count = missed_count = 0
+        for cluster, (start_time, end_time) in self._cluster_spans.items():
+            if end_time <= start_time:
+                continue
+            excluded = self._minority_times[cluster]
+            saves = sorted(
+                t for t in self._save_times[cluster].values() if start_time < t < end_time
+            )
+            times = [start_time, *saves, end_time]
+            gaps = np.diff([t - SAMPLE_SECONDS * bisect_right(excluded, t) for t in times])
+            expected_count += round(gaps.sum() / INTERVAL_SECONDS)
+            missed_count += sum(max(0, round(gap / INTERVAL_SECONDS) - bool(saves)) for gap in gaps)
+        return (expected_count - missed_count) / max(1, expected_count)
+
+    def _list_round_seconds(self):
+        """A round lasts from its collect wave until 99% of its eventual servers serve it."""
+        durations = []
+        for version, start_time in self._round_start_times.items():
+            if start_time > self._case.start_time and self._serve_counts[version]:
+                times, counts = np.array(self._serve_counts[version]).T
+                last = counts.cumsum().searchsorted(0.99 * counts.sum())
+                durations.append(round(float(times[last]) - start_time, 1))
+        return durations
+
+    def build_result(self):
+        byte_counts = np.array(self.interval_bytes or [[math.nan]])
+        round_seconds = self._list_round_seconds() or [math.inf]
+        return {
+            "saved_share": self._compute_saved_share(),
+            "served_share": self._current_count / max(1, self._expected_count),
+            "max_lag_rounds": int(self._max_lags.max()),
+            "lagging_device_count": int((self._max_lags > MAX_LAG_ROUNDS).sum()),
+            "time_to_model_seconds": self._model_seconds,
+            "median_round_seconds": float(np.median(round_seconds)),
+            "max_round_seconds": max(round_seconds),
+            "mean_kilobytes": byte_counts.mean() / 1000,
+            "busiest_ratio": (byte_counts.max(axis=1) / byte_counts.mean(axis=1)).max(),
+        }
