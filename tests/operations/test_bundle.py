@@ -25,4 +25,4 @@ def test_copied_bundle_runs_from_its_bytecode(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONVERBOSE", "1")
     result = subprocess.run([tmp_path / "link", "node", "--help"], capture_output=True, text=True)
     assert "CONFIG" in result.stdout
-    assert f"code object from '{copy}/lib/meshfl/cli/__pycache__/main." in result.stderr
+    assert f"code object from '{copy}/lib/meshfl/cli/__pycache__/node_command." in result.stderr

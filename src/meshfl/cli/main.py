@@ -2,13 +2,12 @@
 
 import gc
 import importlib
-import os
 import sys
 from typing import Annotated
 
 import typer
 
-from meshfl.cli.exit_codes import exit_on_error
+from meshfl.cli import node_command
 
 # The module meshfl.cli.<name>_command defines `run_<name>`, or a Typer `app` with subcommands.
 COMMAND_NAMES = (
@@ -55,6 +54,10 @@ def parse_global_options(
     """Clustered federated load forecasting without a server."""
 
 
+def forward_node_arguments(context: typer.Context) -> None:
+    node_command.run_node(context.args)
+
+
 def build_application(command_names: tuple[str, ...] = COMMAND_NAMES) -> typer.Typer:
     application = typer.Typer(
         no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False
@@ -62,7 +65,14 @@ def build_application(command_names: tuple[str, ...] = COMMAND_NAMES) -> typer.T
     application.callback()(parse_global_options)
     for name in command_names:
         module = importlib.import_module(f"meshfl.cli.{name}_command")
-        if hasattr(module, "app"):
+        if module is node_command:
+            application.command(
+                name,
+                help=node_command.SUMMARY,
+                add_help_option=False,
+                context_settings={"allow_extra_args": True, "ignore_unknown_options": True},
+            )(forward_node_arguments)
+        elif hasattr(module, "app"):
             application.add_typer(module.app, name=name)
         else:
             application.command(name)(getattr(module, f"run_{name}"))
@@ -70,10 +80,6 @@ def build_application(command_names: tuple[str, ...] = COMMAND_NAMES) -> typer.T
 
 
 def main() -> None:
-    # Nodes are the unit of parallelism. BLAS reads these variables when NumPy is imported.
-    for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"):
-        os.environ.setdefault(variable, "1")
     gc.set_threshold(GC_THRESHOLD)
     invoked = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
-    with exit_on_error():
-        build_application(invoked or COMMAND_NAMES)(prog_name="meshfl")
+    build_application(invoked or COMMAND_NAMES)(prog_name="meshfl")

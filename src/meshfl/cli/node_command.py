@@ -1,58 +1,100 @@
-"""`meshfl node`."""
+"""`meshfl node`. It uses argparse, since Typer would cost a node 11 MB and 0.3 s at each start."""
 
+import argparse
+import gc
+import importlib
+import logging
+import os
+import signal
+import sys
+from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import NoReturn
 
-import typer
+SUMMARY = "Run one node in the foreground."
+CHURN_HELP = "Fraction of devices that leave per hour. One round stands for 15 minutes."
+REPLAY_HELP = "In each round, reveal this many steps of the readings beyond --train-fraction."
+EXIT_CODE_HELP = (
+    "Exit codes: 0 stopped by SIGTERM or SIGINT; 1 crashed; 2 invalid configuration, or a port or "
+    "data directory that is in use or another node's; 3 storage unavailable; 4 store corrupted "
+    "while running (restart the node); 5 revoked."
+)
+# Name, type, metavariable and help.
+VALUE_OPTIONS = (
+    ("--data-dir", Path, "DIR", "All mutable state. Default: data/ beside CONFIG."),
+    ("--fleet", Path, "DIR", "The fleet directory, if it has moved since init."),
+    ("--history", Path, "FILE", "Append events for `meshfl verify`."),
+    ("--capture", Path, "DIR", "Record all messages for `meshfl audit`."),
+    ("--round-interval", float, "SECONDS", "Default: that of node.toml."),
+    ("--train-fraction", float, "F", "Default: that of node.toml."),
+    ("--churn", float, "FRACTION_PER_HOUR", CHURN_HELP),
+    ("--replay", int, "STEPS", REPLAY_HELP),
+)
 
-from meshfl.cli.node_process import restart_with_arguments
-from meshfl.cli.options import ChurnOption, ReplayOption
 
-
-def run_node(
-    config: Annotated[Path, typer.Argument(help="The node's node.toml.")],
-    data_directory: Annotated[
-        Path | None,
-        typer.Option(
-            "--data-dir", metavar="DIR", help="All mutable state. Default: data/ beside CONFIG."
-        ),
-    ] = None,
-    fleet: Annotated[
-        Path | None,
-        typer.Option(metavar="DIR", help="The fleet directory, if it has moved since init."),
-    ] = None,
-    history: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="Append events for `meshfl verify`.")
-    ] = None,
-    capture: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="Record all messages for `meshfl audit`.")
-    ] = None,
-    round_interval: Annotated[
-        float | None, typer.Option(metavar="SECONDS", help="Default: that of node.toml.")
-    ] = None,
-    train_fraction: Annotated[
-        float | None, typer.Option(metavar="F", help="Default: that of node.toml.")
-    ] = None,
-    churn: ChurnOption = 0.0,
-    replay: ReplayOption = 0,
-    fault_control: Annotated[
-        bool, typer.Option("--fault-control", help="For tests: read fault commands from stdin.")
-    ] = False,
-) -> None:
-    """Run one node in the foreground.
-
-    Exit codes: 0 stopped by SIGTERM or SIGINT; 1 crashed; 2 invalid configuration, or a port or
-    data directory that is in use or another node's; 3 storage unavailable; 4 store corrupted
-    while running (restart the node); 5 revoked.
-    """
-    restart_with_arguments(
-        paths={
-            "config_path": config,
-            "data_directory": data_directory,
-            "fleet_directory": fleet,
-            "history_path": history,
-            "capture_directory": capture,
-        },
-        settings={"round_interval_seconds": round_interval, "train_fraction": train_fraction},
-        faults={"churn_per_hour": churn, "replay_steps": replay, "fault_control": fault_control},
+def parse_arguments(command_line: Sequence[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "meshfl node", description=SUMMARY, epilog=EXIT_CODE_HELP, allow_abbrev=False
     )
+    parser.add_argument("config", type=Path, metavar="CONFIG", help="The node's node.toml.")
+    for name, value_type, metavariable, help_text in VALUE_OPTIONS:
+        parser.add_argument(name, type=value_type, metavar=metavariable, help=help_text)
+    parser.add_argument(
+        "--fault-control", action="store_true", help="For tests: read fault commands from stdin."
+    )
+    parser.set_defaults(churn=0.0, replay=0)
+    arguments = parser.parse_args(command_line)
+    if not 0 <= arguments.churn <= 1:
+        parser.error(f"got --churn {arguments.churn}, expected 0 to 1")
+    if arguments.replay < 0:
+        parser.error(f"got --replay {arguments.replay}, expected at least 0")
+    return arguments
+
+
+def run_node(command_line: Sequence[str]) -> NoReturn:
+    """`command_line` holds the arguments after `meshfl node`."""
+    arguments = parse_arguments(command_line)
+    # Until the event loop takes over these signals, nothing has been written that needs closing.
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: sys.exit(0))
+    gc.disable()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    _import_http_server()
+    from meshfl.admin.settings import convert_values
+    from meshfl.node import process
+
+    faults = {
+        "churn_per_hour": arguments.churn,
+        "replay_steps": arguments.replay,
+        "fault_control": arguments.fault_control,
+    }
+    prepare_node = None
+    if any(faults.values()):
+        from meshfl.launcher.fault_control import install_faults
+
+        prepare_node = partial(install_faults, **faults)
+    settings = {
+        "round_interval_seconds": arguments.round_interval,
+        "train_fraction": arguments.train_fraction,
+    }
+    options = process.NodeOptions(
+        config_path=arguments.config,
+        data_directory=arguments.data_dir,
+        fleet_directory=arguments.fleet,
+        history_path=arguments.history,
+        capture_directory=arguments.capture,
+        setting_overrides=convert_values(settings),
+    )
+    sys.exit(process.run_node(options, prepare_node=prepare_node))
+
+
+def _import_http_server() -> None:
+    """Import aiohttp without the 90 ms and 2 MB with which its unused client loads the CAs."""
+    configured_path = os.environ.get("SSL_CERT_FILE")
+    os.environ["SSL_CERT_FILE"] = os.devnull
+    importlib.import_module("aiohttp")
+    if configured_path is None:
+        del os.environ["SSL_CERT_FILE"]
+    else:
+        os.environ["SSL_CERT_FILE"] = configured_path

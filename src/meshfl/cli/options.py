@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from meshfl.admin.settings import parse_assignments
+from meshfl.cli.node_command import CHURN_HELP, REPLAY_HELP
 
 FleetArgument = Annotated[Path, typer.Argument(metavar="FLEET", help="Fleet directory.")]
 RoundIntervalOption = Annotated[
@@ -67,7 +68,7 @@ ChurnOption = Annotated[
         min=0,
         max=1,
         metavar="FRACTION_PER_HOUR",
-        help="Fraction of devices that leave per hour. One round stands for 15 minutes.",
+        help=CHURN_HELP,
     ),
 ]
 FaultsOption = Annotated[
@@ -96,7 +97,7 @@ ReplayOption = Annotated[
         "--replay",
         min=0,
         metavar="STEPS",
-        help="In each round, reveal this many steps of the readings beyond --train-fraction.",
+        help=REPLAY_HELP,
     ),
 ]
 
