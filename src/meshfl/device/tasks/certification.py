@@ -39,6 +39,14 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
         self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
         return (CertificationAnswer(witnesses),)
 
+    def needs_commit_notice(self) -> bool:
+        """On stream links, only members that have a model wait for the next wave's header."""
+        epoch = self.replica.head
+        return self.port.has_field_links or any(
+            entry.head.version == epoch.number and entry.head.round == 1
+            for entry in epoch.record.clusters
+        )
+
     def _apply_request(self) -> bool:
         head = self.replica.head
         self.model_hashes = {

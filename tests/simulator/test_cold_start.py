@@ -1,0 +1,55 @@
+import pytest
+
+from meshfl.device.validation import ValidationDriver
+from meshfl.faults.actions import StartNode, StopNode
+from meshfl.protocol.history import Save, WaveEnd
+from meshfl.simulator.light_fleet import LightFleet
+from tests.support.simulated_fleet import check_promises, get_newest_epoch, start_simulation
+
+DEVICE_COUNT = 200
+FLEET = LightFleet(DEVICE_COUNT, 4, group_count=2)
+
+
+def run_until_partitioned(simulation):
+    simulation.run_for(0.001)
+    assert simulation.run_until(lambda: get_newest_epoch(simulation).partition, 120)
+
+
+def get_root_node(simulation):
+    placement = simulation.plan.placement
+    return int(placement.device_nodes[placement.election_ranks.argmin()])
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_new_fleet_is_partitioned_without_a_census(profile):
+    with start_simulation(FLEET, profile) as simulation:
+        run_until_partitioned(simulation)
+        events = [entry.event for entry in simulation.entries]
+    assert {event.kind for event in events if isinstance(event, WaveEnd)} == {"collect", "propose"}
+
+
+@pytest.mark.parametrize("delay_seconds", [0.01, 0.1, 3.0])
+def test_first_partition_counts_a_node_that_starts_late(delay_seconds):
+    with start_simulation(FLEET) as simulation:
+        late_node = (get_root_node(simulation) + 1) % 4
+        simulation.apply_action(StopNode(late_node, "kill"))
+        simulation.run_for(delay_seconds)
+        simulation.apply_action(StartNode(late_node))
+        run_until_partitioned(simulation)
+        entries = get_newest_epoch(simulation).record.clusters
+        assert sum(entry.member_count for entry in entries) == DEVICE_COUNT
+        check_promises(simulation)
+
+
+def test_first_version_is_served_without_a_further_wave(monkeypatch):
+    certify_heads = ValidationDriver.certify_heads
+
+    def certify_without_next_epoch(driver, selections, on_finished):
+        certify_heads(driver, selections, lambda: None)
+
+    monkeypatch.setattr(ValidationDriver, "certify_heads", certify_without_next_epoch)
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(2)
+        assert any(isinstance(entry.event, Save) for entry in simulation.entries)
+        served = [status.serving for status in simulation.get_statuses().values()]
+    assert [version and version.round for version in served] == [1] * DEVICE_COUNT
