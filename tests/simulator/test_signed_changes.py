@@ -59,3 +59,12 @@ def test_a_new_device_opens_a_session_with_each_neighbor():
         host, radio = simulation.get_hosts()[0], simulation.plan.options.profile.radio
         dial_bytes = sum(radio.handshake_flight_bytes[::2])
         assert host.get_sent_bytes(index) > len(host.specs[index].neighbors) * dial_bytes
+
+
+def test_a_batch_takes_under_250_bytes_per_replacement():
+    with start_simulation(LightFleet(400, 5), change_batch_seconds=0.001) as simulation:
+        for site in range(0, 400, 20):
+            simulation.apply_action(ReplaceDevice(site))
+        simulation.run_for(0.002)
+    enrollment, revocation = simulation.signed_changes
+    assert len(enrollment + revocation) < 20 * 250

@@ -18,6 +18,7 @@ from meshfl.admin.mesh_graph import MeshGraph, build_mesh_graph, find_separated_
 from meshfl.admin.node_directories import write_node_directories
 from meshfl.admin.node_records import (
     add_node,
+    add_peers,
     adjust_device_count,
     assign_new_directory,
     describe_new_node,
@@ -50,7 +51,7 @@ from meshfl.node.config import NodeEntry, Provisioning
 from meshfl.node.files import write_file
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
-# In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 30,000 enrollments.
+# In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 25,000 enrollments.
 MAX_CHANGE_BYTES = 6_000_000
 PUBLIC_KEY_BYTES = 33
 
@@ -108,6 +109,8 @@ def enroll_devices(
         record = fleet.hosts[spec.index] = (
             fleet.find_node(name) if name is not None else next(unused_records)
         )
+        if name is None:
+            add_peers(record, (fleet.hosts[index] for index in spec.neighbors))
         record.enrolled_devices.append(spec.index)
         adjust_device_count(record, 1)
         registry.device_ids.append(device.device_id)

@@ -1,5 +1,7 @@
 """Edits of a registry's nodes, for the copy that issues a change and for those that adopt it."""
 
+from collections.abc import Iterable
+
 from msgspec import Raw, Struct, msgpack
 from msgspec.structs import replace
 
@@ -58,6 +60,12 @@ def add_node(state: OperatorState, site: Site) -> NodeRecord:
     nodes.append(record)
     move_node(record, site)
     return record
+
+
+def add_peers(record: NodeRecord, neighbor_records: Iterable[NodeRecord]) -> None:
+    """Configure a new node's peers, whose addresses its enrollment omits."""
+    peers = {r.entry.name: r.entry.mesh_address for r in neighbor_records if r is not record}
+    record.config = replace(record.config, peers=peers)
 
 
 def assign_new_directory(state: OperatorState, record: NodeRecord) -> None:

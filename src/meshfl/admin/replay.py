@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from meshfl.admin.node_records import (
     NewNode,
     add_node,
+    add_peers,
     adjust_device_count,
     assign_new_directory,
     describe_new_node,
@@ -99,6 +100,7 @@ def _apply_change(
             number = parse_node_number(change.node)
             if number == len(registry.nodes):
                 _adopt_node(state, number, change.addresses[change.node], new_nodes.get(number))
+                add_peers(registry.nodes[number], (hosts[index] for index in spec.neighbors))
             record = hosts[spec.index] = registry.nodes[number]
             record.enrolled_devices.append(spec.index)
             adjust_device_count(record, 1)

@@ -5,6 +5,7 @@ the changes in that order and pass them on, which needs no consensus.
 """
 
 import hashlib
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate
 from typing import Annotated, NamedTuple, Protocol, TypeVar
@@ -12,6 +13,7 @@ from typing import Annotated, NamedTuple, Protocol, TypeVar
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
 from meshfl.errors import ProtocolError
+from meshfl.node.config import parse_node_number
 from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
 
@@ -19,6 +21,8 @@ from meshfl.protocol.settings import DeviceSpec
 PAYLOAD_PREFIX = b"meshfl change v1\n"
 # Only the holder of the signing key could exploit a collision, so a truncated SHA-256 suffices.
 CHAIN_HASH_BYTES = 16
+# A body is deflated if that makes it shorter. No MessagePack map starts with this byte.
+_ZLIB_PREFIX = b"\x78"
 
 
 class SignedChanges(Protocol):
@@ -90,11 +94,12 @@ class LinkChange(BaseChange, frozen=True, tag="link"):
 
 
 class EnrollmentBatch(BaseChange, frozen=True, tag="enrollments"):
-    """Each spec names its neighbors of lower index. The dictionaries cover all named devices."""
+    """Each spec names its neighbors of lower index."""
 
     # Encoded, since most nodes need none of them.
     specs: list[Raw]
     device_nodes: dict[int, str]
+    # May omit the nodes that only a new node dials, since its own directory lists them.
     addresses: dict[str, str]
     # Omits empty ranges.
     initial_devices: dict[str, tuple[int, int]]
@@ -138,9 +143,13 @@ def build_enrollment_batch(
     get_contact: Callable[[int], NodeContact],
     new_nodes: bytes = b"",
 ) -> EnrollmentBatch:
-    """`get_contact` returns the node of a device index."""
+    """`get_contact` returns the node of a device index. `new_nodes` know their peers already."""
     hosts = {i: get_contact(i) for spec in specs for i in (spec.index, *spec.neighbors)}
-    listed = list(hosts.values())
+    new_numbers = msgpack.decode(new_nodes) if new_nodes else {}
+    listed = [hosts[spec.index] for spec in specs]
+    for spec in specs:
+        if parse_node_number(hosts[spec.index].name) not in new_numbers:
+            listed += map(hosts.__getitem__, spec.neighbors)
     return EnrollmentBatch(
         sequence,
         [Raw(msgpack.encode(spec)) for spec in specs],
@@ -158,7 +167,7 @@ def decode_specs(batch: EnrollmentBatch) -> Iterator[DeviceSpec]:
 def split_change(change: Change, own_node: str | None) -> Iterator[SingleChange]:
     """With `own_node`, omit a batch of enrollments that does not name it."""
     match change:
-        case EnrollmentBatch() if own_node is not None and own_node not in change.addresses:
+        case EnrollmentBatch() if own_node not in (None, *change.device_nodes.values()):
             pass
         case EnrollmentBatch(sequence, _, device_nodes, addresses, ranges):
             for spec in decode_specs(change):
@@ -167,7 +176,7 @@ def split_change(change: Change, own_node: str | None) -> Iterator[SingleChange]
                     sequence,
                     spec,
                     nodes[0],
-                    {node: addresses[node] for node in nodes},
+                    {node: addresses.get(node, "") for node in nodes},
                     {node: ranges[node] for node in nodes if node in ranges},
                 )
         case RevocationBatch(sequence, indexes, nodes, minimum_serial):
@@ -180,6 +189,7 @@ def split_change(change: Change, own_node: str | None) -> Iterator[SingleChange]
 
 def sign_change(change: Change, sign_payload: Callable[[bytes], bytes]) -> bytes:
     body = msgpack.encode(change)
+    body = min(body, zlib.compress(body), key=len)
     return msgpack.encode((body, sign_payload(PAYLOAD_PREFIX + body)))
 
 
@@ -197,7 +207,11 @@ def skip_verification(payload: bytes, signature: bytes) -> None:
 def open_change(signed_change: bytes, verify_signature: Callable[[bytes, bytes], None]) -> Change:
     body, signature = _decode_part(signed_change, _SIGNED_DECODER)
     verify_signature(PAYLOAD_PREFIX + body, signature)
-    return _decode_part(bytes(body), _CHANGE_DECODER)
+    try:
+        encoded = zlib.decompress(body) if body[:1] == _ZLIB_PREFIX else bytes(body)
+    except zlib.error:
+        raise ProtocolError("the signed change is malformed") from None
+    return _decode_part(encoded, _CHANGE_DECODER)
 
 
 def compute_chain_hash(parent_hash: bytes, signed_change: bytes | memoryview) -> bytes:
