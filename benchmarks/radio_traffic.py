@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.host.port import DevicePort
-from meshfl.protocol.frames import encode_message
+from meshfl.protocol.frames import MIN_DEFLATED_BYTES, deflate_message, encode_message
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.simulator.radio_changes import RadioChanges
 
@@ -15,12 +15,14 @@ ANSWER_FIELDS = ("sums", "votes", "survey", "health", "witness_filter")
 
 def split_message(message):
     """Return the bytes of `message` by cause."""
-    sizes = Counter({type(message).__name__: len(encode_message(message))})
+    encoded = encode_message(message)
+    payload = deflate_message(encoded) if len(encoded) >= MIN_DEFLATED_BYTES else encoded
+    sizes = Counter({type(message).__name__: len(encoded)})
     for name in ANSWER_FIELDS if isinstance(message, Reply) else ():
         if value := getattr(message.answer, name, None):
             sizes[name] = len(encode_message(value))
             sizes["Reply"] -= sizes[name]
-    return sizes
+    return {cause: size * len(payload) / len(encoded) for cause, size in sizes.items()}
 
 
 def classify_packet(packet):

@@ -1,4 +1,3 @@
-import zlib
 from random import Random
 
 import pytest
@@ -85,7 +84,7 @@ def test_the_shortfall_is_that_of_the_closer_rule(confirmed, unconfirmed, empty,
     assert tally.get_shortfall() == expected
 
 
-def test_only_a_large_vote_set_is_deflated_and_merges_like_any_other():
+def test_only_a_large_vote_set_has_runs_and_merges_like_any_other():
     small = merge_vote_sets([encode_vote(1, CONFIRMED), encode_vote(5, CONFIRMED)])
     large = merge_vote_sets([BitMap(range(2, 2000, 2)).serialize(), small])
     assert (decode_vote_set(small), len(small), large[0]) == (BitMap([1, 5]), 8, 0)
@@ -95,7 +94,7 @@ def test_only_a_large_vote_set_is_deflated_and_merges_like_any_other():
 
 @pytest.mark.parametrize(
     "vote_set",
-    [b"\0not deflated", b"\0" + zlib.compress(b"\xff" * 8), b"\x81\0", b"\x81" + bytes(7)],
+    [b"\0\0", b"\0\0\x01", b"\0\0\x80", bytes(6) + b"\xff" * 8, b"\x81\0", b"\x81" + bytes(7)],
 )
 def test_a_malformed_vote_set_is_refused(vote_set):
     with pytest.raises(ValueError, match="malformed vote set"):

@@ -1,6 +1,8 @@
 """Frames: batches of device-to-device messages between two nodes, encoded as MessagePack."""
 
+import zlib
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
@@ -14,6 +16,10 @@ MAX_FRAME_BYTES = 16 << 20
 # The largest frame on a field link: IPv6's least MTU of 1,280, less 48 for the IPv6 and UDP
 # headers and 42 for the transport's record.
 MAX_DATAGRAM_BYTES = 1190
+# Deflating a shorter message saves under 10 bytes.
+MIN_DEFLATED_BYTES = 200
+# MessagePack never uses this byte.
+_DEFLATED_PREFIX = b"\xc1"
 
 # Source device index, target device index, message.
 Envelope = tuple[int, int, Message]
@@ -38,7 +44,19 @@ def decode_frame(frame: bytes) -> list[WireEnvelope]:
     return _decode_bytes(_decoder, frame)
 
 
+@lru_cache(maxsize=16)
+def deflate_message(encoded: bytes) -> bytes:
+    """Return the shorter of two encodings that `decode_message` accepts."""
+    deflated = zlib.compress(encoded, wbits=-zlib.MAX_WBITS)
+    return min(encoded, _DEFLATED_PREFIX + deflated, key=len)
+
+
 def decode_message(encoded: bytes) -> Message:
+    if encoded[:1] == _DEFLATED_PREFIX:
+        try:
+            encoded = zlib.decompressobj(-zlib.MAX_WBITS).decompress(encoded[1:], MAX_FRAME_BYTES)
+        except zlib.error as error:
+            raise ProtocolError(f"malformed frame: {error}") from error
     return _decode_bytes(_message_decoder, encoded)
 
 
