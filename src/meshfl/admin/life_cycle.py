@@ -80,7 +80,10 @@ class FleetIndex:
 
     def get_contact(self, index: int) -> NodeContact:
         record = self.hosts[index]
-        return NodeContact(record.entry.name, record.entry.mesh_address, record.initial_devices)
+        number = files.parse_node_number(record.entry.name)
+        return NodeContact(
+            number, record.entry.name, record.entry.mesh_address, record.initial_devices
+        )
 
     def find_node(self, name: str) -> NodeRecord:
         if name not in self.nodes:

@@ -13,7 +13,6 @@ from typing import Annotated, NamedTuple, Protocol, TypeVar
 from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
 from meshfl.errors import ProtocolError
-from meshfl.node.config import parse_node_number
 from meshfl.protocol.policy import Directive
 from meshfl.protocol.settings import DeviceSpec
 
@@ -132,6 +131,7 @@ _CHANGE_DECODER: "msgpack.Decoder[Change]" = msgpack.Decoder(Change)
 
 
 class NodeContact(NamedTuple):
+    number: int
     name: str
     address: str
     initial_devices: tuple[int, int]
@@ -148,7 +148,7 @@ def build_enrollment_batch(
     new_numbers = msgpack.decode(new_nodes) if new_nodes else {}
     listed = [hosts[spec.index] for spec in specs]
     for spec in specs:
-        if parse_node_number(hosts[spec.index].name) not in new_numbers:
+        if hosts[spec.index].number not in new_numbers:
             listed += map(hosts.__getitem__, spec.neighbors)
     return EnrollmentBatch(
         sequence,

@@ -60,9 +60,11 @@ class ChangeSigner:
     def _get_contact(self, index: int) -> NodeContact:
         """The address ends in the 24 bits of an EUI-64 that differ among one vendor's radios."""
         is_initial = index < len(self._rows)
+        number = int(self._rows[index]) if is_initial else index
         suffix = Random(f"address/{index}").randbytes(3).hex(":", 2)
         return NodeContact(
-            format_node_name(int(self._rows[index]) if is_initial else index),
+            number,
+            format_node_name(number),
             f"[2001:db8::212:4bff:fe{suffix}]:7600",
             (index, index + is_initial),
         )
