@@ -141,13 +141,16 @@ class Repair:
                 self._ask_next_candidate(search)
 
     def _ask_next_candidate(self, search: _Search) -> None:
-        # Even without a candidate, a link that just went down may come back within this time.
+        # Even without a candidate, a field link that just went down may come back within this time.
         delay_seconds = self._waves.get_repair_seconds()
         if search.candidates:
             search.awaited.add(candidate := search.candidates.pop())
             self._port.send(candidate, search.request)
         if search.awaited:
             delay_seconds *= STAGGER_REPAIR_COUNT
+        elif not self._waves.has_field_links:
+            # The former path holds the wave for only one repair time.
+            delay_seconds = 0.0
         self._start_timer(search, delay_seconds)
 
     def _has_live_candidate(self, search: _Search) -> bool:
