@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections import defaultdict
 
 import numpy as np
-from scipy.sparse import coo_array
+from scipy.sparse import coo_array, triu
 from scipy.sparse.csgraph import connected_components
 
 from benchmarks.radio_field.cases import INTERVAL_SECONDS
@@ -28,12 +28,15 @@ NO_CLUSTER = 0
 
 
 def list_stable_links(plan):
-    links, qualities = np.column_stack(list_directed_links(plan.placement)), plan.link_qualities
-    if qualities is None:
-        return links
-    # If all links flap, none is excluded for it.
-    is_steady = qualities.outage_shares == qualities.outage_shares.min()
-    return links[is_steady & (qualities.losses <= GOOD_LOSS)]
+    """Return each link once, if both of its directions are good."""
+    links, qualities = list_directed_links(plan.placement), plan.link_qualities
+    is_stable = np.ones(len(links[0]), bool)
+    if qualities:
+        # If all links flap, none is excluded for it.
+        is_stable = qualities.outage_shares == qualities.outage_shares.min()
+        is_stable &= qualities.losses <= GOOD_LOSS
+    graph = coo_array((is_stable, links))
+    return np.column_stack(triu(graph.multiply(graph.T)).nonzero())
 
 
 class FieldMetrics:
@@ -120,7 +123,7 @@ class FieldMetrics:
     def _find_connected_sites(self):
         links = self._uncut_links[self._is_running[self._uncut_links].all(axis=1)]
         graph = coo_array((np.ones(len(links)), links.T), shape=(self._case.devices,) * 2)
-        labels = connected_components(graph.multiply(graph.T), directed=False)[1]
+        labels = connected_components(graph, directed=False)[1]
         is_connected = labels == np.bincount(labels).argmax()
         return is_connected & (is_connected.mean() > 0.5)
 

@@ -15,6 +15,7 @@ from meshfl.faults.actions import (
     StopNode,
 )
 from meshfl.faults.injector import FaultInjector
+from meshfl.faults.observation import describe_action
 from meshfl.protocol import history
 
 # A line of 12 devices, 3 on each node.
@@ -144,3 +145,9 @@ def test_a_device_crash_spreads_its_stops_and_its_returns():
     assert times[False].keys() == times[True].keys()
     assert len({time for time in times[False].values() if 0 < time < 5}) == 6
     assert len({time for time in times[True].values() if 50 < time < 150}) == 6
+
+
+def test_a_crash_of_many_devices_has_one_annotation_for_its_stops_and_one_for_its_returns():
+    injector = create_injector(schedule.DeviceCrash(targets=("all",), duration_seconds=1))
+    texts = filter(None, map(describe_action, injector.take_actions(0) + injector.take_actions(1)))
+    assert list(texts) == ["12 devices begin to crash", "12 devices begin to restart"]

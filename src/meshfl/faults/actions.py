@@ -69,6 +69,8 @@ class SetDeviceRunning(BaseAction, frozen=True):
     device: int
     is_running: bool
     wipe: bool = False
+    # The devices that its annotation covers. Of a large group, only the first action has one.
+    annotated_count: int = 1
 
 
 class SetCuts(BaseAction, frozen=True):

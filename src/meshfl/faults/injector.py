@@ -23,6 +23,8 @@ from meshfl.faults.schedule import Fault, FaultSchedule
 from meshfl.faults.targets import FleetTracker
 from meshfl.protocol.history import Entry
 
+# A crash of more devices gets one annotation for all of them.
+MAX_ANNOTATION_COUNT = 10
 STOP_MODES: dict[type, StopMode] = {
     schedule.Crash: "crash",
     schedule.PowerLoss: "power_loss",
@@ -200,11 +202,18 @@ class FaultInjector:
         if fault.fraction < 1:
             devices = self._random.sample(devices, round(fault.fraction * len(devices)))
         stopped: set[int] = set()
+        annotated_states: set[bool] = set()
 
         def set_running(device: int, is_running: bool) -> None:
+            annotated_count = 1
+            if len(devices) > MAX_ANNOTATION_COUNT:
+                annotated_count = 0 if is_running in annotated_states else len(stopped or devices)
+                annotated_states.add(is_running)
             (stopped.remove if is_running else stopped.add)(device)
             node, wipe = tracker.get_node(device), is_running and fault.wipe
-            self._actions.append(actions.SetDeviceRunning(node, device, is_running, wipe))
+            self._actions.append(
+                actions.SetDeviceRunning(node, device, is_running, wipe, annotated_count)
+            )
 
         try:
             for time, device in self._draw_times(devices, fault.stop_spread_seconds):

@@ -41,7 +41,9 @@ def describe_action(action: actions.Action) -> str | None:
             return f"{format_node_name(action.node)}: {'paused' if action.is_paused else 'resumed'}"
         case actions.SetConditions():
             return f"{format_node_name(action.node)}: {describe_conditions(action.conditions)}"
-        case actions.SetDeviceRunning():
+        case actions.SetDeviceRunning(annotated_count=count) if count > 1:
+            return f"{count:,} devices begin to {'restart' if action.is_running else 'crash'}"
+        case actions.SetDeviceRunning(annotated_count=1):
             return f"device index {action.device}: {'restart' if action.is_running else 'crash'}"
         case actions.SetCuts():
             return "mesh cut" if action.blocked_pairs else "mesh healed"
