@@ -23,9 +23,9 @@ EULER_CONSTANT = 0.5772
 _opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def call_api(path, body=None):
+def call_api(path, body=None, api_url=API_URL):
     data = None if body is None else json.dumps(body).encode()
-    request = urllib.request.Request(API_URL + path, data, {"Content-Type": "application/json"})
+    request = urllib.request.Request(api_url + path, data, {"Content-Type": "application/json"})
     with _opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
         return response.read()
 
@@ -33,8 +33,11 @@ def call_api(path, body=None):
 class LoadGenerator(Thread):
     """Sends requests at Poisson times, in proportion to 1 / a device's rank in the fleet."""
 
-    def __init__(self, node_index, node_count, seed):
+    def __init__(
+        self, node_index, node_count, seed, api_url=API_URL, mean_rate=REQUESTS_PER_MACHINE_SECOND
+    ):
         super().__init__(daemon=True)
+        self._api_url, self._mean_rate = api_url, mean_rate
         self.should_stop = Event()
         self._node_count = node_count
         self._first_rank = 1 + Random(seed).sample(range(node_count), node_count)[node_index]
@@ -51,7 +54,7 @@ class LoadGenerator(Thread):
         ranks = range(self._first_rank, device_count + 1, self._node_count)
         weights = list(accumulate(1 / rank for rank in ranks))
         share = weights[-1] / (log(device_count) + EULER_CONSTANT)
-        rate = share * self._node_count * REQUESTS_PER_MACHINE_SECOND
+        rate = share * self._node_count * self._mean_rate
         pool = ThreadPoolExecutor(MAX_CONCURRENT_REQUESTS)
         while not self.should_stop.wait(self._random.expovariate(rate)):
             [device] = self._random.choices(devices, cum_weights=weights)
@@ -77,7 +80,7 @@ class LoadGenerator(Thread):
     def _send_request(self, operation, path, body=None):
         start_time, status, response = time.monotonic(), 200, None
         try:
-            response = json.loads(call_api(path, body))
+            response = json.loads(call_api(path, body, self._api_url))
         except (OSError, HTTPException) as error:
             status = getattr(error, "code", "unanswered")
         self._outcomes.append((f"{operation} {status}", time.monotonic() - start_time))

@@ -139,6 +139,8 @@ class Node:
             if self.transport.duplicates.is_refused:
                 return replace(STOPPED_STATUS, reason=duplicate)
             problems.insert(0, duplicate)
+        if reason := self.transport.suspension and self.transport.suspension.get_reason():
+            status = replace(status, state="paused", reason=reason, stale_reason=reason)
         certificate = self.credentials.certificate
         if warning := certificate.describe_expiry():
             if certificate.is_expired and status.state not in CURRENT_STATES:

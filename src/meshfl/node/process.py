@@ -23,6 +23,7 @@ from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, trim_heap_after_work
 from meshfl.node.http.api import serve_api
 from meshfl.node.neighbor_contact import contact_neighbors
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
+from meshfl.node.speed_monitor import monitor_speed
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
 from meshfl.node.transport.selection import open_mesh_listener
 
@@ -120,6 +121,8 @@ async def _serve(
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
             tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
             tasks.append(asyncio.create_task(node.forecasting.fit_cache.run_writes()))
+        if node.transport.suspension:
+            tasks.append(asyncio.create_task(monitor_speed(node.driver, node.transport.suspension)))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]
         if node.transport.field_links:
             provisioning = read_provisioning(options.config_path)

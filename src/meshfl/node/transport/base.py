@@ -14,6 +14,7 @@ from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.duplicates import DuplicateDetector
+from meshfl.node.transport.suspension import PeerSuspension
 
 MAX_WARNING_COUNT = 100
 
@@ -41,6 +42,8 @@ class Transport(ABC):
     field_links: FieldLinkOptions | None = None
     change_driver: ChangeDriver[Any]
     duplicates: DuplicateDetector[Any]
+    # None on field links, where the link layer reports each stalled neighbor.
+    suspension: PeerSuspension | None = None
 
     def __init__(
         self,

@@ -26,6 +26,7 @@ class FrameKind(IntEnum):
     CHANGE = 3
     HOST = 4
     DUPLICATE = 5
+    STATUS = 6
 
 
 def encode_frame(kind: FrameKind, payload: bytes = b"") -> bytes:

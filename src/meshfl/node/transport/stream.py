@@ -41,6 +41,7 @@ from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.node.transport.dialing import Resolver, dial_any_address
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.peer_timeout import TICKS_PER_TIMEOUT, PeerTimeout
+from meshfl.node.transport.suspension import PeerSuspension
 from meshfl.protocol.frames import WIRE_FORMAT_VERSION
 
 # An accepted connection carries nothing else. A dialed one gets a keepalive in every tick.
@@ -76,6 +77,8 @@ class Link:
 
 
 class StreamTransport(Transport):
+    suspension: PeerSuspension
+
     def __init__(
         self,
         config: NodeConfig,
@@ -99,6 +102,7 @@ class StreamTransport(Transport):
             lambda name: self._get_link(name).redial.set(),
             self._leave_mesh,
         )
+        self.suspension = PeerSuspension(self._send_status, self._set_peer_active)
         self._resolver = Resolver()
         self._dial_timeout = PeerTimeout()
 
@@ -145,7 +149,7 @@ class StreamTransport(Transport):
         for peer in peers - self._dialers.keys():
             self._dialers[peer] = asyncio.create_task(self._maintain_outbound(*peer))
         for link in self._links.values():
-            if link.is_up and link.inbound:
+            if self.suspension.is_active(link.name) and link.inbound:
                 self._connect_peer(link.inbound.certificate)
 
     def block_peers(self, send: Collection[str], receive: Collection[str]) -> None:
@@ -166,8 +170,11 @@ class StreamTransport(Transport):
         link = self._get_link(connection.certificate.name)
         if kind == FrameKind.HOST and connection is link.inbound:
             connection.timeout.record_traffic()
-            if link.is_up:
+            if self.suspension.is_active(link.name):
                 self._listener.receive_frame(link.name, payload)
+        elif kind == FrameKind.STATUS and connection is link.inbound:
+            if link.is_up:
+                self.suspension.receive_status(link.name, payload)
         elif kind == FrameKind.GREETING and connection.greeted_change_count is None:
             self._receive_greeting(connection, self._decode_greeting(payload))
         elif kind == FrameKind.CHANGE and connection.greeted_change_count is not None:
@@ -210,6 +217,16 @@ class StreamTransport(Transport):
     def _connect_peer(self, certificate: NodeCertificate) -> None:
         devices = self._changes.get_devices(certificate.name, certificate.devices)
         self._listener.connect_peer(certificate.name, devices)
+
+    def _set_peer_active(self, name: str, is_active: bool) -> None:
+        if not is_active:
+            self._listener.disconnect_peer(name)
+        elif inbound := self._links[name].inbound:
+            self._connect_peer(inbound.certificate)
+
+    def _send_status(self, name: str, status: bytes) -> None:
+        if outbound := self._links[name].outbound:
+            outbound.send_frame(FrameKind.STATUS, status)
 
     def _send_greeting(self, connection: Connection) -> None:
         greeting = Greeting(
@@ -280,14 +297,14 @@ class StreamTransport(Transport):
             link.is_up = True
             self._unreachable_names.discard(link.name)
             logger.info("link to %s is up", link.name)
-            self._connect_peer(inbound.certificate)
+            self.suspension.add_link(link.name)
 
     def _close_link(self, link: Link, reason: str) -> None:
         if link.is_up:
             link.is_up = False
             self.link_failure_count += 1
             logger.info("link to %s is down: %s", link.name, reason)
-            self._listener.disconnect_peer(link.name)
+            self.suspension.remove_link(link.name)
 
     async def _maintain_outbound(self, name: str, address: str) -> None:
         link, loop = self._get_link(name), asyncio.get_running_loop()

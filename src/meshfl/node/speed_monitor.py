@@ -1,0 +1,31 @@
+"""Supplies the process's clocks and the host's progress to meshfl.node.transport.suspension."""
+
+import asyncio
+import math
+import time
+
+from meshfl.device.write_timeout import EPOCH_SHARE
+from meshfl.host.host import Host
+from meshfl.node.driver import HostDriver
+from meshfl.node.transport.starvation import SAMPLE_SECONDS, ProcessClocks
+from meshfl.node.transport.suspension import PeerSuspension, Progress
+
+
+async def monitor_speed(driver: HostDriver, suspension: PeerSuspension) -> None:
+    def sample_node() -> tuple[ProcessClocks, Progress]:
+        clocks = ProcessClocks(time.monotonic(), time.process_time(), driver.busy_seconds)
+        return clocks, _describe_progress(driver.host)
+
+    suspension.sample_node = sample_node
+    while True:
+        suspension.update_links()
+        await asyncio.sleep(SAMPLE_SECONDS)
+
+
+def _describe_progress(host: Host) -> Progress:
+    epoch = host.newest_epoch
+    versions = [entry.head.version for entry in epoch.record.clusters if entry.head.round]
+    # The proposer derives the write timeout from its recent epochs and the round interval.
+    epoch_seconds = host.disk_health.timeout_seconds / EPOCH_SHARE if versions else math.inf
+    has_paused_cluster = any(version < epoch.number for version in versions)
+    return Progress(epoch.record.ancestor_count, epoch_seconds, has_paused_cluster)
