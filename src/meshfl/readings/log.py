@@ -17,6 +17,7 @@ import sys
 import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
+from functools import lru_cache
 from typing import Protocol
 
 import numpy as np
@@ -230,6 +231,12 @@ def _encode_chunk(readings: Readings) -> bytes:
 def _decode_chunk(value: bytes) -> Readings:
     readings = np.empty(int.from_bytes(value[:_COUNT_BYTES]), READING_TYPE)
     readings["load_kw"] = loads = np.frombuffer(value, "<f4", len(readings), _COUNT_BYTES)
-    planes = np.frombuffer(zlib.decompress(value[_COUNT_BYTES + loads.nbytes :]), np.uint8)
-    readings["timestamp_us"] = planes.reshape(_TIMESTAMP_BYTES, -1).T.copy().view("<i8").cumsum()
+    readings["timestamp_us"] = _decode_timestamps(value[_COUNT_BYTES + loads.nbytes :])
     return readings
+
+
+@lru_cache(maxsize=8)
+def _decode_timestamps(deflated: bytes) -> NDArray[np.int64]:
+    """Devices that report at the same times have equal timestamps in their chunks."""
+    planes = np.frombuffer(zlib.decompress(deflated), np.uint8)
+    return planes.reshape(_TIMESTAMP_BYTES, -1).T.copy().view("<i8").cumsum()
