@@ -257,9 +257,7 @@ def run_benchmark(arguments, directory):
     check_outcome(local_fleet)
     with LocalFleet(fleet, state, node_arguments) as local_fleet:
         restarted = CycleDriver(local_fleet, [bodies[-1:] for bodies in bodies_by_node], load)
-        restarted.wait_until(
-            lambda: local_fleet.observer.completed_round > observer.completed_round
-        )
+        restarted.wait_until(lambda: local_fleet.observer.rounds)
         print(
             f"Restarted nodes completed a round in {local_fleet.elapsed_seconds:.1f} s", flush=True
         )

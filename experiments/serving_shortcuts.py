@@ -23,6 +23,7 @@ from benchmarks.forecast_accuracy import (
     open_or_generate_fleet,
     train_round,
 )
+from meshfl.learning.model import ForecastModel
 from meshfl.report.batch_evaluation import load_forecaster
 from meshfl.report.held_out import load_batches
 
@@ -32,11 +33,15 @@ BATCH_SIZE = 96
 
 
 def limit_steps(*names):
-    modules = "learning.serving", "report.served_replay"
-    return {f"{module}.{name}": 1344 for module in modules for name in names}
+    users = {"WINDOW_STEPS": "learning.serving", "HISTORY_STEPS": "learning.fits"}
+    return {
+        f"{module}.{name}": 1344
+        for name in names
+        for module in (users[name], "report.served_replay")
+    }
 
 
-NO_LAYER = {"learning.refined.RefinedLinearModel.refine_medians": lambda *args: args[3].median}
+NO_LAYER = {"learning.refined.RefinedLinearModel.refine_medians": ForecastModel.refine_medians}
 VARIANTS = {
     "default": {},
     "window of 1,344 steps": limit_steps("WINDOW_STEPS"),

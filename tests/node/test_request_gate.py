@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from meshfl.node import event_loop, request_gate
+from meshfl.node.http.admission import RouteQueue
 from meshfl.node.request_gate import (
     MIN_BURST_SECONDS,
     REQUEST_SECONDS_PER_HOST_SECOND,
@@ -111,3 +112,19 @@ def test_a_listing_advances_beside_clients_that_exhaust_the_credit(seconds):
         assert 0.25 < seconds["listing"] < seconds["requests"] / 3
 
     asyncio.run(run_host())
+
+
+def test_sustained_requests_leave_a_listing_a_third_of_an_idle_host(seconds):
+    async def run_clients():
+        gate = RequestGate(lambda: False)
+        queue = RouteQueue(gate.wait_for_turn)
+        clients = asyncio.gather(
+            run_client(gate.wait_for_listing_turn, seconds, "listing", 0.005),
+            *(run_client(queue.admit_request, seconds, "requests", 0.002) for _ in range(16)),
+        )
+        while seconds.total() < 10:
+            await asyncio.sleep(0)
+        clients.cancel()
+
+    asyncio.run(run_clients())
+    assert 1 / 3 < seconds["listing"] / seconds.total() < 2 / 3

@@ -16,6 +16,7 @@ from msgspec import Struct, msgpack
 from meshfl.learning import forecaster as pipeline
 from meshfl.learning.arrays import Floats, Records
 from meshfl.learning.forecaster import Forecaster
+from meshfl.learning.stages import Stages
 from meshfl.learning.training import retain_heap
 from meshfl.learning.window import HISTORY_STEPS, MAX_FIT_LIFETIME_STEPS, build_batch_calendar
 from meshfl.protocol.settings import FleetSettings
@@ -67,11 +68,13 @@ class Fitter:
 
     def compute_fit(
         self, digest: bytes, values: Floats, end_step: int, forecaster: Forecaster | None
-    ) -> Fit:
+    ) -> Stages[Fit]:
         retain_heap(_FIT_HEAP_DEVICE_COUNT)
         history = pipeline.trim_history(self.build_batch(values[:, -self._step_count :], end_step))
         band = pipeline.fit_band(self._settings, history)
+        yield "fit"
         correction = pipeline.fit_correction(self._settings, history, band, forecaster)
+        yield "fit"
         layout = _encode_layout(band.dtype, correction.dtype)
         return Fit(digest, layout, band.tobytes(), correction.tobytes())
 

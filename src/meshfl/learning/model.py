@@ -7,6 +7,7 @@ import numpy as np
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
 from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.stages import Stages
 from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 
@@ -66,8 +67,9 @@ class ForecastModel(FederatedModel):
 
     def refine_medians(
         self, parameters: Parameters, window: LoadWindow, loads: LoadDistribution, forecasts: Floats
-    ) -> Floats:
+    ) -> Stages[Floats]:
         """Return the medians to serve, given the model's `forecasts` and the corrected `loads`."""
+        yield from ()
         return loads.median
 
     @abstractmethod

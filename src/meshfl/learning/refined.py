@@ -18,6 +18,7 @@ from meshfl.learning.correction import LoadDistribution
 from meshfl.learning.layer_samples import NOISE_COUNT, RUN_LEAD_COUNT, Samples, replay_runs
 from meshfl.learning.linear import LinearModel
 from meshfl.learning.residual import decode_layer
+from meshfl.learning.stages import Stages
 from meshfl.learning.window import (
     LoadWindow,
     draw_private_noise,
@@ -57,12 +58,11 @@ class RefinedLinearModel(LinearModel):
 
     def refine_medians(
         self, parameters: Parameters, window: LoadWindow, loads: LoadDistribution, forecasts: Floats
-    ) -> Floats:
+    ) -> Stages[Floats]:
         if not parameters[RESIDUAL_TENSOR].any():
             return loads.median
-        return residual.apply_layer(
-            *decode_layer(parameters[RESIDUAL_TENSOR]), window, loads, forecasts
-        )
+        weights, coefficients = decode_layer(parameters[RESIDUAL_TENSOR])
+        return (yield from residual.apply_layer(weights, coefficients, window, loads, forecasts))
 
     def compute_updates(
         self, parameters: Parameters, window: LoadWindow, round_number: int

@@ -20,6 +20,7 @@ from meshfl.learning.attention import (
     sum_candidates,
 )
 from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.stages import Stages
 from meshfl.learning.window import LoadWindow
 
 LAG_COUNT = 7
@@ -81,10 +82,11 @@ def apply_layer(
     window: LoadWindow,
     loads: LoadDistribution,
     model_forecasts: Floats,
-) -> Floats:
+) -> Stages[Floats]:
     """Return the refined median of `loads`. `weights` is [range of leads, feature]."""
     device_count, horizon, origin_count = loads.median.shape
     analogs, medians = find_analogs(window, origin_count), np.empty_like(loads.median)
+    yield "batch"
     weights = weights.repeat(list(map(len, split_leads(horizon))), axis=0)
     lead_count = max(_CHUNK_VALUE_COUNT // (HEAD_COUNT * ANALOG_COUNT * origin_count), 1)
     row_count = max(lead_count // horizon, 1)

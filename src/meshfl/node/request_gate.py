@@ -10,7 +10,7 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from meshfl.node.event_loop import yield_until_idle
+from meshfl.node.event_loop import IO_BUDGET_SECONDS, yield_until_idle
 
 # Request time per second of the host's time. Clients then slow a round by a factor of about 1.25.
 REQUEST_SECONDS_PER_HOST_SECOND = 0.25
@@ -23,6 +23,9 @@ RESERVED_FRACTION = 0.5
 MAX_LISTING_DELAY_SECONDS = 0.2
 # After this much request time, a listing lets new connections reach the gate before its next step.
 YIELD_INTERVAL_SECONDS = 0.002
+# Each step of a listing lets short requests delay it by this much, about the step's own length. The
+# allowance accumulates up to the size of the bucket.
+YIELD_SECONDS_PER_STEP = 0.004
 # A longer turn includes a pause of the whole process, such as a full garbage collection. Its debt
 # would block all requests for four times that pause.
 MAX_CHARGE_SECONDS = 0.1
@@ -39,6 +42,7 @@ class RequestGate:
         self._refill_time = time.monotonic()
         self._host_seconds = 0.0
         self._seconds_since_yield = 0.0
+        self._yield_credit_seconds = self._burst_seconds
 
     def record_slice(self, slice_seconds: float) -> None:
         self._host_seconds += slice_seconds
@@ -62,11 +66,22 @@ class RequestGate:
         """Call before each further step. All listings together queue as one request."""
         async with self._listing_lock:
             deadline = time.monotonic() + MAX_LISTING_DELAY_SECONDS
+            # This lets `_end_turn` charge the listing's previous step.
+            await asyncio.sleep(0)
             if self._seconds_since_yield >= YIELD_INTERVAL_SECONDS:
-                await yield_until_idle(get_excluded_seconds=lambda: self._host_seconds)
-                self._seconds_since_yield = 0.0
+                await self._yield_to_requests()
             await self._wait_for_credit(RESERVED_FRACTION * self._burst_seconds, deadline)
             await self.wait_for_turn()
+
+    async def _yield_to_requests(self) -> None:
+        credit_seconds = min(
+            self._yield_credit_seconds + YIELD_SECONDS_PER_STEP, self._burst_seconds
+        )
+        start_time = time.monotonic() - self._host_seconds
+        await yield_until_idle(min(credit_seconds, IO_BUDGET_SECONDS), lambda: self._host_seconds)
+        yielded_seconds = time.monotonic() - self._host_seconds - start_time
+        self._yield_credit_seconds = credit_seconds - min(yielded_seconds, MAX_CHARGE_SECONDS)
+        self._seconds_since_yield = 0.0
 
     async def _wait_for_credit(self, credit_seconds: float, deadline: float = float("inf")) -> None:
         while (

@@ -107,17 +107,21 @@ class ForecastHandlers:
         return bodies, stage_seconds
 
     async def _run_stages(self, stages: Stages[Result]) -> tuple[Result, float]:
-        """Return the result, and the seconds of the longest stage other than a fit."""
+        """Return the result, and the CPU seconds of the longest stage other than a fit.
+
+        Wall time would include preemption, which smaller batches do not shorten.
+        """
         longest_seconds = MIN_TURN_SECONDS
         while True:
             await self._node.driver.request_gate.wait_for_listing_turn()
             deadline = time.monotonic() + MIN_TURN_SECONDS
-            while (start_time := time.monotonic()) < deadline:
+            while time.monotonic() < deadline:
+                start_time = time.thread_time()
                 try:
                     if next(stages) == "batch":
-                        longest_seconds = max(longest_seconds, time.monotonic() - start_time)
+                        longest_seconds = max(longest_seconds, time.thread_time() - start_time)
                 except StopIteration as stop:
-                    return stop.value, max(longest_seconds, time.monotonic() - start_time)
+                    return stop.value, max(longest_seconds, time.thread_time() - start_time)
 
     def _build_body(
         self, spec: DeviceSpec, status: DeviceStatus, forecast: Forecast
