@@ -207,6 +207,21 @@ def test_silent_addresses_of_a_name_are_skipped(fleet, monkeypatch, carrier):
     uvloop.run(run_scenario())
 
 
+def test_unanswered_session_with_an_ip_address_needs_no_other_handshake(fleet, monkeypatch):
+    monkeypatch.setattr(field, "UNANSWERED_SECONDS", 0)
+    monkeypatch.setattr(field, "ACKNOWLEDGMENT_SECONDS", 0)
+
+    async def run_scenario():
+        sender, relay, receiver = await create_relayed_pair(fleet)
+        await sender.deliver_frame(receiver, b"before")
+        start = len(relay.datagrams)
+        relay.lost_indexes = range(start, start + 10)
+        await sender.deliver_frame(receiver, b"after")
+        assert len({HEADER.unpack_from(datagram)[1] for datagram in relay.datagrams}) == 1
+
+    uvloop.run(run_scenario())
+
+
 def test_unanswered_session_is_resolved_and_dialed_again(fleet, monkeypatch):
     monkeypatch.setattr(field, "UNANSWERED_SECONDS", 0.1)
     mock_resolution(monkeypatch, hosts := ["127.0.0.1"])

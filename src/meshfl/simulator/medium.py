@@ -84,7 +84,9 @@ class Medium:
         """Charge the dials of a neighbor that owes an answer, and their handshake if it answers."""
         request_times = self.sessions[source]
         if target not in request_times:
-            request_times[target] = -math.inf
+            # Devices have IP addresses, so the end that dialed a session never dials again.
+            dial = self._handshakes.get((source, target))
+            request_times[target] = math.inf if dial and dial.succeeds else -math.inf
             self.on_session(source, target)
         if request_times[target] <= receive_time:
             if self._redial_end_times.pop((source, target), -math.inf) >= receive_time:

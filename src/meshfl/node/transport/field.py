@@ -27,7 +27,7 @@ from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
-from meshfl.node.addresses import Address, parse_address
+from meshfl.node.addresses import Address, parse_address, parse_ip_address
 from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, TransportName
@@ -182,7 +182,7 @@ class FieldTransport(Transport):
             session = min(reversed(peer.sessions), key=self._exchange.may_share_identities)
             session.send_record(record)
             peer.record_request()
-            if peer.is_unanswered():
+            if peer.is_unanswered() and not self._has_fixed_path(session):
                 self.redial_peer(session, record)
         else:
             self._hold_record(peer, record)
@@ -275,6 +275,13 @@ class FieldTransport(Transport):
         byte_count = self._ip_header_bytes + payload_bytes - self._unsent_bytes
         self._unsent_bytes = max(-byte_count, 0)
         self._listener.add_wire_bytes(max(byte_count, 0))
+
+    def _has_fixed_path(self, session: Session) -> bool:
+        """Another dial would then take the same path. A restarted peer answers with a reset."""
+        if session.dialed_name is None or not self._carrier.is_datagram:
+            return False
+        host = parse_address(self._addresses[session.dialed_name]).host
+        return parse_ip_address(host) is not None
 
     def _get_peer(self, name: str) -> Peer:
         return self._peers.get(name) or self._peers.setdefault(name, Peer(name))
