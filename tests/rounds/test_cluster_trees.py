@@ -143,22 +143,22 @@ def test_an_aggregator_blends_with_the_models_of_the_other_aggregators(monkeypat
 
 
 def test_the_proposer_validates_if_an_aggregators_subtree_cannot(monkeypatch):
-    score_models, scorers = LightWorkload.score_models, set()
-
-    def record_scorers(workload, devices, models):
-        scorers.update(devices)
-        return score_models(workload, devices, models)
+    score_models, subtree = LightWorkload.score_models, set()
 
     def score_elsewhere(workload, devices, models):
         losses = zip(devices, score_models(workload, devices, models), strict=True)
-        return [None if device in scorers else loss for device, loss in losses]
+        return [None if device in subtree else loss for device, loss in losses]
 
     with create_simulation() as simulation:
-        run_to_round(simulation, 4)
-        monkeypatch.setattr(LightWorkload, "score_models", record_scorers)
         run_to_round(simulation, 5)
+        hosts, nodes = simulation.get_hosts(), simulation.plan.placement.device_nodes
+        pending = [collect_candidates(simulation)[0].aggregator]
+        while pending:
+            subtree.add(index := pending.pop())
+            pending += hosts[nodes[index]]._devices[index].waves.children
         monkeypatch.setattr(LightWorkload, "score_models", score_elsewhere)
-        candidates = collect_candidates(simulation)
+        run_to_round(simulation, 7)
+        candidates = [event for event in list_events(simulation, Candidate) if event.round == 7]
     assert any(candidate.aggregator is None for candidate in candidates)
     assert sum(candidate.update_count for candidate in candidates) == FLEET.device_count
 

@@ -4,7 +4,12 @@ from meshfl.device.validation import ValidationDriver
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.history import Save, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
-from tests.support.simulated_fleet import check_promises, get_newest_epoch, start_simulation
+from tests.support.simulated_fleet import (
+    check_promises,
+    get_newest_epoch,
+    set_running,
+    start_simulation,
+)
 
 DEVICE_COUNT = 200
 FLEET = LightFleet(DEVICE_COUNT, 4, group_count=2)
@@ -39,6 +44,24 @@ def test_first_partition_counts_a_node_that_starts_late(delay_seconds):
         entries = get_newest_epoch(simulation).record.clusters
         assert sum(entry.member_count for entry in entries) == DEVICE_COUNT
         check_promises(simulation)
+
+
+def test_root_searches_for_a_subtree_whose_only_uplink_never_starts():
+    with start_simulation(LightFleet(600, 12, group_count=2)) as simulation:
+        placement = simulation.plan.placement
+        nodes, uplinks = placement.device_nodes, placement.uplinks
+        is_entry = (uplinks[:, 0] >= 0) & (nodes[uplinks[:, 0]] != nodes)
+        leaf_node = min(set(nodes[is_entry]) - set(nodes[uplinks[is_entry, 0]]))
+        stopped = {
+            int(i) for i in uplinks[nodes == leaf_node].flat if i >= 0 and nodes[i] != leaf_node
+        }
+        simulation.run_for(1e-6)
+        set_running(simulation, sorted(stopped), False)
+        run_until_partitioned(simulation)
+        waves = [entry for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    # Without the search, the subtree would elect a root of its own first.
+    assert len({entry.devices[0] for entry in waves}) == 1
+    assert waves[-2].event.reply_count == 600 - len(stopped)
 
 
 def test_first_version_is_served_without_a_further_wave(monkeypatch):
