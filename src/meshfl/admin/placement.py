@@ -76,8 +76,8 @@ class Placement:
 
     def get_peer_nodes(self, node: int) -> list[int]:
         """Return the other nodes that host a mesh neighbor of one of the node's devices."""
-        targets = self._get_link_targets(self.node_ranges[node])
-        return sorted(set(self.get_nodes(targets).tolist()) - {node})
+        nodes = self.get_nodes(self._get_link_targets(self.node_ranges[node]))
+        return sorted(set(nodes[nodes != node].tolist()))
 
     def _get_link_targets(self, indexes: range) -> Integers:
         offsets = self.neighbor_offsets

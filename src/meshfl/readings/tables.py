@@ -4,8 +4,9 @@ import csv
 import io
 import re
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, repeat
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ MAX_HEADER_LINE = 100
 # Bounds the search for an invalid value's line number to a fraction of a second.
 MAX_SEARCHED_LINES = 1_000_000
 CSV_BLOCK_BYTES = 2 << 20
+PARSER_THREAD_COUNT = 8
 MAX_LINE_BYTES = 16 << 20
 PARQUET_BATCH_ROWS = 1 << 17
 PARQUET_SUFFIXES = (".parquet", ".pq")
@@ -86,8 +88,18 @@ class TableFile:
                 yield self.parse_block(block, columns)
 
     def read_columns(self, columns: Sequence[int]) -> list[pa.Array]:
-        chunks = list(self.read_chunks(columns)) or [[pa.array([], pa.string()) for _ in columns]]
-        return [pa.concat_arrays(arrays) for arrays in zip(*chunks, strict=True)]
+        return [column.combine_chunks() for column in self.read_chunked_columns(columns)]
+
+    def read_chunked_columns(self, columns: Sequence[int]) -> list[pa.ChunkedArray]:
+        """Return whole columns. A CSV file of several blocks is parsed on several threads."""
+        if self.end_offset <= CSV_BLOCK_BYTES:
+            chunks = list(self.read_chunks(columns))
+        else:
+            with ThreadPoolExecutor(PARSER_THREAD_COUNT) as executor:
+                blocks = self.read_blocks(self.data_offset)
+                chunks = list(executor.map(self.parse_block, blocks, repeat(columns)))
+        chunks = chunks or [[pa.array([], pa.string()) for _ in columns]]
+        return [pa.chunked_array(arrays) for arrays in zip(*chunks, strict=True)]
 
     def read_row_groups(
         self,

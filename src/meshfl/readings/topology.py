@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.cells import encode_text, normalize_identifier, parse_numbers, parse_text
-from meshfl.readings.tables import TableFile, open_named_columns, write_csv
+from meshfl.readings.tables import PARSER_THREAD_COUNT, TableFile, open_named_columns, write_csv
 
 _SUMMARY_LABEL = re.compile(
     r"(grand |sub-?)?(totals?|totale|totaal|sum|summe|gesamt|gesamtergebnis|average|count):?",
@@ -80,29 +80,57 @@ def read_links(
 ) -> LinkTable:
     """Self-links are dropped. A link that is listed twice has the higher of its losses."""
     table, columns = open_named_columns(path, "source", "target")
-    find_rows = partial(compute.index_in, value_set=pa.array(device_ids, pa.string()))
-    with ThreadPoolExecutor(len(columns)) as executor:
-        texts = list(executor.map(parse_ids, table.read_columns(columns)))
-        rows = pa.concat_arrays(list(executor.map(find_rows, texts))).fill_null(-1).to_numpy()
-    endpoints = pa.chunked_array(texts)
-    is_blank = np.asarray(compute.equal(endpoints, "")).reshape(2, -1).all(axis=0)
-    unknown = np.flatnonzero((rows < 0) & ~np.tile(is_blank, 2))
-    if len(unknown):
-        raise table.build_value_error(
-            endpoints[unknown[0]].as_py(), "is not a listed device; add it or remove the link"
-        )
-    pairs = rows.astype(np.int64).reshape(2, -1)
-    unlinked_rows = np.flatnonzero(np.bincount(rows + 1, minlength=len(device_ids) + 1)[1:] == 0)
-    refuse_summary_row((device_ids[row] for row in unlinked_rows.tolist()), "links")
-    lower, upper = np.minimum(*pairs), np.maximum(*pairs)
-    listed_keys = (lower * len(device_ids) + upper)[lower != upper]
-    keys = np.sort(listed_keys)
-    keys = keys[np.diff(keys, prepend=-1) != 0]
+    endpoints = table.read_chunked_columns(columns)
+    sources, targets = rows = _find_rows(endpoints, device_ids, parse_ids)
+    lower, upper = np.minimum(sources, targets), np.maximum(sources, targets)
+    if len(unresolved := np.flatnonzero(lower < 0)):
+        cells = [parse_ids(column.take(unresolved).combine_chunks()) for column in endpoints]
+        is_blank = np.all([compute.equal(texts, "") for texts in cells], axis=0)
+        if len(unknown := np.argwhere((rows[:, unresolved] < 0) & ~is_blank)):
+            side, index = unknown[0]
+            raise table.build_value_error(
+                cells[side][index].as_py(), "is not a listed device; add it or remove the link"
+            )
+    # The last element absorbs the -1 of blank lines.
+    is_linked = np.zeros(len(device_ids) + 1, bool)
+    is_linked[rows] = True
+    unlinked_rows = np.flatnonzero(~is_linked[:-1]).tolist()
+    refuse_summary_row((device_ids[row] for row in unlinked_rows), "links")
+    # The bytes of a key are its upper and its lower row.
+    listed_keys = np.stack([upper, lower], axis=1, dtype="<i4").view("<i8")[:, 0][lower != upper]
+    keys = listed_keys
+    if not (keys[1:] > keys[:-1]).all():
+        keys = np.sort(keys)
+        keys = keys[np.append(True, keys[1:] != keys[:-1])]
     losses = None
     if (loss_column := table.find_column("loss")) is not None:
         losses, listed_losses = np.full(len(keys), np.nan), _read_losses(table, loss_column)
         np.fmax.at(losses, keys.searchsorted(listed_keys), listed_losses[lower != upper])
-    return LinkTable(np.column_stack(np.divmod(keys, len(device_ids))), losses)
+    return LinkTable(keys.view("<i4").reshape(-1, 2)[:, ::-1].astype(np.int64), losses)
+
+
+def _find_rows(
+    columns: list[pa.ChunkedArray], device_ids: Sequence[str], parse_ids: ColumnParser
+) -> NDArray[np.int32]:
+    """Return [column, cell]: the index of each cell in `device_ids`, or -1."""
+    known_ids, cell_count = pa.array(device_ids, pa.string()), len(columns[0])
+    rows = np.empty((len(columns), cell_count), np.int32)
+    # Each task hashes `known_ids` again.
+    task_size = max(2 * len(device_ids), len(columns) * cell_count // PARSER_THREAD_COUNT) + 1
+
+    def find_part(column_index: int, start: int) -> None:
+        texts = pa.chunked_array(
+            map(parse_ids, columns[column_index].slice(start, task_size).chunks)
+        )
+        rows[column_index, start : start + task_size] = compute.index_in(
+            texts, known_ids
+        ).fill_null(-1)
+
+    tasks = product(range(len(columns)), range(0, cell_count, task_size))
+    with ThreadPoolExecutor(PARSER_THREAD_COUNT) as executor:
+        for future in [executor.submit(find_part, *task) for task in tasks]:
+            future.result()
+    return rows
 
 
 def _read_losses(table: TableFile, column_index: int) -> NDArray[np.float64]:
