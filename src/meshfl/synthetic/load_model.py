@@ -7,7 +7,6 @@ values do not depend on the other devices of a batch.
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from meshfl.synthetic.kinds import Pulse
@@ -131,7 +130,10 @@ def _filter_noise(innovations: Floats, parameters: dict[str, Floats]) -> Floats:
     response *= np.cos(2 * np.pi * lags / parameters["cycle_hours"])
     padded = np.zeros((device_count, 3 * _FILTER_STEPS), np.float32)
     padded[:, _FILTER_STEPS:-_FILTER_STEPS] = response / np.linalg.norm(response, axis=1)[:, None]
-    toeplitz = sliding_window_view(padded, _FILTER_STEPS, axis=1)[:, :0:-1].copy()
+    # With a whole row as one element, the copy needs no inner loop.
+    shape, row_type = (device_count, 2 * _FILTER_STEPS + 1), f"V{_FILTER_STEPS * padded.itemsize}"
+    windows = np.ndarray(shape, row_type, padded.data, strides=padded.strides)
+    toeplitz = windows[:, :0:-1, None].copy().view(np.float32)
     blocks = innovations.reshape(device_count, -1, _FILTER_STEPS)
     filtered = blocks[:, :-1] @ toeplitz[:, :_FILTER_STEPS]
     filtered += blocks[:, 1:] @ toeplitz[:, _FILTER_STEPS:]
