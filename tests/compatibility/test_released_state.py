@@ -1,7 +1,8 @@
-"""State that release 0.1.0 wrote resumes on real nodes. write_fixture.py describes the fixture."""
+"""The state of each release resumes on real nodes. write_fixture.py describes the fixtures."""
 
 import json
 import re
+import shutil
 import tarfile
 from contextlib import closing
 from operator import attrgetter, itemgetter
@@ -18,7 +19,7 @@ from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 
-FIXTURE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+RELEASES = "0.1.0", "0.2.0"
 PORT_PATTERN = re.compile(rb"(?<=127\.0\.0\.1:)\d{5}")
 NODES = range(3)
 # All released fields but the witnesses, which check_versions compares separately.
@@ -26,9 +27,9 @@ VERSION_FIELDS = "cluster_id", "version", "round", "record_hash", "parent_hash",
 
 
 class ReleasedFleet(ProcessFleet):
-    def __init__(self, directory):
+    def __init__(self, directory, release="0.1.0"):
         self.directory, self.state, self.processes = directory, directory / "state", {}
-        with tarfile.open(FIXTURE_PATH) as archive:
+        with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
             archive.extractall(directory, filter="data")
         self.expected = json.loads((directory / "expected.json").read_text())
         registry = msgspec.msgpack.decode((self.state / "operator/registry.msgpack").read_bytes())
@@ -51,9 +52,9 @@ def replace_ports(state):
             path.write_bytes(expression.sub(lambda m: ports.get(m[0], m[0]), path.read_bytes()))
 
 
-@pytest.fixture
-def fleet(tmp_path):
-    with closing(ReleasedFleet(tmp_path)) as fleet:
+@pytest.fixture(params=RELEASES)
+def fleet(tmp_path, request):
+    with closing(ReleasedFleet(tmp_path, request.param)) as fleet:
         yield fleet
 
 
@@ -123,3 +124,21 @@ def test_released_operator_directory_signs_further_changes(fleet):
     options = ["--state", fleet.state, "--node", "node-0", "--neighbors", "d0000000,enrolled"]
     assert run_command("device", "enroll", "later", *options).exit_code == 0
     assert wait_until(lambda: fleet.get_client(0).get_device("later").epoch)
+
+
+@pytest.mark.parametrize("fleet", RELEASES[1:], indirect=True)
+def test_a_released_backup_catches_up_and_released_directives_stay_in_effect(fleet):
+    shutil.rmtree(fleet.get_directory(0) / "data")
+    shutil.copytree(fleet.directory / "backup", fleet.get_directory(0) / "data")
+    fleet.start_all()
+    client = fleet.get_client(0)
+    expected_hashes = {version["record_hash"] for version in fleet.expected["versions"]["node-0"]}
+    wait_until(lambda: expected_hashes <= {v.record_hash for v in client.list_versions()})
+    device_ids = [device.device_id for device in client.list_devices()]
+    assert device_ids == fleet.expected["devices"]["node-0"]
+    assert client.get_fleet().clusters[0].rollback.state == "committed"
+    options = ["exchange_interval_rounds=5", "--state", fleet.state]
+    assert run_command("fleet", "set", *options).exit_code == 0
+    expected_settings = {"gossip_steps": 2, "exchange_interval_rounds": 5}
+    wait_until(lambda: client.get_fleet().changed_settings == expected_settings)
+    fleet.check_histories()

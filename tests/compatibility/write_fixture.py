@@ -1,10 +1,13 @@
-"""Writes release-0.1.0.tar.xz. Run it with the Python of an installation of meshfl 0.1.0:
+"""Writes release-VERSION.tar.xz. Run it with the Python of an installation of that release:
 
-    python tests/compatibility/write_fixture.py tests/compatibility/release-0.1.0.tar.xz
+    python tests/compatibility/write_fixture.py tests/compatibility/release-0.2.0.tar.xz
 
 The archive holds a fleet directory, a state directory and expected.json. Three nodes trained, took
 posted readings, an enrollment and a revocation. Then two were stopped, and node-2 was killed, so
 that its stores have a write-ahead log. The private keys protect nothing.
+
+From 0.2.0 on, it also holds an early backup of node-0, and the fleet took a batch of enrollments,
+a new setting, a freeze and a rollback, and was resumed.
 """
 
 import json
@@ -17,6 +20,7 @@ import tempfile
 import time
 from contextlib import suppress
 from datetime import UTC, datetime
+from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
@@ -24,10 +28,11 @@ import msgspec
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import Reading
 
+IS_FIRST_RELEASE = version("meshfl") == "0.1.0"
 # Runs the command line with certificates that are valid for 7,000 years.
-COMMAND_SCRIPT = """
+COMMAND_SCRIPT = f"""
 import runpy
-from meshfl.runtime import authority
+from meshfl.{"runtime" if IS_FIRST_RELEASE else "admin"} import authority
 start = authority._start_certificate
 authority._start_certificate = lambda name, key, _, **rest: start(name, key, 7000 * 365, **rest)
 runpy.run_module("meshfl", run_name="__main__")
@@ -71,14 +76,28 @@ def post_readings(clients):
     for client in clients:
         device_ids = [device.device_id for device in client.list_devices()]
         requests_by_device = {device_ids[0]: single_posts, device_ids[1]: fine_posts}
-        if "enrolled" in device_ids:
-            requests_by_device["enrolled"] = backfill
+        for device_id in sorted({"enrolled", "batched"}.intersection(device_ids)):
+            requests_by_device[device_id] = backfill
         for device_id, requests in requests_by_device.items():
             for pairs in requests:
                 readings = [Reading(datetime.fromtimestamp(t, UTC), load) for t, load in pairs]
                 client.post_readings(device_id, readings)
             posted[device_id] = sorted({pair for pairs in requests for pair in pairs})
     return posted
+
+
+def change_fleet(client):
+    run_command("backup state/node-0/node.toml --output backup")
+    Path("batch.csv").write_text("device_id,neighbors,node\nbatched,d0000000 d0000005,node-0\n")
+    cluster = client.get_fleet().clusters[0]
+    for arguments in (
+        "device enroll --from batch.csv",
+        "fleet set gossip_steps=2",
+        "fleet freeze",
+        f"fleet rollback --cluster {cluster.cluster_id} --version {cluster.version}",
+        "fleet resume",
+    ):
+        run_command(f"{arguments} --state state")
 
 
 def run_fleet():
@@ -93,6 +112,8 @@ def run_fleet():
         processes.append(subprocess.Popen([sys.executable, "-m", "meshfl", "node", *arguments]))
     try:
         wait_for_round(clients, 3)
+        if not IS_FIRST_RELEASE:
+            change_fleet(clients[0])
         neighbors = "d0000000,d0000001,d0000002"
         run_command(f"device enroll enrolled --state state --node node-1 --neighbors {neighbors}")
         run_command("device revoke d0000011 --state state")
