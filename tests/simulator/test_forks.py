@@ -169,3 +169,26 @@ def test_two_chains_without_a_majority_pause_until_one_is_rejoined(profile, seed
         run_rounds(simulation, 6)
         for status in simulation.get_statuses().values():
             assert (status.state, status.reason) == ("training", None)
+
+
+def test_beyond_the_lineage_the_older_side_adopts_a_chain_with_another_table(
+    profile, seed, monkeypatch
+):
+    monkeypatch.setattr("meshfl.protocol.lineage.MAX_SEGMENT_COUNT", 1)
+    with start_fleet(profile, seed) as simulation:
+        grow_roster(simulation, 3)
+        cut_off_nodes(simulation, DISTRICT)
+        restart_nodes(simulation, DISTRICT, "old")
+        for node in DISTRICT:
+            for index in simulation.plan.placement.node_ranges[node][1:]:
+                simulation.revoke_device(index, [4])
+        for _ in range(3):
+            run_rounds(simulation, 6)
+            restart_nodes(simulation, [4], "same")
+        run_rounds(simulation, 6)
+        older, newer = (simulation.get_hosts()[node].newest_epoch for node in (0, 4))
+        assert newer.record.table_epoch < older.number < newer.number
+        assert not is_conflicting(older, newer)
+        cut_off_nodes(simulation, ())
+        run_rounds(simulation, 6)
+        assert simulation.get_hosts()[0].newest_epoch.number >= newer.number
