@@ -22,7 +22,8 @@ MAX_CONNECTION_COUNT = 4096
 # A connection is not replaced for this long after its accept or a response, which leaves it time
 # to send a request.
 IDLE_GRACE_SECONDS = 1.0
-# The same after the start of a request. It exceeds the time that a body has to arrive.
+# The same after a request's headers, and after the end of its body.
+BODY_GRACE_SECONDS = 3.0
 REQUEST_GRACE_SECONDS = 60.0
 RETRY_SECONDS = 0.01
 LOG_INTERVAL_SECONDS = 60.0
@@ -93,9 +94,13 @@ class ConnectionLimiter:
 
     @web.middleware
     async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        self._set_grace(request.protocol, REQUEST_GRACE_SECONDS)
+        self._set_grace(request.protocol, BODY_GRACE_SECONDS)
+        grace_seconds = REQUEST_GRACE_SECONDS
+        request.content.on_eof(lambda: self._set_grace(request.protocol, grace_seconds))
         response = await handler(request)
-        self._set_grace(request.protocol, IDLE_GRACE_SECONDS)
+        # The body of a refused request can end after the response.
+        grace_seconds = IDLE_GRACE_SECONDS
+        self._set_grace(request.protocol, grace_seconds)
         if len(self._connections) >= self._max_count:
             # Clients that are never idle would otherwise exclude all others.
             response.force_close()
