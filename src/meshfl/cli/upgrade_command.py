@@ -25,10 +25,10 @@ def run_upgrade(
     from meshfl.admin.upgrade import upgrade_state
 
     result = upgrade_state(state, transport)
-    print(f"Created {result.new_token_count:,} write tokens. For a node that runs elsewhere:")
+    print(f"Created {result.new_token_count:,} write tokens. For a remote node from release 0.1:")
     for name in (WRITE_TOKEN_FILE, PEER_DEVICES_FILE):
         print(f"- Copy its {state / 'node-<i>' / name} beside its {CONFIG_FILE}.")
-    print(f"- To accept {state / METRICS_TOKEN_FILE}, make this the first line of {CONFIG_FILE}:")
+    print(f"- To accept {state / METRICS_TOKEN_FILE}, add this above [settings], unless present:")
     print(f'  metrics_token_sha256 = "{result.metrics_token_sha256}"')
     if transport:
         print(f'- Set transport = "{transport}" above [settings] in its {CONFIG_FILE}.')
