@@ -1,4 +1,5 @@
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -21,9 +22,23 @@ def test_promises_hold_and_the_fleet_recovers(seed):
     assert result.saved_version_count > 0
 
 
-@pytest.mark.parametrize("seed", list(filter(has_directives, FAILED_SEEDS)))
-def test_a_failed_seed_also_passes_without_the_directives_that_could_mask_its_cause(seed):
-    assert run_case(draw_case(seed).build_simulation(), allows_directives=False).failures == []
+def draw_basic_case(seed):
+    """Return the case without a crash loop or a backup restore."""
+    with (
+        patch("meshfl.simulator.campaign.CRASH_LOOP_SHARE", 0),
+        patch("meshfl.faults.random_schedule.BACKUP_SHARE", 0),
+    ):
+        return draw_case(seed)
+
+
+def has_additions(seed):
+    return has_directives(seed) or draw_basic_case(seed) != draw_case(seed)
+
+
+@pytest.mark.parametrize("seed", list(filter(has_additions, FAILED_SEEDS)))
+def test_a_failed_seed_also_passes_without_the_additions_that_could_mask_its_cause(seed):
+    simulation = draw_basic_case(seed).build_simulation()
+    assert run_case(simulation, allows_directives=False).failures == []
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4, 6, 7, 8, 9])

@@ -5,6 +5,7 @@ import pytest
 from meshfl.clustering.member_counts import MemberCounter
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
+from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
@@ -20,7 +21,6 @@ from tests.support.simulated_fleet import (
 )
 
 HOUR = 3600
-without_table = pytest.mark.parametrize("has_member_table", [False], indirect=True)
 
 
 @pytest.fixture(autouse=True, params=[True, False])
@@ -28,6 +28,7 @@ def has_member_table(request, monkeypatch):
     """A large fleet on field links has no member table."""
     if not request.param:
         monkeypatch.setattr(epoch_builder, "MAX_DEVICE_COUNT", 0)
+    return request.param
 
 
 def test_an_absent_cluster_survives_a_repartition():
@@ -161,11 +162,30 @@ def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
     assert check.violations.keys() == {"fleet_minority", "cluster_minority", "deleted_cluster"}
 
 
-@without_table
-def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monkeypatch):
+def seed_counts_that_follow_silence(monkeypatch):
     def count_answers(counter, head, attendance):
         return [attendance.answered_counts[index] for index in range(len(head.record.clusters))]
 
+    monkeypatch.setattr(MemberCounter, "count_members", count_answers)
+    monkeypatch.setattr("meshfl.clustering.member_entries.group_by_label", lambda table: {})
+
+
+def test_the_minority_check_follows_absent_members_through_a_rename(monkeypatch):
+    with start_simulation(LightFleet(100, 4, 2)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(2.5)
+        cluster_id, members = find_smallest_cluster(simulation)
+        set_running(simulation, members[3:], False)
+        simulation.issue_directive(0, SetSettings((("horizon", 8),)))
+        simulation.run_for(4)
+        assert cluster_id not in get_newest_epoch(simulation).cluster_indexes
+        assert not check.violations
+        seed_counts_that_follow_silence(monkeypatch)
+        simulation.run_for(4)
+    assert check.violations.keys() == {"cluster_minority"}
+
+
+def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monkeypatch):
     # Without a repartition, the drifting devices move into an existing cluster.
     monkeypatch.setattr("meshfl.clustering.drift.may_repartition", lambda *_: False)
     with start_simulation(LightFleet(200, 4, 5, drift_epoch=5)) as simulation:
@@ -179,14 +199,13 @@ def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monke
         )
         members = clusters[grown.head.cluster_id]
         assert len(members) > grown.member_count + 2 and not check.violations
-        monkeypatch.setattr(MemberCounter, "count_members", count_answers)
+        seed_counts_that_follow_silence(monkeypatch)
         set_running(simulation, members[: len(members) // 2 + 1], False)
         simulation.run_for(8)
     assert check.violations.keys() == {"cluster_minority"}
 
 
-@without_table
-def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member():
+def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(has_member_table):
     with start_simulation(LightFleet(200, 20, 2, drift_epoch=8)) as simulation:
         simulation.run_for(2.5)
         host = simulation.get_hosts()[0]
@@ -198,7 +217,9 @@ def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member()
         for _ in range(60):
             simulation.run_for(0.05)
             waiting += [s for s in simulation.get_statuses().values() if s.state == "recovering"]
-    assert waiting
+        assert {status.state for status in simulation.get_statuses().values()} == {"training"}
+    # A table names the member's cluster, so the member need not wait to be counted.
+    assert waiting or has_member_table
     for status in waiting:
         assert "missed a repartition" in status.reason
         assert status.epoch >= status.serving.version

@@ -4,9 +4,9 @@ These rules need what only a simulation knows: which devices were revoked, and t
 device that is cut off.
 """
 
-import re
 from collections import Counter
 from itertools import chain, starmap
+from string import digits
 
 from pyroaring import BitMap
 
@@ -14,13 +14,18 @@ from meshfl.protocol.history import Commit, Entry, Propose
 from meshfl.simulator.simulation import Simulation
 
 
-def _is_restarted(cluster_id: str, absent_count: int, record: Propose) -> bool:
-    """Return whether a new horizon renames the cluster, which still counts its absent members."""
-    pattern = rf"m\d+-{re.split('[c-]', cluster_id)[-1]}"
-    return any(
-        head.cluster_id != cluster_id and head.round == 0 and head.member_count >= absent_count
-        for head in record.heads
-        if re.fullmatch(pattern, head.cluster_id)
+def _get_cluster_number(cluster_id: str) -> str:
+    """Return the part of `cluster_id` that a rename keeps."""
+    return cluster_id.removeprefix(cluster_id.rstrip(digits))
+
+
+def _is_rename(record: Propose, parent: Propose) -> bool:
+    """Return whether `record` restarts all chains under new identifiers, as a new horizon does."""
+    return len(record.heads) == len(parent.heads) and all(
+        new.round == 0
+        and new.cluster_id != old.cluster_id
+        and _get_cluster_number(new.cluster_id) == _get_cluster_number(old.cluster_id)
+        for new, old in zip(record.heads, parent.heads, strict=True)
     )
 
 
@@ -82,27 +87,29 @@ class MinorityCheck:
         """Return the ancestors of `record` whose successor has a new partition."""
         numbers = set()
         while parent := self._proposals.get(record.parent_hash):
-            if parent.partition_hash != record.partition_hash:
+            if parent.partition_hash != record.partition_hash and not _is_rename(record, parent):
                 numbers.add(parent.epoch)
             record = parent
         return numbers
 
     def _check_clusters(self, record: Propose, parent: Propose) -> None:
-        member_counts: Counter[str | None] = Counter()
-        absent_counts: Counter[str | None] = Counter()
+        member_counts: Counter[str] = Counter()
+        absent_counts: Counter[str] = Counter()
         # A survey may have reassigned a device that was last heard in it, to a cluster that the
         # device has yet to commit.
         survey_epochs = self._list_survey_epochs(parent)
         for device, commit in self._commits.items():
             is_absent = commit.epoch < parent.epoch
             if commit.epoch not in survey_epochs and not (is_absent and device in self._revoked):
-                member_counts[commit.cluster_id] += 1
-                absent_counts[commit.cluster_id] += is_absent
+                number = _get_cluster_number(commit.cluster_id or "")
+                member_counts[number] += 1
+                absent_counts[number] += is_absent
         rounds = {head.cluster_id: head.round for head in record.heads}
-        for head in parent.heads:
-            absent_count = absent_counts[head.cluster_id]
-            member_count = member_counts[head.cluster_id]
-            if _is_restarted(head.cluster_id, absent_count, record):
+        is_rename = _is_rename(record, parent)
+        for index, head in enumerate(parent.heads):
+            number = _get_cluster_number(head.cluster_id)
+            absent_count, member_count = absent_counts[number], member_counts[number]
+            if is_rename and record.heads[index].member_count >= absent_count:
                 continue
             if 2 * absent_count >= member_count > 0 and rounds.get(head.cluster_id) != head.round:
                 self.violations.setdefault(
