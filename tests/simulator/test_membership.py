@@ -224,3 +224,13 @@ def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(h
         assert "missed a repartition" in status.reason
         assert status.epoch >= status.serving.version
         assert status.cluster_id == status.serving.cluster_id
+
+
+def test_a_directive_passes_a_node_whose_devices_are_all_revoked():
+    with start_simulation(LightFleet(10, 5, 1)) as simulation:
+        simulation.run_for(3)
+        for index in simulation.plan.placement.node_ranges[4]:
+            simulation.revoke_device(index)
+        simulation.issue_directive(0, SetSettings((("gossip_steps", 2),)))
+        simulation.run_for(10)
+        assert get_newest_epoch(simulation).record.policy.change_count == 1

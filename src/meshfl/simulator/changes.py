@@ -78,6 +78,9 @@ class StreamChanges(NodeChanges):
             return
         host = self._host
         for target, message in self._exchange.take_messages(now):
+            if not host.specs:
+                # All devices of the node are revoked, and a real one would have exited.
+                continue
             peer, device = self._connections.peers[target], next(iter(host.specs))
             host.add_wire_bytes(device, len(message))
             route = device, min(peer.devices), len(message)
