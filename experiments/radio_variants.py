@@ -24,12 +24,8 @@ VARIANTS = {
     "constant-freshness": {"mesh.monitor.FRESH_SECONDS_PER_HOP": 0},
     "whole-surveys": {"device.tasks.collect.SURVEY_BATCH_COUNT": 1},
     "no-distances": {"rounds.member_distances.MIN_REPORTING_HEIGHT": 1 << 30},
-    "early-storm-rounds": {"mesh.pacing.MIN_STORM_DEVICE_COUNT": 1 << 30},
-    "few-candidates": {
-        "mesh.reparenting.MAX_FIELD_REPAIR_CANDIDATES": 4,
-        "mesh.reparenting.MAX_FIELD_MOVE_CANDIDATES": 1,
-        "mesh.pacing.UNSTABLE_POLL_COUNT": 1,
-    },
+    "unlimited-early-rounds": {"mesh.cadence.ROUND_DUTY_CYCLE": 1},
+    "few-candidates": {"mesh.reparenting.REPAIR_BATCH_COUNT": 1},
 }
 
 

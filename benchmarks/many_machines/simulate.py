@@ -21,7 +21,9 @@ def measure_tree(simulation):
     ancestors = np.arange(len(nodes))
     for host in simulation.get_hosts().values():
         for index, device in host._devices.items():
-            ancestors[index] = index if device.waves.parent < 0 else device.waves.parent
+            ancestors[index] = (
+                index if device.waves.position.parent < 0 else device.waves.position.parent
+            )
     hops = np.array([ancestors != np.arange(len(nodes)), nodes[ancestors] != nodes], int)
     for _ in range(len(nodes).bit_length()):
         hops, ancestors = hops + hops[:, ancestors], ancestors[ancestors]

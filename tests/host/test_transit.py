@@ -17,7 +17,11 @@ def host(monkeypatch):
     specs = [DeviceSpec(index, str(index), links[index], index) for index in links]
     router = StreamRouter(specs, STREAM_LINK_OPTIONS, lambda: 1, lambda *_: None)
     devices = {
-        index: SimpleNamespace(waves=SimpleNamespace(parent=parent, children=dict.fromkeys(below)))
+        index: SimpleNamespace(
+            waves=SimpleNamespace(
+                position=SimpleNamespace(parent=parent), children=dict.fromkeys(below)
+            )
+        )
         for index, parent, below in [(0, -1, (1, 2)), (1, 0, (REMOTE,)), (2, 0, ())]
     }
     return router.inbox, devices, transit.TransitQueue(router, devices)

@@ -30,7 +30,7 @@ def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(kind, nodes)
         assert len(list_roots(simulation)) == 1
         assert measure_tree(simulation)[1] <= planned_hop_count + 2
         unplanned_count = sum(
-            device.waves.parent not in host.specs[index].uplinks
+            device.waves.position.parent not in host.specs[index].uplinks
             for host in simulation.get_hosts().values()
             for index, device in host._devices.items()
         )

@@ -13,8 +13,9 @@ from meshfl.protocol.settings import DeviceSpec
 def test_round_trips_of_an_orphan_whose_neighbors_all_refuse(has_field_links, expected_count):
     port = Mock(has_field_links=has_field_links)
     waves = Waves(port, hop_seconds=0.02)
-    waves.level = 5.0
-    repair = Repair(port, waves, tree_id=1, on_finished=Mock())
+    waves.position.enter_tree(tree_id=1, parent=99, level=5.0)
+    waves.position.drop_parent()
+    repair = Repair(port, waves, Mock(), tree_id=1, on_finished=Mock())
     repair.search_parent(list(range(20)))
     asked, round_trip_count = [], 0
     while requests := [call.args for call in port.send.call_args_list[len(asked) :]]:
@@ -31,11 +32,13 @@ def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_ele
         return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
 
     port, parent, orphan = Mock(has_field_links=True, index=0), 1, 2
+    port.compute_link_cost.return_value = None
     spec = DeviceSpec(0, "leaf", (parent, orphan), 5, uplinks=(parent,))
-    tree = Tree(port, Waves(port, hop_seconds=0.065), Mock(), spec, boot_nonce=1000)
+    waves = Waves(port, hop_seconds=0.065)
+    tree = Tree(port, waves, Mock(**{"get_head.return_value.number": 0}), spec, boot_nonce=1000)
     tree.start(spec.neighbors)
     tree.handle_beacon(parent, build_beacon(tree_id=1, term=1))
     tree.handle_beacon(parent, build_beacon(tree_id=2, term=0))
     tree.handle_beacon(orphan, build_beacon(tree_id=1, term=1))
-    assert tree.tree_id == 2
+    assert waves.position.tree_id == 2
     port.send.assert_called_with(orphan, PathRequest(tree_id=1, level_limit=0.0))

@@ -35,7 +35,7 @@ class ChainPeer(ABC):
     def handle_conflict(self, epoch: Epoch | None) -> None:
         # The caller may be in the middle of a wave, which the removal of a link would end.
         handle_conflict = self._get_fork_monitor().handle_conflict
-        self.port.call_later(0, partial(handle_conflict, self.waves.parent, epoch))
+        self.port.call_later(0, partial(handle_conflict, self.waves.position.parent, epoch))
 
     def _get_fork_monitor(self) -> ForkMonitor:
         if self.forks is None:

@@ -17,7 +17,6 @@ from meshfl.protocol.cluster_messages import (
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.cluster_models import ClusterModelCache
 from meshfl.rounds.cluster_relay import ClusterRelay
@@ -54,7 +53,7 @@ class ClusterTrees:
         self._waves = waves
         self._links = links
         self._relays: dict[int, ClusterRelay] = {}
-        self.models = ClusterModelCache(port, waves, state, self)
+        self.models = ClusterModelCache(port, waves.position, state, self)
         # The device's part in the newest collect wave.
         self.collect: ClusterCollectTask | None = None
 
@@ -101,7 +100,7 @@ class ClusterTrees:
             return
         if own_mask:
             task.diverted_counts[own_index] = 0
-        if self._waves.parent == NO_DEVICE:
+        if self._waves.position.is_root:
             indexes = task.planned_routes.keys() - task.request.substitutes
             task.retain_sums(sum(1 << index for index in indexes))
         for index in self._relays:
@@ -116,7 +115,7 @@ class ClusterTrees:
 
     def list_parents(self, cluster_index: int) -> list[int]:
         """No hint names a device without hints, so its shared parent closes no cycle."""
-        uplinks = self._spec.list_cluster_uplinks(cluster_index) or (self._waves.parent,)
+        uplinks = self._spec.list_cluster_uplinks(cluster_index) or (self._waves.position.parent,)
         return [uplink for uplink in uplinks if uplink in self._links]
 
     def is_relay(self, cluster_index: int) -> bool:
@@ -127,7 +126,7 @@ class ClusterTrees:
         return max(MIN_TICK_SECONDS, TICK_REPAIR_COUNT * self._waves.get_repair_seconds())
 
     def is_training(self, wave_id: int) -> bool:
-        return self._waves.wave_id == wave_id and self._waves.is_own_answer_pending()
+        return self._waves.wave_id == wave_id and self._waves.is_own_answer_pending
 
     def build_sum(self, parts: Sequence[ClusterSum]) -> ClusterSum:
         aggregation = self._platform.aggregation

@@ -15,8 +15,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from meshfl.mesh.load import can_carry
-from meshfl.mesh.waves import ORPHANED, Waves
+from meshfl.mesh.neighbors import Neighbors
+from meshfl.mesh.position import ORPHANED
+from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import PathReply, PathRequest
 from meshfl.protocol.wire import NO_DEVICE
@@ -41,6 +45,8 @@ class _Search:
     candidates: list[int]
     request: PathRequest
     start_time: float
+    # Only a candidate with a cheaper path than the parent's accepts.
+    needs_gain: bool
     # It has begun to wait for REPLY_REPAIR_COUNT.
     is_extended: bool = False
     # Increases whenever the search's timer becomes obsolete.
@@ -52,28 +58,45 @@ class _Search:
 
 
 class Repair:
-    __slots__ = ("_deferred", "_on_finished", "_port", "_search", "_tree_id", "_waves")
+    __slots__ = (
+        "_deferred",
+        "_neighbors",
+        "_on_finished",
+        "_port",
+        "_search",
+        "_tree_id",
+        "_waves",
+    )
 
     def __init__(
         self,
         port: Port,
         waves: Waves,
+        neighbors: Neighbors,
         tree_id: int,
-        on_finished: Callable[[int | None, bool], None],
+        on_finished: Callable[[int | None], None],
     ) -> None:
-        """`on_finished` receives the parent, if any, and whether its path is broken too."""
+        """`on_finished` receives the parent, if any."""
         self._port = port
         self._waves = waves
+        self._neighbors = neighbors
         self._tree_id = tree_id
         self._on_finished = on_finished
         self._search: _Search | None = None
         # By level limit, the neighbors whose requests wait for the parent's reply.
         self._deferred: dict[float, list[int]] = {}
 
-    def search_parent(self, candidates: list[int], load: int = 0, parallel_count: int = 1) -> None:
+    def search_parent(
+        self,
+        candidates: list[int],
+        load: int = 0,
+        parallel_count: int = 1,
+        *,
+        needs_gain: bool = False,
+    ) -> None:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
-        request = PathRequest(self._tree_id, self._waves.level, load)
-        self._search = _Search(candidates[::-1], request, self._port.get_time())
+        request = PathRequest(self._tree_id, self._waves.position.level, load)
+        self._search = _Search(candidates[::-1], request, self._port.get_time(), needs_gain)
         # A reversal lowers the level, perhaps below limits for which other orphans are waiting.
         for limit in [limit for limit in self._deferred if limit >= request.level_limit]:
             self._answer_deferred(limit, is_broken=not load)
@@ -93,38 +116,51 @@ class Repair:
 
     def handle_request(self, source: int, request: PathRequest) -> None:
         waves, limit = self._waves, request.level_limit
-        if request.load and not can_carry(waves.children, request.load):
-            self._port.send(source, PathReply(self._tree_id, limit, limit))
-        elif waves.level <= limit or waves.parent == NO_DEVICE:
+        max_cost = request.max_path_cost
+        is_costly = max_cost is not None and self._neighbors.compute_path_cost() > max_cost
+        if is_costly or (request.load and not can_carry(waves.children, request.load)):
+            self._port.send(source, self._build_reply(limit, limit, is_broken=False))
+        elif waves.position.level <= limit or waves.position.is_root:
             is_broken = self.is_replacing_parent()
-            self._port.send(source, PathReply(self._tree_id, limit, waves.level, is_broken))
+            self._port.send(source, self._build_reply(limit, waves.position.level, is_broken))
         elif limit in self._deferred:
             self._deferred[limit].append(source)
         else:
             self._deferred[limit] = [source]
-            self._port.send(waves.parent, PathRequest(self._tree_id, limit))
+            self._port.send(waves.position.parent, PathRequest(self._tree_id, limit))
 
     def handle_reply(self, source: int, reply: PathReply) -> None:
         waves, limit = self._waves, reply.level_limit
-        if source == waves.parent and limit in self._deferred:
+        self._neighbors.record_path_cost(source, reply.path_cost)
+        if source == waves.position.parent and limit in self._deferred:
             level = reply.level + GAP_SHARE * (limit - reply.level)
-            if reply.level < level < waves.level:
-                waves.level = level
+            if reply.level < level:
+                waves.position.lower_level(level)
             self._answer_deferred(limit, reply.is_broken)
         search = self._search
         if search is None or source not in search.awaited or limit != search.request.level_limit:
             return
-        if reply.level < waves.level and not reply.is_broken:
+        if reply.level < waves.position.level and not reply.is_broken:
             self._finish_search(source)
             return
+        if search.needs_gain:
+            self._neighbors.record_path_cost(
+                source, max(reply.path_cost, self._neighbors.compute_path_cost())
+            )
         self.remove_candidate(source)
         if not search.request.load:
             search.fallback = min(search.fallback, (reply.level, source))
 
     def add_candidate(self, neighbor: int) -> None:
-        if self._search is not None and self._waves.parent == ORPHANED:
-            self._search.candidates.append(neighbor)
-            self._ask_next_candidate(self._search)
+        search = self._search
+        if search is None or self._waves.position.state is not ORPHANED:
+            return
+        if search.awaited and self._waves.has_field_links:
+            # A link that has just failed would answer before any that needs a handshake.
+            search.candidates.insert(0, neighbor)
+        else:
+            search.candidates.append(neighbor)
+            self._ask_next_candidate(search)
 
     def remove_candidate(self, neighbor: int) -> None:
         search = self._search
@@ -145,7 +181,10 @@ class Repair:
         delay_seconds = self._waves.get_repair_seconds()
         if search.candidates:
             search.awaited.add(candidate := search.candidates.pop())
-            self._port.send(candidate, search.request)
+            max_cost = (
+                self._neighbors.compute_max_path_cost(candidate) if search.needs_gain else None
+            )
+            self._port.send(candidate, replace(search.request, max_path_cost=max_cost))
         if search.awaited:
             delay_seconds *= STAGGER_REPAIR_COUNT
         elif not self._waves.has_field_links:
@@ -178,15 +217,20 @@ class Repair:
             self._start_timer(search, REPLY_REPAIR_COUNT * self._waves.get_repair_seconds())
         else:
             level, fallback = search.fallback
-            self._finish_search(fallback if level < self._waves.level else None, is_fallback=True)
+            self._finish_search(fallback if level < self._waves.position.level else None)
 
-    def _finish_search(self, parent: int | None, *, is_fallback: bool = False) -> None:
-        self._search, former_parent = None, self._waves.parent
-        self._on_finished(parent, is_fallback)
-        if self._waves.parent != former_parent:
+    def _finish_search(self, parent: int | None) -> None:
+        self._search, former_parent = None, self._waves.position.parent
+        self._on_finished(parent)
+        if self._waves.position.parent != former_parent:
             for limit in self._deferred:
-                self._port.send(self._waves.parent, PathRequest(self._tree_id, limit))
+                self._port.send(self._waves.position.parent, PathRequest(self._tree_id, limit))
+
+    def _build_reply(self, limit: float, level: float, is_broken: bool) -> PathReply:
+        return PathReply(
+            self._tree_id, limit, level, is_broken, self._neighbors.compute_path_cost()
+        )
 
     def _answer_deferred(self, limit: float, is_broken: bool) -> None:
-        reply = PathReply(self._tree_id, limit, self._waves.level, is_broken)
+        reply = self._build_reply(limit, self._waves.position.level, is_broken)
         self._port.multicast(self._deferred.pop(limit), reply)

@@ -105,7 +105,7 @@ class WaveRunner:
         self._kind = kind
         tree, head = self._tree, self.get_head()
         return WaveHeader(
-            tree.tree_id,
+            self._waves.position.tree_id,
             tree.term,
             self._waves.sequence + 1,
             tree.draw_nonce(),

@@ -12,7 +12,8 @@ Children = Mapping[int, Beacon | Reply]
 class TreeView(Protocol):
     """A device's tree links. They are in use, so a message on them costs no handshake."""
 
-    # Negative if the device has none.
+    is_root: bool
+    # NO_DEVICE if the device has none.
     parent: int
     # The child that replied last comes last.
     children: dict[int, Beacon | Reply]

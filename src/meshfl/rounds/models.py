@@ -141,7 +141,7 @@ class ModelCache:
             self._send_model(model, {requester: base_hash})
         elif model_hash in self.requests:
             self.requests[model_hash][requester] = base_hash
-        elif self._tree.parent == NO_DEVICE or len(self.requests) >= MAX_MODEL_COUNT:
+        elif self._tree.is_root or len(self.requests) >= MAX_MODEL_COUNT:
             self._port.send(requester, ModelMissing(model_hash))
         else:
             # A base that was requested earlier also arrives earlier.

@@ -58,7 +58,7 @@ class ClusterCollectTask(CollectTask, kw_only=True):
         child_masks: Counter[int] = Counter()
         for index in range(cluster_mask.bit_length()):
             if cluster_mask >> index & 1:
-                if self.waves.parent != NO_DEVICE:
+                if not self.waves.position.is_root:
                     self.retained_sums.setdefault(index, [])
                 if (child := self.planned_routes.get(index, NO_DEVICE)) in self.waves.children:
                     self.retaining_children[index] = child

@@ -86,7 +86,7 @@ class DelegationTask(ValidationTask, kw_only=True):
                 delegations.append(replace(delegation, total=total))
                 if child is not None:
                     fixed_routes[index] = child
-        is_proposer = self.waves.parent == NO_DEVICE
+        is_proposer = self.waves.position.is_root
         election = Election(children, collect.member_counts, collect.update_counts, is_proposer)
         totals = [delegation.total for delegation in delegations]
         routes = election.route_clusters(totals, fixed_routes)

@@ -18,7 +18,6 @@ from meshfl.protocol.answers import Answer, ProposeAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.round_messages import Propose
-from meshfl.protocol.wire import NO_DEVICE
 
 # This share of the height holds 62% of the devices on a line, and 60% in a square.
 SWEEP_HEIGHT_SHARE = 0.62
@@ -50,13 +49,13 @@ def create_sweep_task(
 ) -> ProposeTask:
     """Return the device's task, which is an ordinary one outside the sweep depth."""
     depth = request.sweep_depth
-    if waves.parent == NO_DEVICE and replica.is_confirmed:
+    if waves.position.is_root and replica.is_confirmed:
         height = waves.measure_subtree()[1]
         depth = round(SWEEP_HEIGHT_SHARE * height) + 1 if height >= MIN_SWEEP_HEIGHT else 0
     if depth == 1 and waves.children:
         answer = ProposeAnswer(is_sweep=True)
         reply = Reply(request.header.wave_id, False, *waves.measure_subtree(), answer)
-        port.send(waves.parent, reply)
+        port.send(waves.position.parent, reply)
     if depth:
         request = replace(request, sweep_depth=depth - 1)
     task_type = SweepTask if depth > 1 else ProposeTask

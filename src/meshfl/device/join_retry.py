@@ -1,0 +1,76 @@
+"""Repeats a device's request to join a cluster outside the collect wave.
+
+A device serves no version until a record counts it. Behind a failing link, it can miss several
+collect waves in a row. It then sends its request to the root after each commit, whenever that
+reaches it, and the root adds the request to its next record.
+"""
+
+from collections.abc import Callable
+
+from pyroaring import AbstractBitMap, BitMap
+
+from meshfl.clustering.membership import Membership
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.round_messages import JoinRetry
+
+# A relay forwards at most this many per wave. The devices of a large lost subtree mostly succeed in
+# the next collect wave.
+MAX_RETRIES_PER_WAVE = 16
+
+
+class JoinRelay:
+    """Exists in a device that has been uncounted, or has forwarded a retry."""
+
+    __slots__ = ("_commit_count", "_on_root", "_port", "_sent_count", "_wave_id", "_waves")
+
+    def __init__(self, port: Port, waves: Waves, on_root: Callable[[JoinRetry], None]) -> None:
+        self._port = port
+        self._waves = waves
+        self._on_root = on_root
+        self._commit_count = self._wave_id = self._sent_count = 0
+
+    def handle_uncounted_commit(self, head: Epoch, membership: Membership) -> None:
+        """A device that starts during a round commits 2 epochs before its first collect wave."""
+        self._commit_count += 1
+        if self._commit_count + membership.has_asked > 2 and membership.choose_target(head):
+            self.forward_retry(JoinRetry(self._port.index, head.hash, membership.cluster_index))
+
+    def forward_retry(self, retry: JoinRetry) -> None:
+        waves = self._waves
+        if waves.wave_id != self._wave_id:
+            self._wave_id, self._sent_count = waves.wave_id, 0
+        if waves.position.is_root:
+            self._on_root(retry)
+        elif self._sent_count < MAX_RETRIES_PER_WAVE:
+            self._sent_count += 1
+            self._port.send(waves.position.parent, retry)
+
+
+class RetriedJoins:
+    """The retries that have reached a root."""
+
+    def __init__(self) -> None:
+        self._retries: dict[int, JoinRetry] = {}
+
+    def add_retry(self, retry: JoinRetry) -> None:
+        self._retries[retry.device_index] = retry
+
+    def select_joiners(self, head: Epoch, present: AbstractBitMap) -> dict[int, BitMap]:
+        """Return, by cluster index, the joiners outside the collect wave's `present` devices.
+
+        A record lists a joiner for at least one epoch. A retry is thus valid for its own head and
+        the next; after that, the device may be a member that no record names.
+        """
+        is_same_partition = head.record.unsurveyed is None
+        valid_hashes = (head.hash, head.record.parent_hash) if is_same_partition else (head.hash,)
+        self._retries = {
+            index: retry
+            for index, retry in self._retries.items()
+            if retry.head_hash in valid_hashes and index not in present
+        }
+        joiners: dict[int, BitMap] = {}
+        for index, retry in self._retries.items():
+            joiners.setdefault(retry.cluster_index, BitMap()).add(index)
+        return joiners

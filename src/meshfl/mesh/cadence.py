@@ -1,0 +1,171 @@
+"""How often a root may start waves, which depends on what they cost on its links."""
+
+import math
+from abc import ABC, abstractmethod
+from typing import ClassVar
+
+from meshfl.mesh.monitor import MAX_POLL_SECONDS
+from meshfl.mesh.runner import FIELD_REPAIR_SECONDS, WaveRunner
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.records import Epoch
+
+# A fleet with this share of its roster is not waiting for more devices.
+COMPLETE_SHARE = 0.99
+# The return of this share of the roster is reason for an early round. It exceeds the 1.25% that
+# return in an ordinary round at 5% churn an hour.
+RESTARTED_SHARE = 0.03
+
+# An idle fleet on stream links spends at most this share of the time on census waves, and takes at
+# least this many per round, so that a minority soon reports its pause.
+IDLE_DUTY_CYCLE = 0.005
+IDLE_CENSUS_COUNT = 8
+# Repairs and merges lengthen paths. On stream links, the root floods a new tree once the height
+# exceeds MAX_HEIGHT_GROWTH * its first height + HEIGHT_SLACK. A flood costs 20 messages per device.
+MAX_HEIGHT_GROWTH = 1.5
+HEIGHT_SLACK = 10
+# It first leaves the devices this many epochs to return to their uplinks.
+REBUILD_DELAY_EPOCH_COUNT = 8
+
+# On field links, a token bucket pays for the time of all rounds, and a round starts early only
+# while it is not in debt. It fills at this rate, and holds the credit or debt of this much time.
+ROUND_DUTY_CYCLE = 0.04
+BUCKET_SECONDS = 1800.0
+# While a rollout adds RESTARTED_SHARE of the roster per round, the interval shrinks to this share.
+ROLLOUT_INTERVAL_SHARE = 0.25
+
+
+class Cadence(ABC):
+    # Without a confirmed majority, the root waits this long for further voters.
+    grace_seconds: ClassVar[float]
+    # The first delay of a backoff, its growth, and its ceiling however short the round interval.
+    min_delay_seconds: ClassVar[float]
+    backoff_factor: ClassVar[int]
+    min_ceiling_seconds: ClassVar[float]
+
+    def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
+        self._port = port
+        self._waves = waves
+        self._runner = runner
+        self._interval_seconds, self.max_delay_seconds = 0.0, self.min_ceiling_seconds
+        # No round starts early before this time.
+        self.early_round_time = -math.inf
+
+    @abstractmethod
+    def set_round_interval(self, seconds: float) -> None: ...
+
+    def choose_interval(self, epoch: Epoch) -> float:
+        """Return the time between the starts of the round that decided `epoch` and the next."""
+        return self._interval_seconds
+
+    @abstractmethod
+    def add_round(self, start_time: float, next_start_time: float) -> None:
+        """Account for the round that has just been decided."""
+
+    @abstractmethod
+    def compute_idle_seconds(self, change_time: float) -> float:
+        """Return the pause between censuses of a fleet whose size last changed at `change_time`."""
+
+    @abstractmethod
+    def get_count_time(self) -> float:
+        """Return the time from which the voters of the newest wave count as present."""
+
+    def needs_rebuild(self) -> bool:
+        return False
+
+
+class Backoff:
+    """As in Trickle (RFC 6206), the delay grows until the caller resets it after a change."""
+
+    def __init__(self, cadence: Cadence) -> None:
+        self._cadence = cadence
+        self.reset_delay()
+
+    def reset_delay(self) -> None:
+        self.delay_seconds = self._cadence.min_delay_seconds
+
+    def take_delay(self) -> float:
+        cadence, delay_seconds = self._cadence, self.delay_seconds
+        self.delay_seconds = min(cadence.backoff_factor * delay_seconds, cadence.max_delay_seconds)
+        return delay_seconds
+
+
+class StreamCadence(Cadence):
+    grace_seconds = 5.0
+    min_delay_seconds, backoff_factor, min_ceiling_seconds = 0.02, 2, 0.25
+
+    def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
+        super().__init__(port, waves, runner)
+        self._first_height: int | None = None
+        self._last_shallow_epoch = 0
+
+    def set_round_interval(self, seconds: float) -> None:
+        self._interval_seconds = seconds
+        self.max_delay_seconds = max(self.min_ceiling_seconds, seconds / IDLE_CENSUS_COUNT)
+
+    def add_round(self, start_time: float, next_start_time: float) -> None:
+        """Stream links put no limit on early rounds."""
+
+    def compute_idle_seconds(self, change_time: float) -> float:
+        busy_seconds = self._runner.census_seconds / IDLE_DUTY_CYCLE
+        # The interval doubles while nothing changes.
+        seconds = max(1.0, busy_seconds, self._port.get_time() - change_time)
+        return min(seconds, self.max_delay_seconds)
+
+    def get_count_time(self) -> float:
+        return self._port.get_time()
+
+    def needs_rebuild(self) -> bool:
+        height, number = self._waves.measure_subtree()[1], self._runner.get_head().number
+        if self._first_height is None:
+            self._first_height = height
+        if height <= MAX_HEIGHT_GROWTH * self._first_height + HEIGHT_SLACK:
+            self._last_shallow_epoch = number
+        if number - self._last_shallow_epoch <= REBUILD_DELAY_EPOCH_COUNT:
+            return False
+        self._first_height = None
+        return True
+
+
+class FieldCadence(Cadence):
+    # Covers the 10 s after which a starting device gives up on a silent uplink.
+    grace_seconds = 15.0
+    # A census costs each device 0.5 kB. This gives 7 in the first 15 minutes without a quorum.
+    min_delay_seconds, backoff_factor, min_ceiling_seconds = 1.0, 3, 60.0
+
+    def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
+        super().__init__(port, waves, runner)
+        self._member_count = _count_members(runner.get_head())
+
+    def set_round_interval(self, seconds: float) -> None:
+        self._interval_seconds = seconds
+        self.max_delay_seconds = max(self.min_ceiling_seconds, seconds)
+        self._set_poll_interval(max(FIELD_REPAIR_SECONDS, seconds))
+
+    def choose_interval(self, epoch: Epoch) -> float:
+        min_count = self._member_count + RESTARTED_SHARE * len(epoch.roster)
+        self._member_count = _count_members(epoch)
+        is_rollout = min_count <= self._member_count < COMPLETE_SHARE * len(epoch.roster)
+        return self._interval_seconds * (ROLLOUT_INTERVAL_SHARE if is_rollout else 1)
+
+    def add_round(self, start_time: float, next_start_time: float) -> None:
+        now = self._port.get_time()
+        paid_time = max(self.early_round_time, start_time - BUCKET_SECONDS)
+        paid_time += (now - start_time) / ROUND_DUTY_CYCLE
+        self.early_round_time = min(paid_time, now + BUCKET_SECONDS)
+        # A leaf whose parent has died misses at most one round.
+        self._set_poll_interval(max(now, next_start_time) - start_time)
+
+    def compute_idle_seconds(self, change_time: float) -> float:
+        return math.inf
+
+    def get_count_time(self) -> float:
+        """A wave is slow, and includes the devices that join while it runs."""
+        return self._runner.start_time
+
+    def _set_poll_interval(self, seconds: float) -> None:
+        self._runner.poll_seconds = min(math.ceil(seconds), MAX_POLL_SECONDS)
+
+
+def _count_members(epoch: Epoch) -> int:
+    return sum(entry.member_count + entry.joining_count for entry in epoch.record.clusters)

@@ -1,0 +1,100 @@
+"""Ranks the possible parents on field links by path cost, as RPL does (RFC 6719).
+
+A path's cost is the sum of its links' measured costs, so it grows with both loss and depth. Each
+beacon, path reply and census states the sender's. Contacting a neighbor costs a handshake, so a
+device estimates what it has not measured, and there the planned uplinks serve as a hint.
+"""
+
+from collections.abc import Container, Sequence
+
+from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST
+from meshfl.mesh.neighbors import Neighbors
+from meshfl.mesh.position import ATTACHED
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.round_messages import Census
+from meshfl.protocol.settings import DeviceSpec
+
+# A move must gain this much. The first uplink has twice this advantage over a neighbor outside the
+# plan, and a backup once, so devices return to the plan's balanced load if nothing else differs.
+HYSTERESIS_COST = HOP_COST
+# A starting or moving device asks this many neighbors, and an orphan several such batches. Each can
+# cost a handshake of 2 kB.
+CANDIDATE_BATCH_SIZE = 3
+
+
+class FieldNeighbors(Neighbors):
+    __slots__ = ("_parent_path_cost", "_path_costs", "_port")
+
+    def __init__(self, spec: DeviceSpec, waves: Waves, port: Port) -> None:
+        super().__init__(spec, waves)
+        self._port = port
+        # By neighbor, the newest cost that it stated in this tree, and the time of that.
+        self._path_costs: dict[int, tuple[int, float]] = {}
+        self._parent_path_cost = 0
+
+    def list_uplinks(self) -> Sequence[int]:
+        """Each silent uplink would cost 10 s, so the backups are solicited together instead."""
+        return (self.spec.uplinks or ())[:1]
+
+    def record_path_cost(self, neighbor: int, path_cost: int) -> None:
+        self._path_costs[neighbor] = path_cost, self._port.get_time()
+
+    def clear_path_costs(self) -> None:
+        self._path_costs.clear()
+
+    def compute_path_cost(self) -> int:
+        position = self._waves.position
+        if position.is_root:
+            return 0
+        link_cost = self._port.compute_link_cost(position.parent) or HOP_COST
+        return self._get_parent_path_cost() + link_cost
+
+    def compute_max_path_cost(self, candidate: int) -> int:
+        cost = self.compute_path_cost() - self._get_plan_bonus(self._waves.position.parent)
+        return cost - HYSTERESIS_COST - self._estimate_link_cost(candidate)
+
+    def forward_path_cost(self, census: Census) -> Census:
+        self.record_path_cost(self._waves.position.parent, census.path_cost)
+        return Census(census.header, self.compute_path_cost())
+
+    def list_candidates(self, excluded: tuple[int, ...], batch_count: int = 1) -> list[int]:
+        candidates = super().list_candidates(excluded)
+        candidates.sort(key=lambda c: self._estimate_path_cost(c) + self._estimate_link_cost(c))
+        return candidates[: batch_count * CANDIDATE_BATCH_SIZE]
+
+    def list_better_parents(self, excluded: tuple[int, ...]) -> list[int]:
+        if self._waves.position.state is not ATTACHED:
+            return []
+        candidates = self.list_candidates((self._waves.position.parent, *excluded))
+        return [
+            c for c in candidates if self._estimate_path_cost(c) <= self.compute_max_path_cost(c)
+        ]
+
+    def choose_absent(
+        self, absent_bounds: Sequence[int], draw: int, required: Container[int]
+    ) -> list[int]:
+        """Return one absent neighbor whose link is up, and the `required` ones."""
+        absent = super().choose_absent(absent_bounds, draw, required)
+        return [link for link in absent if link in required or link == absent[draw % len(absent)]]
+
+    def _get_parent_path_cost(self) -> int:
+        """An orphan keeps that of its former parent."""
+        if stated := self._path_costs.get(self._waves.position.parent):
+            self._parent_path_cost = stated[0]
+        return self._parent_path_cost
+
+    def _estimate_path_cost(self, neighbor: int) -> int:
+        cost, time = self._path_costs.get(neighbor, (0, None))
+        if time is not None and self._port.get_time() < time + HALF_LIFE_SECONDS / 2:
+            return cost
+        return self._get_parent_path_cost() + (0 if self._get_plan_bonus(neighbor) else HOP_COST)
+
+    def _estimate_link_cost(self, neighbor: int) -> int:
+        """Include the plan's bonus. A link that was never used counts as two hops."""
+        cost = self._port.compute_link_cost(neighbor) or 2 * HOP_COST
+        return cost - self._get_plan_bonus(neighbor)
+
+    def _get_plan_bonus(self, neighbor: int) -> int:
+        uplinks = self.spec.uplinks or ()
+        return HYSTERESIS_COST * ((neighbor in uplinks) + (neighbor in uplinks[:1]))

@@ -1,0 +1,33 @@
+"""The cost of a field link, from its expected transmission count (RFC 6551) and its stalls."""
+
+# The cost of a link without loss. Costs are integers, which are short on the wire.
+HOP_COST = 4
+# A retry delays a packet about as long as 10 hops do.
+RETRY_COST = 10 * HOP_COST
+# Queues cause up to this many retries per packet on any link.
+TOLERATED_RETRY_SHARE = 0.1
+# A link that has stalled will probably do so again, and each stall delays a wave by seconds.
+STALL_COST = 8 * HOP_COST
+# Keeps the first retries of a link from dominating its estimate.
+PRIOR_PACKET_COUNT = 8
+# All counts halve in this time, so that a link which was abandoned is eventually tried again.
+HALF_LIFE_SECONDS = 7200.0
+
+
+class LinkQuality:
+    __slots__ = ("_decay_time", "packet_count", "retry_count", "stall_count")
+
+    def __init__(self, now: float) -> None:
+        # The acknowledged packets, and the retries that they needed.
+        self.packet_count = self.retry_count = self.stall_count = 0.0
+        self._decay_time = now
+
+    def compute_cost(self, now: float) -> int:
+        factor = 0.5 ** (max(0.0, now - self._decay_time) / HALF_LIFE_SECONDS)
+        self._decay_time = now
+        self.packet_count *= factor
+        self.retry_count *= factor
+        self.stall_count *= factor
+        retry_share = self.retry_count / (self.packet_count + PRIOR_PACKET_COUNT)
+        retry_cost = RETRY_COST * max(0.0, retry_share - TOLERATED_RETRY_SHARE)
+        return HOP_COST + int(retry_cost + STALL_COST * self.stall_count)

@@ -1,0 +1,106 @@
+"""Devices that start late, restart or miss waves on field links."""
+
+import pytest
+from msgspec.structs import replace
+
+from meshfl.admin.placement import Placement
+from meshfl.checker.verify import verify_entries
+from meshfl.device.tasks.collect import CollectTask
+from meshfl.host.packet_exchange import PacketExchange
+from meshfl.protocol.history import WaveEnd
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import plan_fleet, run_to_round, set_running, wait_until_served
+
+
+def list_leaves(plan):
+    parents = plan.placement.uplinks[:, 0]
+    return sorted(set(range(len(parents))) - set(parents))
+
+
+def measure_first_round():
+    with Simulation(plan_fleet(300)) as simulation:
+        wait_until_served(simulation, 1, 200)
+    waves = [entry for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    assert len({entry.devices[0] for entry in waves}) == 1
+    return simulation.time
+
+
+def test_a_fleet_without_planned_uplinks_has_one_root_and_is_almost_as_fast(monkeypatch):
+    planned_seconds, build_specs = measure_first_round(), Placement.build_specs
+    monkeypatch.setattr(
+        Placement,
+        "build_specs",
+        lambda *arguments: [replace(spec, uplinks=None) for spec in build_specs(*arguments)],
+    )
+    assert measure_first_round() <= 1.5 * planned_seconds
+
+
+def test_the_last_devices_of_a_rollout_do_not_wait_for_a_whole_interval():
+    plan = plan_fleet(100)
+    late_indexes = list_leaves(plan)[:2]
+    with Simulation(plan) as simulation:
+        for index in late_indexes:
+            set_running(simulation, index, False)
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        for index in late_indexes:
+            set_running(simulation, index, True)
+        simulation.run_for(1)
+        wait_until_served(simulation, 4, 300)
+
+
+def test_two_restarts_in_a_row_each_get_an_early_round():
+    plan = plan_fleet(20)
+    with Simulation(plan) as simulation:
+        run_to_round(simulation, 3)
+        for round_number, index in enumerate(list_leaves(plan)[:2], start=4):
+            simulation.run_for(5)
+            set_running(simulation, index, False)
+            set_running(simulation, index, True)
+            wait_until_served(simulation, round_number, 20)
+
+
+def test_a_device_whose_uplink_fails_after_the_check_in_serves_that_round(monkeypatch):
+    plan = plan_fleet(100)
+    leaf = list_leaves(plan)[0]
+    failed_link, send_packet = {leaf, plan.placement.uplinks[leaf, 0]}, PacketExchange._send_packet
+
+    def send_on_other_links(exchange, source, target, *arguments):
+        if {source, target} != failed_link:
+            send_packet(exchange, source, target, *arguments)
+
+    with Simulation(plan) as simulation:
+        run_to_round(simulation, 3)
+        *_, last = (
+            e
+            for e in simulation.entries
+            if isinstance(e.event, WaveEnd) and e.event.kind == "collect"
+        )
+        simulation.run_for(last.time - last.event.duration_seconds + 895 - simulation.time)
+        monkeypatch.setattr(PacketExchange, "_send_packet", send_on_other_links)
+        wait_until_served(simulation, 4, 40)
+
+
+@pytest.mark.parametrize("is_enrolled", [False, True])
+def test_a_joiner_whose_collect_answers_are_all_lost_serves_within_3_rounds(
+    monkeypatch, is_enrolled
+):
+    plan, add_answer = plan_fleet(120), CollectTask.add_answer
+    joiner = list_leaves(plan)[0]
+
+    def add_other_answer(task, child, answer):
+        if child != joiner:
+            add_answer(task, child, answer)
+
+    with Simulation(plan) as simulation:
+        set_running(simulation, joiner, is_enrolled)
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        if is_enrolled:
+            joiner = simulation.enroll_device(joiner)
+        else:
+            set_running(simulation, joiner, True)
+        monkeypatch.setattr(CollectTask, "add_answer", add_other_answer)
+        simulation.run_for(3 * 900)
+        assert simulation.get_statuses()[joiner].serving.round == 6
+    assert verify_entries(simulation.entries, assume_complete=True).passed

@@ -1,0 +1,68 @@
+"""Link costs, and the parents that a device on field links prefers."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from meshfl.mesh.field_neighbors import FieldNeighbors
+from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, STALL_COST, LinkQuality
+from meshfl.mesh.repair import Repair
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.mesh_messages import PathRequest
+from meshfl.protocol.settings import DeviceSpec
+
+UPLINK, BACKUP, OTHER = 1, 2, 3
+TREE_ID = 7
+PARENT_PATH_COST = 20 * HOP_COST
+
+
+def attach_device(parent, link_costs):
+    port = Mock(has_field_links=True, compute_link_cost=link_costs.get, get_time=lambda: 0.0)
+    waves = Waves(port, hop_seconds=0.065)
+    waves.position.enter_tree(TREE_ID, parent, level=21.0)
+    spec = DeviceSpec(0, "d0", (UPLINK, BACKUP, OTHER), 9, uplinks=(UPLINK, BACKUP))
+    neighbors = FieldNeighbors(spec, waves, port)
+    neighbors.links.update(dict.fromkeys(spec.neighbors))
+    neighbors.record_path_cost(parent, PARENT_PATH_COST)
+    return port, waves, neighbors
+
+
+def test_retries_and_stalls_raise_the_link_cost_until_they_decay():
+    quality = LinkQuality(now=0.0)
+    quality.packet_count, quality.retry_count = 100, 5
+    assert quality.compute_cost(0.0) == HOP_COST
+    quality.retry_count = 50
+    lossy_cost = quality.compute_cost(0.0)
+    quality.stall_count = 1
+    assert 3 * HOP_COST < lossy_cost == quality.compute_cost(0.0) - STALL_COST
+    assert quality.compute_cost(12 * HALF_LIFE_SECONDS) == HOP_COST
+
+
+@pytest.mark.parametrize(
+    ("parent", "link_costs", "expected"),
+    [
+        (UPLINK, {UPLINK: HOP_COST}, []),
+        (UPLINK, {UPLINK: STALL_COST}, [BACKUP, OTHER]),
+        (OTHER, {OTHER: HOP_COST}, [UPLINK]),
+        (BACKUP, {BACKUP: HOP_COST, UPLINK: STALL_COST}, []),
+    ],
+)
+def test_measured_costs_override_the_plan(parent, link_costs, expected):
+    _, _, neighbors = attach_device(parent, link_costs)
+    assert neighbors.list_better_parents(()) == expected
+
+
+def test_a_long_path_outweighs_a_good_link():
+    _, _, neighbors = attach_device(UPLINK, {UPLINK: STALL_COST, BACKUP: HOP_COST})
+    neighbors.record_path_cost(BACKUP, PARENT_PATH_COST + STALL_COST)
+    assert neighbors.list_better_parents(()) == [OTHER]
+
+
+@pytest.mark.parametrize(("margin", "is_accepted"), [(0, True), (-1, False)])
+def test_a_candidate_refuses_a_move_that_would_raise_the_path_cost(margin, is_accepted):
+    port, waves, neighbors = attach_device(UPLINK, {UPLINK: HOP_COST})
+    path_cost = PARENT_PATH_COST + HOP_COST
+    request = PathRequest(TREE_ID, level_limit=30.0, load=3, max_path_cost=path_cost + margin)
+    Repair(port, waves, neighbors, TREE_ID, on_finished=Mock()).handle_request(OTHER, request)
+    _, reply = port.send.call_args.args
+    assert (reply.level < reply.level_limit, reply.path_cost) == (is_accepted, path_cost)
