@@ -2,6 +2,7 @@
 
 import pytest
 
+from meshfl.clustering.member_entries import count_serving_members
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.protocol.history import Decide, Serve
@@ -101,3 +102,14 @@ def test_a_new_device_serves_the_version_of_its_first_epoch():
     served = [e.event.version for e in entries if isinstance(e.event, Serve) and index in e.devices]
     assert served[0] == first_epoch
     check_promises(simulation)
+
+
+def test_clients_see_a_new_device_as_a_member_once_it_serves():
+    with start_simulation(LightFleet(20, 4, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(100)
+        for site in range(5):
+            simulation.enroll_device(site)
+        for seconds in (100, 1000):
+            simulation.run_for(seconds)
+            assert sum(bool(status.serving) for status in simulation.get_statuses().values()) == 25
+            assert count_serving_members(get_newest_epoch(simulation)) == [25]

@@ -7,7 +7,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.clustering.member_counts import Attendance, MemberCounter
 from meshfl.clustering.table_updates import group_by_label, update_table
-from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
 
 
@@ -57,6 +57,19 @@ def plan_members(
             )
         )
     return tuple(entries), table
+
+
+def count_serving_members(epoch: Epoch) -> list[int]:
+    """Return each cluster's member count for clients.
+
+    A new device serves from the epoch that admits it, but a record counts it only from the next.
+    """
+    uncounted = _get_set(group_by_label(epoch.member_table), UNCOUNTED)
+    return [
+        entry.member_count
+        + min(entry.joining_count, len(uncounted & decode_indexes(entry.joiners)))
+        for entry in epoch.record.clusters
+    ]
 
 
 def _get_set(sets: Mapping[int, AbstractBitMap], key: int) -> AbstractBitMap:

@@ -10,6 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from meshfl.client.schema import NodeSummary
+from meshfl.clustering.member_entries import count_serving_members
 from meshfl.node.assembly import Node
 from meshfl.node.http.staleness import StaleCause, find_stale_causes
 from meshfl.node.http.views import build_fleet_health
@@ -90,12 +91,13 @@ class NodeCollector(Collector):
             has_link_up = self._node.host.has_link_up
             link_states = {name: is_up and has_link_up(name) for name, is_up in link_states.items()}
         yield _build_gauge("peer_up", "1 if the link works both ways.", "peer", link_states)
-        clusters = self._node.host.newest_epoch.record.clusters
+        epoch = self._node.host.newest_epoch
+        clusters = epoch.record.clusters
         cluster_ids = [entry.head.cluster_id for entry in clusters]
         for name, description, values in (
             ("cluster_round", "Round of the head.", [entry.head.round for entry in clusters]),
             ("cluster_version", "Version of the head.", [entry.head.version for entry in clusters]),
-            ("cluster_members", "Member count.", [entry.member_count for entry in clusters]),
+            ("cluster_members", "Member count.", count_serving_members(epoch)),
         ):
             samples = dict(zip(cluster_ids, values, strict=True))
             yield _build_gauge(name, description, "cluster_id", samples)

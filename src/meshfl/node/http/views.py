@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from meshfl.client import schema
+from meshfl.clustering.member_entries import count_serving_members
 from meshfl.clustering.partition import decode_partition
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import describe_version
@@ -125,16 +126,17 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
     epoch = node.host.newest_epoch
     policy = epoch.record.policy
     rollbacks = {r.cluster_id: schema.RollbackInfo(r.version, r.state) for r in policy.rollbacks}
+    member_counts = count_serving_members(epoch)
     clusters = [
         schema.ClusterInfo(
             **describe_version(entry.head),
-            member_count=entry.member_count,
+            member_count=member_count,
             conductance=entry.conductance_permille and entry.conductance_permille / 1000,
             validation_loss=entry.validation_loss,
             frozen=policy.is_cluster_frozen(entry.head.cluster_id),
             rollback=rollbacks.get(entry.head.cluster_id),
         )
-        for entry in epoch.record.clusters
+        for entry, member_count in zip(epoch.record.clusters, member_counts, strict=True)
     ]
     certificates = decode_partition(epoch.partition).certificates if epoch.partition else ()
     return schema.FleetInfo(
