@@ -43,3 +43,11 @@ def test_an_idle_connection_returns_to_the_configured_timeout_after_local_lag():
     timeout.advance_tick(1000)
     run_ticks(timeout, 1, 100, has_traffic=False)
     assert count_tolerated_ticks(timeout) == 12
+
+
+def test_a_delay_that_recurs_after_40_punctual_ticks_is_tolerated():
+    timeout = PeerTimeout()
+    for _ in range(5):
+        run_ticks(timeout, 6, 1)
+        run_ticks(timeout, 1, 40)
+    assert count_tolerated_ticks(timeout) >= 6

@@ -10,7 +10,10 @@ TICKS_PER_TIMEOUT = 12
 MARGIN = 4
 MIN_TIMEOUT_TICKS = 4
 MAX_TIMEOUT_TICKS = 5 * TICKS_PER_TIMEOUT
-DECAY_PER_TICK = 0.95
+# The initial timeout falls to the minimum in 22 ticks. One that a delay has raised takes 5 times as
+# long, since delays recur about once per round.
+INITIAL_DECAY_PER_TICK = 0.95
+MEASURED_DECAY_PER_TICK = 0.99
 
 
 class PeerTimeout:
@@ -19,11 +22,12 @@ class PeerTimeout:
     def __init__(self) -> None:
         self.timeout_ticks = float(TICKS_PER_TIMEOUT)
         self._silent_ticks = 0
+        self._decay_per_tick = INITIAL_DECAY_PER_TICK
         self._has_traffic = False
 
     def record_bytes(self) -> None:
-        expected_ticks = min(MARGIN * (self._silent_ticks - 1), TICKS_PER_TIMEOUT)
-        self.timeout_ticks, self._silent_ticks = max(self.timeout_ticks, expected_ticks), 0
+        self._raise_timeout(min(MARGIN * (self._silent_ticks - 1), TICKS_PER_TIMEOUT))
+        self._silent_ticks = 0
 
     def record_traffic(self) -> None:
         """A frame of the peer's devices has arrived."""
@@ -31,10 +35,16 @@ class PeerTimeout:
 
     def advance_tick(self, lag_ticks: float) -> bool:
         """Return whether the peer has timed out. This tick was `lag_ticks` late."""
-        # The punctuality of an idle peer does not predict its delays in the next round.
-        if self._has_traffic or self.timeout_ticks * DECAY_PER_TICK >= TICKS_PER_TIMEOUT:
-            self.timeout_ticks *= DECAY_PER_TICK
-        lag_timeout_ticks = min(MARGIN * lag_ticks, MAX_TIMEOUT_TICKS)
-        self.timeout_ticks = max(self.timeout_ticks, MIN_TIMEOUT_TICKS, lag_timeout_ticks)
+        if self.timeout_ticks > TICKS_PER_TIMEOUT:
+            self.timeout_ticks = max(self.timeout_ticks * INITIAL_DECAY_PER_TICK, TICKS_PER_TIMEOUT)
+        elif self._has_traffic:
+            # An idle peer's silences do not predict its delays in the next round.
+            self.timeout_ticks = max(self.timeout_ticks * self._decay_per_tick, MIN_TIMEOUT_TICKS)
+        self._raise_timeout(min(MARGIN * lag_ticks, MAX_TIMEOUT_TICKS))
         self._silent_ticks, self._has_traffic = self._silent_ticks + 1, False
         return self._silent_ticks > self.timeout_ticks
+
+    def _raise_timeout(self, timeout_ticks: float) -> None:
+        if timeout_ticks > MIN_TIMEOUT_TICKS:
+            self._decay_per_tick = MEASURED_DECAY_PER_TICK
+            self.timeout_ticks = max(self.timeout_ticks, timeout_ticks)
