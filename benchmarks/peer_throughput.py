@@ -34,7 +34,7 @@ WARM_UP_ROUND_COUNT = 3
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     fleet = generate_fleet(directory / "fleet", arguments.devices, seed=arguments.seed)
     given = parse_assignments(arguments.set)
-    values = {"round_interval_seconds": 0} | given
+    values = {"round_interval_seconds": 0, "training_sample_size": 0} | given
     plan_state(fleet, directory / "state", arguments.nodes, values).create_state()
     entries = read_node_list(directory / "state")
     paths = [directory / f"{entry.name}.jsonl" for entry in entries]
