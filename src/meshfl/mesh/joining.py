@@ -17,6 +17,9 @@ from meshfl.protocol.wire import NO_DEVICE
 # In a new fleet, a device waits this long for the stream link to an uplink before becoming a root.
 # Less lets nodes that start early build trees of their own, which merge into a deeper one.
 UPLINK_TIMEOUT_SECONDS = 5.0
+# Meanwhile it asks its other neighbors for a tree at this interval, so that its subtree joins the
+# first survey. Less makes devices leave the plan whenever an uplink's node starts slightly later.
+POLL_INTERVAL_SECONDS = 1.0
 # After a restart it waits only this many repair times, since the uplink may be gone for good; and
 # as long for its uplink to get a tree that another neighbor has offered.
 UPLINK_REPAIR_COUNT = 5
@@ -73,7 +76,16 @@ class Joining:
             delay_seconds = UPLINK_REPAIR_COUNT * self._waves.get_repair_seconds()
         else:
             delay_seconds = UPLINK_TIMEOUT_SECONDS
+            self._port.call_later(POLL_INTERVAL_SECONDS, self._poll_neighbors)
         self._port.call_later(delay_seconds, self._create_tree_if_detached)
+
+    def _poll_neighbors(self) -> None:
+        """A neighbor that has a tree answers, and this device joins the first."""
+        position = self._waves.position
+        if position.state is DETACHED and position.tree_id == NO_TREE:
+            for neighbor in self._tree.neighbors.links:
+                self._tree.send_beacon(neighbor)
+            self._port.call_later(POLL_INTERVAL_SECONDS, self._poll_neighbors)
 
     def _create_tree_if_detached(self) -> None:
         if self._waves.position.state is DETACHED:
