@@ -2,8 +2,9 @@ import pytest
 
 from meshfl.device.validation import ValidationDriver
 from meshfl.faults.actions import StartNode, StopNode
-from meshfl.protocol.history import Save, WaveEnd
+from meshfl.protocol.history import Decide, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
+from tests.rounds.support import list_events
 from tests.support.simulated_fleet import (
     check_promises,
     get_newest_epoch,
@@ -46,7 +47,11 @@ def test_first_partition_counts_a_node_that_starts_late(delay_seconds):
         check_promises(simulation)
 
 
-def test_root_searches_for_a_subtree_whose_only_uplink_never_starts():
+@pytest.mark.parametrize("has_search", [True, False])
+def test_subtree_whose_uplinks_never_start_joins_without_an_election(monkeypatch, has_search):
+    if not has_search:
+        # As in a first survey that takes several seconds.
+        monkeypatch.setattr("meshfl.mesh.pacing.choose_absent_ranges", lambda *_: ())
     with start_simulation(LightFleet(600, 12, group_count=2)) as simulation:
         placement = simulation.plan.placement
         nodes, uplinks = placement.device_nodes, placement.uplinks
@@ -59,12 +64,12 @@ def test_root_searches_for_a_subtree_whose_only_uplink_never_starts():
         set_running(simulation, sorted(stopped), False)
         run_until_partitioned(simulation)
         waves = [entry for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
-    # Without the search, the subtree would elect a root of its own first.
     assert len({entry.devices[0] for entry in waves}) == 1
     assert waves[-2].event.reply_count == 600 - len(stopped)
 
 
-def test_first_version_is_served_without_a_further_wave(monkeypatch):
+@pytest.mark.parametrize("stopped_count", [0, 12])
+def test_first_version_is_served_without_a_further_wave(monkeypatch, stopped_count):
     certify_heads = ValidationDriver.certify_heads
 
     def certify_without_next_epoch(driver, selections, on_finished):
@@ -72,7 +77,12 @@ def test_first_version_is_served_without_a_further_wave(monkeypatch):
 
     monkeypatch.setattr(ValidationDriver, "certify_heads", certify_without_next_epoch)
     with start_simulation(FLEET) as simulation:
+        assert simulation.run_until(lambda: len(list_events(simulation, Decide)) == 2, 10)
+        placement = simulation.plan.placement
+        relays = sorted(
+            {*placement.uplinks[:, 0].tolist()} - {-1, placement.election_ranks.argmin()}
+        )
+        set_running(simulation, relays[::3][:stopped_count], False)
         simulation.run_for(2)
-        assert any(isinstance(entry.event, Save) for entry in simulation.entries)
         served = [status.serving for status in simulation.get_statuses().values()]
-    assert [version and version.round for version in served] == [1] * DEVICE_COUNT
+    assert [version and version.round for version in served] == [1] * (DEVICE_COUNT - stopped_count)

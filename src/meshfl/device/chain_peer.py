@@ -16,8 +16,10 @@ from meshfl.protocol.wire import NO_DEVICE
 
 
 class ChainPeer(ABC):
-    __slots__ = ("forks", "port", "proposer", "replica", "tree", "waves")
+    __slots__ = ("commit_notice", "forks", "port", "proposer", "replica", "tree", "waves")
 
+    # Sent to the children after the newest wave to all devices.
+    commit_notice: round_messages.CommitNotice | None
     forks: ForkMonitor | None
     port: Port
     proposer: EpochDriver | None
@@ -60,7 +62,10 @@ class ChainPeer(ABC):
             return
         if self.forks is not None:
             self.forks.handle_contact(source)
+        is_known_child, notice = source in self.waves.children, self.commit_notice
         self.tree.handle_beacon(source, beacon)
+        if notice is not None and source in self.waves.children and not is_known_child:
+            self.port.send(source, notice)
         replica = self.replica
         if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)
