@@ -91,7 +91,7 @@ forecasts are requested, batches shrink to 8 ms, and an update costs 296 µs in 
 
 3,000,000 devices took 167 s and 25.7 kB each, 77 GB in all (one run at 52559fc).
 
-Not built: a fork server, which would share only the imports, and parsing a node's options without Typer (0.3 s).
+Not built: a fork server, which would share only the imports. `cold-start.md` has the later work on the start.
 
 ## A node fails during a round
 
