@@ -7,7 +7,7 @@ from meshfl.device.tasks.collect import CollectTask
 from meshfl.protocol.history import Decide, Save, WaveEnd
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.simulator.light_fleet import LightFleet
-from tests.mesh.support import run_to_round
+from tests.mesh.support import list_roots, run_to_round
 from tests.support.simulated_fleet import (
     check_promises,
     collect_entries,
@@ -22,6 +22,11 @@ FLEET = LightFleet(120, 4, 3, round_interval_seconds=900)
 
 def count_collect_waves(entries):
     return sum(isinstance(e.event, WaveEnd) and e.event.kind == "collect" for e in entries)
+
+
+def stop_smallest_cluster(simulation):
+    _, members = find_smallest_cluster(simulation)
+    set_running(simulation, sorted(set(members) - set(list_roots(simulation))), False)
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
@@ -50,9 +55,17 @@ def test_sums_that_are_lost_in_successive_waves_skip_no_version(profile, monkeyp
 def test_a_cluster_that_has_lost_its_majority_causes_one_retry():
     with start_simulation(FLEET) as simulation:
         run_to_round(simulation, 3)
-        (root,) = [i for host in simulation.get_hosts().values() for i in host.get_proposers()]
-        _, members = find_smallest_cluster(simulation)
-        set_running(simulation, [index for index in members if index != root], False)
+        stop_smallest_cluster(simulation)
         entries = collect_entries(simulation, 3000, Decide | WaveEnd)
     assert sum(isinstance(entry.event, Decide) for entry in entries) == 3
     assert count_collect_waves(entries) == 4
+
+
+def test_a_retry_does_not_lengthen_the_write_timeout():
+    with start_simulation(LightFleet(120, 4, 3, round_interval_seconds=12)) as simulation:
+        run_to_round(simulation, 6)
+        disk_health = simulation.get_hosts()[0].disk_health
+        timeout_seconds = disk_health.timeout_seconds
+        stop_smallest_cluster(simulation)
+        assert count_collect_waves(collect_entries(simulation, 15, WaveEnd)) == 2
+        assert disk_health.timeout_seconds <= timeout_seconds

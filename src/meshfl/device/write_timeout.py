@@ -35,6 +35,10 @@ class WriteTimeout:
         self._head, self._start_time = head, now
         return max(seconds, self._backoff_seconds)
 
+    def cancel_attempt(self) -> None:
+        """The attempt had its quorum, so the next one gets no longer timeout."""
+        self._head = NO_EPOCH
+
     def finish_epoch(self, now: float) -> None:
         self._recent_seconds.append(EPOCH_SHARE * (now - self._start_time))
         self._backoff_seconds *= BACKOFF_DECAY
