@@ -61,11 +61,9 @@ def test_a_cluster_that_has_lost_its_majority_causes_one_retry():
     assert count_collect_waves(entries) == 4
 
 
-def test_a_retry_does_not_lengthen_the_write_timeout():
+def test_neither_the_start_nor_a_retry_lengthens_the_write_timeout():
     with start_simulation(LightFleet(120, 4, 3, round_interval_seconds=12)) as simulation:
         run_to_round(simulation, 6)
-        disk_health = simulation.get_hosts()[0].disk_health
-        timeout_seconds = disk_health.timeout_seconds
         stop_smallest_cluster(simulation)
         assert count_collect_waves(collect_entries(simulation, 15, WaveEnd)) == 2
-        assert disk_health.timeout_seconds <= timeout_seconds
+        assert simulation.get_hosts()[0].disk_health.timeout_seconds == 1

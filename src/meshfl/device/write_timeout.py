@@ -41,4 +41,5 @@ class WriteTimeout:
 
     def finish_epoch(self, now: float) -> None:
         self._recent_seconds.append(EPOCH_SHARE * (now - self._start_time))
-        self._backoff_seconds *= BACKOFF_DECAY
+        # A fleet's first attempts fail because its nodes are still starting.
+        self._backoff_seconds *= BACKOFF_DECAY if self._head.partition else 0

@@ -29,6 +29,7 @@ class RoundWatchdog:
     def __init__(self, has_field_links: bool) -> None:
         # The time at which `check_epoch` must be called again.
         self.deadline = math.inf
+        self.round_seconds = math.inf
         self._repair_seconds = FIELD_REPAIR_SECONDS if has_field_links else STREAM_REPAIR_SECONDS
         self._timeout_seconds = math.inf
         # The number and the arrival time of each epoch that is not yet overdue, and of the newest.
@@ -65,8 +66,8 @@ class RoundWatchdog:
             self._epoch_seconds.append(now - self._newest[1])
         self._newest = epoch_number, now
         self._arrivals.append(self._newest)
-        round_seconds = max(interval_seconds, median_low(self._epoch_seconds or [0.0]))
-        self._timeout_seconds = ROUND_COUNT * round_seconds + self._repair_seconds
+        self.round_seconds = max(interval_seconds, median_low(self._epoch_seconds or [0.0]))
+        self._timeout_seconds = ROUND_COUNT * self.round_seconds + self._repair_seconds
         # Equal on all nodes, so that `meshfl status` lists it once.
         min_seconds = ROUND_COUNT * interval_seconds + self._repair_seconds
         self._reason = (

@@ -4,7 +4,6 @@ import asyncio
 import math
 import time
 
-from meshfl.device.write_timeout import EPOCH_SHARE
 from meshfl.host.host import Host
 from meshfl.node.driver import HostDriver
 from meshfl.node.transport.starvation import SAMPLE_SECONDS, ProcessClocks
@@ -25,7 +24,6 @@ async def monitor_speed(driver: HostDriver, suspension: PeerSuspension) -> None:
 def _describe_progress(host: Host) -> Progress:
     epoch = host.newest_epoch
     versions = [entry.head.version for entry in epoch.record.clusters if entry.head.round]
-    # The proposer derives the write timeout from its recent epochs and the round interval.
-    epoch_seconds = host.disk_health.timeout_seconds / EPOCH_SHARE if versions else math.inf
+    epoch_seconds = host.watchdog.round_seconds if versions else math.inf
     has_paused_cluster = any(version < epoch.number for version in versions)
     return Progress(epoch.record.ancestor_count, epoch_seconds, has_paused_cluster)

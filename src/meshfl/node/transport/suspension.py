@@ -30,14 +30,14 @@ from meshfl.protocol.wire import Count
 MIN_CPU_SHARE = 0.5
 MIN_SPEED_RATIO = 3
 # Starvation is measured over this share of an epoch.
-WINDOW_EPOCH_SHARE = 1 / 8
+WINDOW_EPOCH_SHARE = 1 / 4
 # Rounds that are further apart than this wait for a starved node. With shorter ones, a cluster
 # whose majority needs the node pauses for this long at a time.
 MAX_PAUSE_SECONDS = 60.0
 # The devices of a node that stays starved get versions as often as at the default round interval.
 MAX_SUSPENSION_SECONDS = 900.0
 # The quorum needs the peer if no epoch comes for this many epoch times, and for a failover's time.
-STALL_EPOCH_COUNT = 3
+STALL_EPOCH_COUNT = 4
 MIN_STALL_SECONDS = 5.0
 # A peer that is needed stays for this many epochs: to catch up, to be counted, and to serve.
 RESUMED_EPOCH_COUNT = 3
@@ -64,7 +64,7 @@ class Progress(NamedTuple):
     """Describes the host's newest epoch."""
 
     epoch_count: int
-    # The recent time between epochs; infinite before the first partition, which needs every node.
+    # The recent time between epochs; infinite before the first version, which needs every node.
     epoch_seconds: float
     # Some cluster got no version in it.
     has_paused_cluster: bool
@@ -173,7 +173,8 @@ class PeerSuspension:
         self._progress = progress
         if not any(link.is_suspended() for link in self._links.values()):
             self._suspension_time = now
-        self._has_new_epochs = self._epoch_time > max(self._suspension_time, now - epoch_seconds)
+        min_epoch_time = max(self._suspension_time, now - 2 * epoch_seconds)
+        self._has_new_epochs = self._epoch_time > min_epoch_time
         suspended_seconds = now - self._suspension_time
         stall_seconds = max(MIN_STALL_SECONDS, STALL_EPOCH_COUNT * epoch_seconds)
         lacks_quorum = min(suspended_seconds, now - self._epoch_time) > stall_seconds
