@@ -9,7 +9,7 @@ from meshfl.cli import client_options as options
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.status import format_names
-from meshfl.errors import InputError
+from meshfl.errors import InputError, MeshflError
 
 
 def run_forecast(
@@ -64,23 +64,30 @@ def run_forecast(
 def export_forecasts(client: FleetClient, output_path: Path) -> None:
     from meshfl.client.forecast_table import write_forecasts
 
-    device_count, stale_count, roster_size, errors = write_forecasts(client, output_path)
+    device_count, stale_count, hosted_count, roster_size, errors = write_forecasts(
+        client, output_path
+    )
     total = f" of {roster_size:,}" if device_count < roster_size else ""
     print(
         f"Wrote the forecasts of {device_count:,}{total} devices ({stale_count:,} stale) "
         f"to {output_path}."
     )
-    if total or not roster_size:
-        missing = f"{roster_size - device_count:,}{total}" if total else "an unknown number of"
+    if device_count < hosted_count:
         typer.echo(
-            f"warning: {missing} devices are missing; a node forecasts only for its own devices "
-            "that have readings, so query all nodes with --state or with one --url each",
+            f"warning: {hosted_count - device_count:,} devices have no readings to forecast from",
             err=True,
         )
+    gaps = []
+    if not roster_size:
+        gaps.append("the fleet's size is unknown to the nodes that responded")
+    elif hosted_count < roster_size:
+        gaps.append(f"{roster_size - hosted_count:,} of {roster_size:,} devices are missing")
+    remedy = "a node forecasts only for its own devices, so pass --state or one --url per node"
     if errors:
         causes = format_names([f"{name}: {error.cause}" for name, error in errors.items()])
-        typer.echo(
-            f"warning: the devices of {len(errors):,} of {len(client.nodes):,} nodes are missing; "
-            f"{causes}",
-            err=True,
+        gaps.append(
+            f"the devices of {len(errors):,} of {len(client.nodes):,} nodes are missing; {causes}"
         )
+        remedy = "start or reconnect these nodes"
+    if gaps:
+        raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {remedy}")

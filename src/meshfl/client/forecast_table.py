@@ -25,6 +25,8 @@ MIN_WRITE_DEVICE_COUNT = 10_000
 class ExportResult(NamedTuple):
     device_count: int
     stale_count: int
+    # The devices of the responding nodes, with or without readings.
+    hosted_count: int
     # The voters of the newest epoch that a responding node knows.
     roster_size: int
     # By node name.
@@ -40,19 +42,21 @@ def write_forecasts(client: FleetClient, path: Path) -> ExportResult:
     is_text = suffix == ".csv"
     errors: dict[str, NodeError] = {}
     pending: list[Forecast] = []
-    device_count = stale_count = 0
+    device_count = stale_count = hosted_count = 0
     responding_nodes = []
     with tempfile.TemporaryDirectory(prefix=".meshfl-", dir=path.parent) as directory:
         staging_path = Path(directory, path.name)
         with WRITERS[suffix](staging_path, build_table([], is_text).schema) as writer:
-            for node, result in client.query_nodes(NodeClient.list_forecasts):
+            for node, result in client.query_nodes(_query_node):
                 if isinstance(result, NodeError):
                     errors[node.name] = result
                     continue
                 responding_nodes.append(node)
-                device_count += len(result)
-                stale_count += sum(forecast.stale for forecast in result)
-                pending += result
+                forecasts, node_device_count = result
+                hosted_count += node_device_count
+                device_count += len(forecasts)
+                stale_count += sum(forecast.stale for forecast in forecasts)
+                pending += forecasts
                 if len(pending) >= MIN_WRITE_DEVICE_COUNT:
                     writer.write_table(build_table(pending, is_text))
                     pending = []
@@ -61,7 +65,13 @@ def write_forecasts(client: FleetClient, path: Path) -> ExportResult:
             raise next(iter(errors.values()))
         fleet = FleetClient(responding_nodes[:MAX_EPOCH_REQUESTS]).get_fleet()
         staging_path.replace(path)
-    return ExportResult(device_count, stale_count, fleet.roster_size, errors)
+    return ExportResult(device_count, stale_count, hosted_count, fleet.roster_size, errors)
+
+
+def _query_node(node: NodeClient) -> tuple[list[Forecast], int]:
+    """Return the node's forecasts and the number of its devices."""
+    device_count = sum(group.device_count for group in node.get_summary().groups)
+    return node.list_forecasts(), device_count
 
 
 def build_table(forecasts: Sequence[Forecast], is_text: bool) -> pa.Table:
