@@ -84,6 +84,15 @@ def test_an_interrupted_append_is_no_damage(tmp_path, removed_byte_count):
     assert not any(directory.glob("corrupt-*"))
 
 
+@pytest.mark.parametrize("commit_count", [8, 55])
+@pytest.mark.parametrize("size_bytes", [20, 4096, 12_288, None])
+def test_a_truncated_log_is_reported(tmp_path, caplog, commit_count, size_bytes):
+    directory, rows = write_killed_directory(tmp_path, commit_count)
+    (directory / LOG_NAME).write_bytes((directory / LOG_NAME).read_bytes()[:size_bytes])
+    assert (read_rows(directory) != rows) == bool(size_bytes)
+    assert (f"{LOG_NAME} ends inside a frame" in caplog.text) == bool(size_bytes)
+
+
 @pytest.mark.parametrize(("frame_index", "expected_epoch"), [(1, -1), (-1, 0)])
 def test_only_damage_before_the_last_commit_discards_votes(tmp_path, frame_index, expected_epoch):
     directory, _ = write_killed_directory(tmp_path, 8)

@@ -24,7 +24,7 @@ from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_director
 from meshfl.node.files import lock_directory as lock_directory
 from meshfl.node.storage.salvage import salvage_rows
 from meshfl.node.storage.store import KEY_SUFFIX_BOUND, SqliteStore, encode_store
-from meshfl.node.storage.write_ahead_log import find_log_damage, get_log_path
+from meshfl.node.storage.write_ahead_log import find_log_damage, get_log_path, is_log_truncated
 from meshfl.protocol.records import Epoch
 
 # Format 1 differs in its posted readings, which reading_migration.py converts.
@@ -157,6 +157,12 @@ def open_store(
     """Open and verify one store of a locked directory. A corrupt store is set aside."""
     check_owner = partial(_check_identity, path, identity, earlier_fleet_ids)
     _install_salvaged_store(path)
+    if is_log_truncated(path):
+        logger.warning(
+            "%s ends inside a frame: either an unacknowledged write was interrupted, or the file "
+            "was truncated and the commits after its end are lost",
+            get_log_path(path),
+        )
     # A damaged last commit may be a write that a power loss interrupted. Salvaging it costs no
     # reading, but would cost the state its votes, whereas consensus tolerates an older state.
     is_readings = path.name == READINGS_FILE

@@ -5,6 +5,7 @@ commits without an error. A frame's checksum continues the one stored in its pre
 frame can still be verified by itself.
 """
 
+import os
 import struct
 from pathlib import Path
 from typing import NamedTuple
@@ -87,6 +88,19 @@ def find_log_damage(database_path: Path) -> DamagedLog | None:
     variants.append({index: frame for index, frame in frames.items() if frame.is_intact})
     frame_lists = [list(variant.values()) for variant in variants]
     return DamagedLog(first_index, first_index < 0 or lost_commit_count > 1, frame_lists)
+
+
+def is_log_truncated(database_path: Path) -> bool:
+    """Return whether the log ends inside its header, or inside a frame since its last restart."""
+    try:
+        with get_log_path(database_path).open("rb") as log:
+            if len(header := log.read(LOG_HEADER_BYTES)) < LOG_HEADER_BYTES:
+                return bool(header)
+            tail_bytes = (log.seek(0, os.SEEK_END) - LOG_HEADER_BYTES) % FRAME_BYTES
+            log.seek(-tail_bytes, os.SEEK_END)
+            return tail_bytes > 0 and header[16:24].startswith(log.read()[_SALT])
+    except FileNotFoundError:
+        return False
 
 
 def apply_frames(database_path: Path, frames: list[Frame]) -> None:
