@@ -15,16 +15,40 @@ at the first lead over that of the last reading. Rows are separate samples of 80
 | A prior of 0.4 on a trend of three changes with one sign (chosen) | 0.97 | 0.94 | 0.87 | |
 
 Fitting from the first example cost sums of households 4% in the first hours. A prior of 0.8 gained
-another 3% on the grids and cost those sums 1%. They remain at 1.00 to 1.01 on the first day: they have no
+another 3% on the grids and cost those sums 1%. They remained at 1.00 to 1.01 on the first day: they have no
 trend to learn, and forecasts see only rounded readings.
 
 An unexpected second fault: on day 3, with the cluster's model, the ratio over all grids was 1.27, and 8
 on one. A band from two days hid ordinary excursions. Averaging with the short-history forecast for a week
 helped in part (1.14 to 1.00 on days 6 and 7), but cost other fleets up to 6% and repeated yesterday's steps.
 That led to clipping the regression's features. Starting from the newest reading while it continues an
-excursion gave 0.88 on day 3, and was kept. Three grids without a daily cycle still reach 1.2 to 3.6.
+excursion gave 0.88 on day 3, and was kept. Three grids without a daily cycle still reached 1.2 to 3.6.
 
 A short-history forecast takes 0.4 ms instead of 0.13 ms (one run on a busy machine).
+
+## Leaving the last reading only on evidence
+
+On the worst grid, a nearly flat load, the cluster's model added an hourly zigzag of 10%. The options
+were replayed on recorded forecasts of days 3 to 7, for 59 starts on grids and 30 on sums of households.
+
+| Rule until ten days | Grids, first lead | Worst grid | Households, four leads |
+|---|---|---|---|
+| None | 0.828 | 5.10 | 0.563 |
+| The short-history forecast throughout | 0.799 | 1.00 | 0.711 |
+| Clip the change to the largest of two days | 0.817 | 2.45 | 0.562 |
+| Weight the model and the last reading by their errors of 24 steps | 0.792 | 1.01 | 0.571 |
+| The same with the short-history forecast, which costs 0.4 ms per origin | 0.751 | 1.00 | 0.564 |
+| As the fourth row, scored before the residual layer and the shifts (chosen; run in the serving path) | 0.794 | 1.09 | 0.576 |
+
+The residual layer's cost grows with the origins, so the backtest omits it. One weight serves all leads:
+letting it decay left the worst grid at 1.48 over four leads. That costs loads with a daily cycle 2 to 6%
+over four leads until day 10. A batched forecast then takes 160 instead of 124 µs (one run on a busy
+machine). Older devices run no backtest.
+
+In the first hours, the trend's prior now depends on the roughness of the earlier readings. With 4,000
+origins per cell, sums of households fell from 1.004 to 1.001 in hours 0 to 2 and from 1.007 to 0.998 in
+hours 2 to 6. Grids stayed at 0.93, and hourly sums of buildings rose from 0.93 to 0.97. Backtesting the
+prior instead gave 1.005: a few hours hold too few trends. Single households still reach 1.04.
 
 ## Incomplete steps
 

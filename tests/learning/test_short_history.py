@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.learning.support import create_buffer, create_workload
+from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -53,3 +53,34 @@ def test_a_load_transfer_is_followed_at_once_and_not_repeated_the_next_day():
     stops = np.array([51, 52, 50 + 96])
     forecasts = forecast_histories([loads[:stop] for stop in stops])
     assert np.abs(forecasts[:, :, 0] / loads[stops, None] - 1).max() < 0.1
+
+
+@pytest.mark.parametrize(
+    ("first_loads", "expected_kw"), [([90, 110, 95, 120, 100], 130), ([60, 70, 80, 90, 100], 134)]
+)
+def test_a_trend_is_extrapolated_only_for_a_smooth_load(first_loads, expected_kw):
+    forecasts = forecast_histories([np.array([*first_loads, 110, 120, 130])])
+    assert forecasts[0, :, 0] == pytest.approx([expected_kw] * 2, abs=1)
+
+
+def generate_flat_load(seed):
+    """Return a week that drifts slowly, without a daily cycle."""
+    changes = np.random.default_rng(seed).normal(0, 0.002, 7 * 96)
+    return 900 * np.exp(np.convolve(changes, np.ones(8), "same").cumsum())
+
+
+def test_a_young_sensor_does_not_follow_a_cluster_model_that_loses_to_its_last_reading():
+    model = train_model(create_workload(create_buffer(generate_loads(6))), range(6), 5)
+    cases = [(generate_flat_load(seed), stop) for seed in range(3) for stop in range(193, 670, 11)]
+    workload = create_workload(create_buffer([loads[:stop] for loads, stop in cases]))
+    medians = [f.median_kw[0] for f in workload.compute_forecasts(range(len(cases)), model)]
+    newest, actual = np.array([loads[stop - 1 : stop + 1] for loads, stop in cases]).T
+    assert np.abs(medians - actual).mean() < 1.05 * np.abs(newest - actual).mean()
+
+
+def test_a_young_sensor_has_the_same_forecast_in_a_batch_with_older_ones():
+    loads = generate_loads(2)
+    loads[1] = np.append(np.full(7 * 96, np.nan), generate_flat_load(0))
+    workload = create_workload(create_buffer(loads))
+    expected = [workload.compute_forecast(device, None) for device in range(2)]
+    assert workload.compute_forecasts(range(2), None) == expected

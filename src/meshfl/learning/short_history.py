@@ -27,6 +27,10 @@ _MIN_EXAMPLE_COUNT = 12
 # The prior of the features of _build_features, and its weight as a number of examples.
 _PRIOR_COEFFICIENTS = np.array([0, 0, 0.4, 0.15, 0.45])
 _PRIOR_EXAMPLE_COUNT = 2
+# The prior of the steady trend falls to 0 over this range of roughness: the mean second difference
+# over the mean change. A random walk has 1.41, and white noise 1.73.
+_ROUGHNESS_RANGE = (0.9, 1.2)
+_TREND_FEATURE = 2
 # A steady trend is extrapolated with the square root of the lead, up to this lead.
 _MAX_TREND_LEADS = 9
 # A feature is clipped to this multiple of its mean magnitude.
@@ -99,7 +103,8 @@ def _predict_changes(series: _Doubles, slot_count: int, horizon: int) -> _Double
     changes = stack_shifts(np.append(series[1:], np.full(horizon, np.nan)), horizon) - series
     is_known = changes == changes
     counts = np.maximum(is_known.sum(axis=1, keepdims=True), 1)
-    errors = np.where(is_known, changes - _PRIOR_COEFFICIENTS @ features, 0)
+    prior = _compute_prior(series)
+    errors = np.where(is_known, changes - prior @ features, 0)
     # These weights approximate an absolute loss, so that no single jump decides the fit.
     distances, sizes = np.abs(errors), np.abs(features).max(axis=1)
     mean_distances = distances.sum(axis=1, keepdims=True) / counts + _EPSILON
@@ -109,7 +114,19 @@ def _predict_changes(series: _Doubles, slot_count: int, horizon: int) -> _Double
     penalties = _PRIOR_EXAMPLE_COUNT * example_weights[:, None] * np.eye(len(_PRIOR_COEFFICIENTS))
     offsets = np.linalg.solve(weighted @ features.mT + penalties, weighted @ errors[:, :, None])
     shares = ((counts / _MIN_EXAMPLE_COUNT - 1) / 2).clip(0, 1)
-    return np.asarray(np.vecdot(_PRIOR_COEFFICIENTS + shares * offsets[..., 0], features[..., -1]))
+    return np.asarray(np.vecdot(prior + shares * offsets[..., 0], features[..., -1]))
+
+
+def _compute_prior(series: _Doubles) -> _Doubles:
+    """Three changes of one sign look smooth by themselves, so the last two are no evidence."""
+    changes = np.diff(series[:-2])
+    bends = np.abs(np.diff(changes))
+    is_known = bends == bends
+    change_sum = (np.abs(changes[1:]) + np.abs(changes[:-1]))[is_known].sum() / 2
+    roughness = bends[is_known].sum() / change_sum if change_sum else np.inf
+    prior = _PRIOR_COEFFICIENTS.copy()
+    prior[_TREND_FEATURE] *= np.interp(roughness, _ROUGHNESS_RANGE, (1, 0))
+    return prior
 
 
 def _build_features(series: _Doubles, slot_count: int, horizon: int) -> _Doubles:
@@ -131,7 +148,7 @@ def _build_features(series: _Doubles, slot_count: int, horizon: int) -> _Doubles
     features[:, 1] = lags[origin - 1] - lags[origin - 1 - trend_steps]
     changes = np.diff(lags[-4:], axis=0)
     steady = np.maximum(changes.min(axis=0), 0) + np.minimum(changes.max(axis=0), 0)
-    features[:, 2] = (
+    features[:, _TREND_FEATURE] = (
         steady * np.sqrt(np.minimum(np.arange(1, horizon + 1), _MAX_TREND_LEADS))[:, None]
     )
     features[:, 3] = lags[radius + leads] - lags[radius]
