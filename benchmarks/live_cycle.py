@@ -179,7 +179,7 @@ def check_forecasts(bodies, responses, round_number):
         if {f.device_id: f.origin for f in listed} != {r.device_id: r.timestamp for r in readings}:
             sys.exit("error: a forecast does not start from its device's posted reading")
         forecasts += listed
-    share = np.mean([bool(f.serving and f.serving.round >= round_number) for f in forecasts])
+    share = np.mean([f.source == "cluster" and f.serving.round >= round_number for f in forecasts])
     # Churn stops 1.25% of the devices a round, and they need up to three rounds to return.
     if share < 0.95:
         sys.exit(f"error: only {share:.1%} of the forecasts use round {round_number}")
@@ -228,7 +228,8 @@ def format_cycles(cycles, device_count):
 
 
 def run_benchmark(arguments, directory):
-    fleet, state = generate_fleet(directory / "fleet", arguments.devices), directory / "state"
+    fleet = generate_fleet(directory / "fleet", arguments.devices, scenario=arguments.scenario)
+    state = directory / "state"
     settings = {"round_interval_seconds": arguments.round_interval}
     plan_state(fleet, state, arguments.nodes, settings).create_state()
     entries = read_node_list(state)
@@ -281,6 +282,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--devices", type=int, required=True)
     parser.add_argument("--nodes", type=int, required=True)
+    parser.add_argument("--scenario", default="regional")
     parser.add_argument("--cycles", type=int, default=2, help="for each kind of load")
     parser.add_argument("--rate", type=int, default=200, help="single forecasts a second")
     parser.add_argument("--connections", type=int, default=32)
