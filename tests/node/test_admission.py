@@ -3,7 +3,7 @@
 import asyncio
 import json
 import time
-from contextlib import ExitStack, closing
+from contextlib import AsyncExitStack, ExitStack, closing, suppress
 from http.client import HTTPConnection
 from types import SimpleNamespace
 from urllib.parse import urlsplit
@@ -12,10 +12,10 @@ import pytest
 from aiohttp import web
 
 from meshfl.client import node as node_client
-from meshfl.client.node import NodeOverloadError, build_device_path
+from meshfl.client.node import NodeError, NodeOverloadError, build_device_path
 from meshfl.node.http import admission
 from meshfl.node.http.admission import GUARANTEED_QUEUE_LENGTH, MAX_WAIT_SECONDS, Budget, RouteQueue
-from meshfl.node.http.requests import MAX_BODY_BYTES
+from meshfl.node.http.requests import MAX_BODY_BYTES, BufferLimiter
 from tests.support.waiting import wait_until
 
 BODY = b'[{"timestamp": "2025-01-01T00:00Z", "load_kw": 1}]'
@@ -66,11 +66,9 @@ def test_a_short_or_fast_queue_refuses_nothing(monkeypatch, request_count, servi
     assert run_queue(monkeypatch, [request_count], service_seconds)[1] == []
 
 
-def test_a_refused_or_failed_request_returns_its_capacity(monkeypatch):
-    monkeypatch.setattr(admission, "MAX_WAIT_SECONDS", 0.001)
-
+def test_a_refused_or_failed_request_returns_its_capacity():
     async def reserve_amounts():
-        budget = Budget(10, "bytes")
+        budget = Budget(10, "bytes", timeout_seconds=0)
         with pytest.raises(web.HTTPServiceUnavailable):
             async with budget.reserve_capacity(6), budget.reserve_capacity(5):
                 pass
@@ -78,6 +76,32 @@ def test_a_refused_or_failed_request_returns_its_capacity(monkeypatch):
             return True
 
     assert asyncio.run(reserve_amounts())
+
+
+def test_the_buffers_of_large_bodies_are_bounded_and_exclude_no_small_body():
+    async def count_reservations(sizes):
+        limiter, reserved_count = BufferLimiter(), 0
+        async with AsyncExitStack() as stack:
+            for size_bytes in sizes:
+                request = SimpleNamespace(body_exists=True, content_length=size_bytes)
+                with suppress(web.HTTPServiceUnavailable):
+                    await stack.enter_async_context(limiter.reserve_buffer(request))
+                    reserved_count += 1
+        return reserved_count
+
+    sizes = [MAX_BODY_BYTES, None] * 100 + [len(BODY)] * 1000
+    assert asyncio.run(count_reservations(sizes)) == GUARANTEED_QUEUE_LENGTH + 1000
+
+
+def test_a_tls_client_receives_the_refusal_of_a_large_body(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.enable_remote_api()
+    fleet.start_node(0)
+    wait_until(fleet.get_client(0).list_devices)
+    with pytest.raises(NodeError, match="HTTP 403"):
+        fleet.get_client(0).send_request("POST", "/v1/devices/x/readings", bytes(MAX_BODY_BYTES))
+    fleet.stop_node(0)
+    assert "Traceback" not in fleet.read_log(0)
 
 
 def test_stalled_uploads_refuse_only_large_posts_and_the_client_retries(create_fleet, monkeypatch):

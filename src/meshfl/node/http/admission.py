@@ -54,17 +54,17 @@ class RouteQueue:
 class Budget:
     """A fair semaphore with weights and a timeout. `unit` names what `capacity` counts."""
 
-    def __init__(self, capacity: int, unit: str) -> None:
+    def __init__(self, capacity: int, unit: str, timeout_seconds: float = MAX_WAIT_SECONDS) -> None:
         self._capacity = self._available = capacity
-        self._unit = unit
+        self._unit, self._timeout_seconds = unit, timeout_seconds
         self._lock = asyncio.Lock()
         self._released = asyncio.Event()
 
     @asynccontextmanager
     async def reserve_capacity(self, amount: int) -> AsyncIterator[None]:
-        """Raise an overload error unless `amount` is available within MAX_WAIT_SECONDS."""
+        """Raise an overload error unless `amount` is available within `timeout_seconds`."""
         try:
-            async with asyncio.timeout(MAX_WAIT_SECONDS), self._lock:
+            async with asyncio.timeout(self._timeout_seconds), self._lock:
                 while amount > self._available:
                     self._released.clear()
                     await self._released.wait()

@@ -25,6 +25,8 @@ IDLE_GRACE_SECONDS = 1.0
 # The same after a request's headers, and after the end of its body.
 BODY_GRACE_SECONDS = 3.0
 REQUEST_GRACE_SECONDS = 60.0
+# Discarding the bodies of refused requests at this rate takes about a fifth of a core.
+DISCARDED_BYTES_PER_SECOND = 500e6
 RETRY_SECONDS = 0.01
 LOG_INTERVAL_SECONDS = 60.0
 
@@ -50,7 +52,7 @@ class ConnectionLimiter:
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._max_count = min(MAX_CONNECTION_COUNT, descriptor_count // 2)
         self._connections: dict[web.RequestHandler, ApiConnection] = {}
-        self._log_time = -math.inf
+        self._log_time = self._discard_time = -math.inf
 
     async def accept_connections(
         self,
@@ -91,6 +93,18 @@ class ConnectionLimiter:
     def remove_connection(self, handler: web.RequestHandler) -> None:
         if connection := self._connections.pop(handler, None):
             connection.closed.set()
+
+    def throttle_discarding(self, transport: asyncio.Transport, byte_count: int) -> None:
+        """Pause `transport` after it discarded `byte_count` bytes. All share one rate."""
+        now = time.monotonic()
+        self._discard_time = max(self._discard_time, now) + byte_count / DISCARDED_BYTES_PER_SECOND
+
+        def resume_reading() -> None:
+            if not transport.is_closing():
+                transport.resume_reading()
+
+        transport.pause_reading()
+        asyncio.get_running_loop().call_later(self._discard_time - now, resume_reading)
 
     @web.middleware
     async def track_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:

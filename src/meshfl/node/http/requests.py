@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -14,13 +14,14 @@ from meshfl.client import schema
 from meshfl.errors import InputError
 from meshfl.node.assembly import Node
 from meshfl.node.forecasting import Forecasting
-from meshfl.node.http.admission import Budget
+from meshfl.node.http.admission import GUARANTEED_QUEUE_LENGTH, Budget
 from meshfl.node.request_gate import RequestGate
 from meshfl.protocol.settings import DeviceSpec
 
 MAX_BODY_BYTES = 8 << 20
-# The server buffers this much of a body, even if no handler reads it.
 SMALL_BODY_BYTES = 64 << 10
+# The server buffers about this much of a body, even if no handler reads it.
+BUFFERED_BODY_BYTES = 512 << 10
 BODY_TIMEOUT_SECONDS = 30.0
 DEVICE_PATH = "/v1/devices/{id:[^/]+}"
 
@@ -40,30 +41,52 @@ def get_forecasting(node: Node) -> Forecasting:
     return node.forecasting
 
 
+def get_body_bound(request: web.Request) -> int:
+    """Return the size of the body in bytes, or the limit for a chunked one."""
+    return request.content_length or MAX_BODY_BYTES
+
+
+class BufferLimiter:
+    """Bounds the receive buffers of all requests, separately for small and for large bodies."""
+
+    def __init__(self) -> None:
+        capacity = GUARANTEED_QUEUE_LENGTH * BUFFERED_BODY_BYTES
+        # A request that waited for this budget would keep its buffer.
+        self._small_budget, self._large_budget = (
+            Budget(capacity, f"buffered bytes of {size} request bodies", timeout_seconds=0)
+            for size in ("small", "large")
+        )
+
+    def reserve_buffer(self, request: web.Request) -> AbstractAsyncContextManager[None]:
+        if not request.body_exists:
+            return nullcontext()
+        size_bytes = min(get_body_bound(request), BUFFERED_BODY_BYTES)
+        budget = self._small_budget if size_bytes <= SMALL_BODY_BYTES else self._large_budget
+        return budget.reserve_capacity(size_bytes)
+
+
 class BodyReader:
-    """Bounds the size of all bodies in progress. Small ones never wait for large ones."""
+    """Bounds the size of the large bodies in progress. Small ones never wait for them."""
 
     def __init__(self, request_gate: RequestGate) -> None:
         self._request_gate = request_gate
-        self._small_budget = Budget(MAX_BODY_BYTES, "bytes of small request bodies")
         # One slow upload of any size excludes no other.
-        self._large_budget = Budget(2 * MAX_BODY_BYTES, "bytes of large request bodies")
+        self._budget = Budget(2 * MAX_BODY_BYTES, "bytes of large request bodies")
 
     @asynccontextmanager
     async def read_body(self, request: web.Request) -> AsyncIterator[bytearray]:
         """The body counts toward the budget until the context exits."""
-        size_bytes = request.content_length or MAX_BODY_BYTES
+        size_bytes = get_body_bound(request)
         _check_body_size(size_bytes)
         body = bytearray()
         await _extend_body(body, request, SMALL_BODY_BYTES)
         if len(body) <= SMALL_BODY_BYTES:
-            async with self._small_budget.reserve_capacity(len(body)):
-                yield body
+            yield body
             return
-        async with self._large_budget.reserve_capacity(size_bytes):
+        async with self._budget.reserve_capacity(size_bytes):
             await _extend_body(body, request, MAX_BODY_BYTES)
             _check_body_size(len(body))
-            await self._request_gate.wait_for_turn()
+            await self._request_gate.wait_for_listing_turn()
             yield body
 
 
