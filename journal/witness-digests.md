@@ -38,6 +38,26 @@ an answer has about 1.7 kB of digests at most.
 - **The filter stays** for routing, and to rule a restart out at once. A device that missed the proposal used
   to ask along the tree. It now asks its parent for the filter.
 
+## Copies on other nodes, and silent peers
+
+Pairs of witnesses say nothing when all have lost a version, or when only the blank one is connected. Yet
+a node of several devices keeps every version that it serves, and every node hears every announcement.
+
+| Option | Verdict |
+|---|---|
+| Every node compares with every witness in each wave | Rejected on paper: 1,000 sets to merge on the round's critical path |
+| A blank device is unready until it has seen all but one of the roster | Rejected: only a revocation removes a dead device |
+| One custodian per node joins the filter; the root and 4 rotating devices offer a count per witness | Chosen |
+
+A count is only a lower bound, so a holder with gaps can mask a loss. The pass after a boot is exact,
+because it reaches all connected custodians. It scans twice, so that 1,000 nodes do not all send what two
+witnesses can. Routes now expire after 8 epochs. Waiting for unreachable holders is bounded at 16 epochs,
+since a version that is lost for good would otherwise block readiness for good.
+
+On real nodes at the default interval, a pass through relays that had restarted since the last wave found
+no route, and the node stayed unready for 15 minutes. Repeating the pass would find none either, so the
+witness asks for one early round. Four blank nodes in turn, of 2,000 devices on 6, were then ready in 3 to 4 s.
+
 ## The index
 
 A node held the name of every saved version in memory, and verified every row at its start. It now stores

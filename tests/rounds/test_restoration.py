@@ -6,7 +6,14 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
-from meshfl.host.archive import encode_version, list_keys_after, list_versions, read_model
+from meshfl.host.archive import (
+    encode_version,
+    format_store,
+    list_keys_after,
+    list_versions,
+    read_model,
+)
+from meshfl.host.group_commit import GroupCommit
 from meshfl.host.witness_archive import WitnessArchive
 from meshfl.protocol import witness_digests as digests
 from meshfl.protocol.archive_messages import (
@@ -16,7 +23,7 @@ from meshfl.protocol.archive_messages import (
     RestoreRequest,
 )
 from meshfl.protocol.history import Save
-from meshfl.protocol.records import Version, compute_hash
+from meshfl.protocol.records import Version, build_epoch, compute_hash
 from meshfl.protocol.witness_filter import FILTER_BYTES
 from meshfl.rounds import restoration
 from meshfl.rounds.archive_search import ArchiveSearch
@@ -237,11 +244,50 @@ def test_a_blank_witness_gets_its_versions_when_their_holders_return(profile):
         for node in holder_nodes:
             simulation.apply_action(StopNode(node, "crash"))
         restart_node(simulation, blank_node, "empty")
+        run_rounds(simulation, 3)
+        host = simulation.get_hosts()[blank_node]
+        assert not simulation.run_until(lambda: not host.count_restoring_devices(), 480)
         run_until_ready(simulation, blank_node)
         run_rounds(simulation, 2)
         for node in holder_nodes:
             simulation.apply_action(StartNode(node))
         run_rounds(simulation, 3)
+    assert list_missing_copies(simulation, saves) == []
+
+
+@pytest.mark.parametrize("is_holder_late", [False, True])
+def test_another_node_supplies_the_versions_that_all_witnesses_lost(is_holder_late):
+    with create_simulation(LightFleet(32, 16, 1, mean_degree=24)) as simulation:
+        run_to_round(simulation, 6)
+        saves = list_saves(simulation, 5)
+        witness_nodes = set(find_nodes(simulation, {w for save in saves for w in save.witnesses}))
+        holder_node, *other_nodes = sorted(set(range(16)) - witness_nodes)
+        for node in other_nodes:
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+        if is_holder_late:
+            simulation.apply_action(StopNode(holder_node, "crash"))
+        for node in sorted(witness_nodes):
+            restart_node(simulation, node, "empty")
+        for node in sorted(witness_nodes):
+            run_until_ready(simulation, node)
+        if is_holder_late:
+            simulation.apply_action(StartNode(holder_node))
+            run_rounds(simulation, 3 * restoration.MAX_UNSUPPLIED_COUNT)
+    assert list_missing_copies(simulation, saves) == []
+
+
+def test_no_copy_is_sent_while_witnesses_supply_all_versions(received_messages):
+    with create_simulation(LightFleet(90, 6, 3)) as simulation:
+        run_to_round(simulation, 8)
+        saves = list_saves(simulation, 7)
+        node, *_ = find_nodes(simulation, saves[-1].witnesses)
+        restart_node(simulation, node, "empty")
+        run_until_ready(simulation, node)
+    messages = [message for *_, message in received_messages]
+    nonces = {m.nonce for m in messages if isinstance(m, RestoreRequest) and m.includes_copies}
+    replies = [m for m in messages if isinstance(m, RestoreReply) and m.nonce in nonces]
+    assert {reply.versions for reply in replies} == {()}
     assert list_missing_copies(simulation, saves) == []
 
 
@@ -300,7 +346,8 @@ def test_a_long_history_is_indexed_once_and_searched_in_pages(first):
         return archive
 
     holder, requester = open_archive([]), open_archive(missing)
-    assert [digest.rank_sum for digest in holder.build_digests("a", first + 5000)] == [10_000] * 2
+    rank_sums = [digest.rank_sum for digest in holder.build_digests("a", first + 5000)]
+    assert rank_sums == [5000, 10_000, 10_000]
     supplied, last_version = [], -1
     while last_version < MAX_VERSION:
         request = RestoreRequest(0, "b", (last_version + 1, ""), MAX_VERSION, 64)
@@ -310,6 +357,17 @@ def test_a_long_history_is_indexed_once_and_searched_in_pages(first):
         supplied += reply.versions
         last_version = min(request.max_version, reply.max_version)
     assert supplied == missing
+
+
+def test_an_idle_node_writes_its_new_index():
+    version = Version("c1", 5, 4, compute_hash(b"model"))
+    store = MemoryStore(encode_version(ArchivedVersion(version, ("a", "b"), 0.5, b"model")))
+    format_store(store, [0], build_epoch(0, range(3)))
+    group_commit = GroupCommit(store)
+    store.write_batch(group_commit.take_batch(0))
+    group_commit.complete_write(True, 0)
+    assert group_commit.take_batch(0) is None
+    assert GroupCommit(store).take_batch(0) is None
 
 
 def test_a_witness_does_not_offer_the_deleted_versions_of_a_superseded_chain():

@@ -75,10 +75,14 @@ class GroupCommit:
 
     def take_batch(self, now: float) -> WriteBatch | None:
         is_waiting = self.retry_time is not None and now < self.retry_time
-        if not (self._queued or self.unwritten_seal) or self._in_flight is not None or is_waiting:
+        has_new_index = self.archive.has_unwritten_index() and self._durable
+        has_rows = self._queued or self.unwritten_seal or has_new_index
+        if not has_rows or self._in_flight is not None or is_waiting:
             return None
         states, self._queued = self._queued, {}
         groups = group_devices(states)
+        for state in self._superseded | groups:
+            self.archive.count_announcement(state)
         is_snapshot = len(self._sequences) >= SNAPSHOT_INTERVAL
         rows = group_devices(self._durable | states) if is_snapshot else groups
         blobs: dict[bytes, bytes] = {}

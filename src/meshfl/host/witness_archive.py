@@ -1,6 +1,7 @@
 """Reads a node's versions for its witnesses, and adds new ones to its group commits."""
 
-from collections.abc import Iterable, Mapping
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from meshfl.protocol.archive_messages import (
     VersionQuery,
     WitnessGroup,
 )
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
 
@@ -33,12 +35,39 @@ class WitnessArchive:
         self._unwritten_rows: dict[bytes, bytes | None] = {}
         self._rows_in_flight: dict[bytes, bytes | None] = {}
         self.index = WitnessIndex(store, self._unwritten_rows)
+        # The custodian, and the head of the last collect wave that it answered.
+        self._custodian_id: str | None = None
+        self._custody_epoch = 0
+        # By witness, the saves that were announced since the node's start, whether held or not.
+        self._announced_counts: Counter[str] = Counter()
+        # By cluster and witness, the newest version in those counts.
+        self._announced_versions: dict[tuple[str, str], int] = {}
 
     def is_witness(self, device_id: str) -> bool:
         return device_id in self.index.by_device
 
+    def claim_custody(self, device_id: str, head_epoch: int) -> bool:
+        if self._custodian_id in (None, device_id) or head_epoch > self._custody_epoch + 1:
+            self._custodian_id, self._custody_epoch = device_id, head_epoch
+            return True
+        return False
+
     def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
-        return self.index.build_witness_filter(device_id, head_epoch)
+        is_custodian = device_id == self._custodian_id
+        return self.index.build_witness_filter(None if is_custodian else device_id, head_epoch)
+
+    def count_announcement(self, state: DurableState) -> None:
+        if state.saved is None:
+            return
+        witnesses = dict(state.saved.witnesses)
+        for cluster_index, head in enumerate(entry.head for entry in state.head.record.clusters):
+            for device_id in witnesses.get(cluster_index, ()):
+                if head.version > self._announced_versions.get((head.cluster_id, device_id), -1):
+                    self._announced_versions[head.cluster_id, device_id] = head.version
+                    self._announced_counts[device_id] += 1
+
+    def count_expected_versions(self) -> dict[str, int]:
+        return self._announced_counts | self.index.count_saved_versions()
 
     def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
         return self.index.build_digests(device_id, head_epoch)
@@ -60,26 +89,24 @@ class WitnessArchive:
         return replace(request, max_version=min(max_version, request.max_version), held=held)
 
     def read_versions(self, device_id: str, request: RestoreRequest) -> RestoreReply:
-        pair = device_id, request.device_id
-        if device_id == request.device_id or not self.index.list_shared_summaries(*pair):
+        requester_id, is_custodian = request.device_id, device_id == self._custodian_id
+        is_peer = bool(self.index.list_shared_summaries(device_id, requester_id))
+        if device_id == requester_id or not (is_peer or is_custodian):
             return RestoreReply(request.nonce, ())
-        held = [
-            (group.cluster_id, group.get_rank(*pair), BitMap64.deserialize(numbers))
-            for group, numbers in request.held
-        ]
-        groups, max_version = self._scan_shared_groups(device_id, request)
+        # Every version that names the requester is one that it shares with itself.
+        widest_id = requester_id if is_custodian else device_id
+        groups, max_version = self._scan_shared_groups(widest_id, request)
+        supplier_id = widest_id if request.includes_copies else device_id
         versions = (
             archive.read_archived_version(self._store, number, group, includes_model=True)
-            for number, group in groups
-            if (number, group.cluster_id) > request.after_key
-            and (rank := group.get_rank(*pair))
-            and not any(
-                cluster_id == group.cluster_id and held_rank >= rank and number in numbers
-                for cluster_id, held_rank, numbers in held
-            )
+            for number, group in _select_lacking(groups, supplier_id, request)
         )
         selected = tuple(islice(filter(None, versions), request.max_count))
-        return RestoreReply(request.nonce, selected, 1, max_version)
+        has_copies = supplier_id != widest_id and any(
+            not group.get_rank(device_id, requester_id)
+            for _, group in _select_lacking(groups, widest_id, request)
+        )
+        return RestoreReply(request.nonce, selected, int(is_peer), max_version, has_copies)
 
     def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
         cluster_ids = {group.cluster_id for group in self.index.by_device.get(device_id, ())}
@@ -103,6 +130,10 @@ class WitnessArchive:
         for archived in versions:
             self._unwritten_rows.update(archive.encode_version(replace(archived, witnesses=())))
             self._add_witnesses(*archived.key, archived.witnesses, archived.named_witnesses)
+
+    def has_unwritten_index(self) -> bool:
+        """Return whether the next start would index the stored versions again."""
+        return archive.INDEX_PREFIX in self._unwritten_rows and bool(self.index.by_device)
 
     def extend_batch(
         self, batch: dict[bytes, bytes | None], state_blobs: Iterable[Mapping[bytes, bytes]]
@@ -167,3 +198,24 @@ class WitnessArchive:
         last = min(request.max_version, max(summary.last_version for summary in summaries))
         groups, scanned_version = scan_groups(self._store, first, last)
         return groups, MAX_VERSION if scanned_version == last else scanned_version
+
+
+def _select_lacking(
+    groups: Iterable[tuple[int, WitnessGroup]], peer_id: str, request: RestoreRequest
+) -> Iterator[tuple[int, WitnessGroup]]:
+    """Yield the requested versions that also name `peer_id`."""
+    pair = peer_id, request.device_id
+    held = [
+        (group.cluster_id, group.get_rank(*pair), BitMap64.deserialize(numbers))
+        for group, numbers in request.held
+    ]
+    return (
+        (number, group)
+        for number, group in groups
+        if (number, group.cluster_id) > request.after_key
+        and (rank := group.get_rank(*pair))
+        and not any(
+            cluster_id == group.cluster_id and held_rank >= rank and number in numbers
+            for cluster_id, held_rank, numbers in held
+        )
+    )

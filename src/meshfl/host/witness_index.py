@@ -7,6 +7,7 @@ host/index/<hash>    a WitnessGroup with its VersionSummary
 """
 
 import zlib
+from collections import Counter
 from collections.abc import Iterator
 from functools import lru_cache, reduce
 from operator import or_
@@ -17,7 +18,7 @@ from meshfl.host import archive
 from meshfl.host.store import Store
 from meshfl.protocol.archive_messages import MAX_VERSION, WitnessGroup
 from meshfl.protocol.records import compute_hash
-from meshfl.protocol.witness_digests import CHECKSUM_MODULUS, PairDigest, hash_witness
+from meshfl.protocol.witness_digests import CHECKSUM_MODULUS, PairDigest, build_total, hash_witness
 from meshfl.protocol.witness_filter import (
     HALF_BIT_COUNT,
     build_filter,
@@ -67,12 +68,22 @@ class WitnessIndex:
         groups = self.by_device.get(device_id, {})
         return [summary for group, summary in groups.items() if group.get_rank(device_id, peer_id)]
 
-    def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
+    def build_witness_filter(self, device_id: str | None, head_epoch: int) -> int:
+        """Cover the versions that name `device_id`, or all if it is None."""
         first_recent_version, witness_filter = compute_first_recent_version(head_epoch), 0
-        for group, summary in self.by_device[device_id].items():
+        summaries = self._summaries if device_id is None else self.by_device[device_id]
+        for group, summary in summaries.items():
             shift = 0 if summary.last_version >= first_recent_version else HALF_BIT_COUNT
             witness_filter |= _build_group_filter(group) << shift
         return witness_filter
+
+    def count_saved_versions(self) -> Counter[str]:
+        """Return the number of saved versions by witness."""
+        counts: Counter[str] = Counter()
+        for group, summary in self._summaries.items():
+            for device_id in group.saved:
+                counts[device_id] += summary.count
+        return counts
 
     def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
         totals: dict[str, tuple[int, int]] = {}
@@ -89,7 +100,9 @@ class WitnessIndex:
                     rank_sum + rank * summary.count - excess,
                     checksum + rank * summary.checksum - excess * head_checksum,
                 )
-        own_hash, digests = hash_witness(device_id), []
+        version_count = sum(summary.count for summary in self.by_device[device_id].values())
+        own_hash = hash_witness(device_id)
+        digests = [build_total(device_id, version_count, is_offer=False)]
         for peer_id, (rank_sum, checksum) in totals.items():
             if rank_sum and peer_id != device_id:
                 peer_hash, content = hash_witness(peer_id), (rank_sum, checksum % CHECKSUM_MODULUS)

@@ -59,6 +59,8 @@ class RestoreRequest(WireStruct, frozen=True, tag=42):
     max_count: Annotated[int, Meta(ge=1, le=MAX_RESTORE_COUNT)]
     # What the device holds in this range: for each group, a bitmap of version numbers.
     held: tuple[tuple[WitnessGroup, bytes], ...] = ()
+    # Custodians supply their nodes' copies too. Otherwise only witnesses send models.
+    includes_copies: bool = False
 
 
 class VersionQuery(WireStruct, frozen=True, tag=75):
@@ -85,6 +87,8 @@ class RestoreReply(WireStruct, frozen=True, tag=43):
     holder_count: Count = 0
     # A holder stopped its scan after this version number, so the reply is complete only up to it.
     max_version: Count = MAX_VERSION
+    # A custodian withheld a requested version, since `includes_copies` was not set.
+    has_copies: bool = False
 
 
 class FilterRequest(WireStruct, frozen=True, tag=76):
@@ -103,17 +107,26 @@ class Archive(Protocol):
 
     def is_witness(self, device_id: str) -> bool: ...
 
+    def claim_custody(self, device_id: str, head_epoch: int) -> bool:
+        """Return whether `device_id`, which is answering a collect wave, is the node's custodian.
+
+        A node also holds versions that name none of its devices. One device answers for them.
+        """
+
     def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
-        """Return a filter of the witnesses of the versions that name `device_id`."""
+        """Return a filter of the witnesses of the versions that `device_id` can supply."""
+
+    def count_expected_versions(self) -> dict[str, int]:
+        """Return, by witness, a lower bound of the number of saved versions that name it."""
 
     def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
-        """Return both digests of `device_id` for each device with which it shares versions."""
+        """Return the total of `device_id`, and both digests for each of its peers."""
 
     def describe_held_versions(self, request: RestoreRequest) -> RestoreRequest:
         """Return `request` with its `held`, and a `max_version` up to which that is complete."""
 
     def read_versions(self, device_id: str, request: RestoreRequest) -> RestoreReply:
-        """Return the requested versions that also name `device_id`."""
+        """Return the requested versions that `device_id` supplies as a witness or custodian."""
 
     def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
         """Return the matching versions of the clusters for which `device_id` is a witness."""

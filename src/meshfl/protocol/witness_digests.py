@@ -4,6 +4,10 @@ For each device with which it shares versions, a witness reports their digest tw
 that peer, and as its own state. A relay drops an offer together with a state that satisfies it, so
 the offers that reach the root name the witnesses that lack something. The proposal lists these.
 
+Those pairs are silent if no peer answers, or if all have lost a version. So a witness also reports
+its total, and a few devices report the totals that their nodes expect. A total is a digest whose
+peer is the witness itself. It travels to the root, since any number of offers may meet it.
+
 An answer has a bounded size. It covers an interval of the ring of witness hashes, whose start
 moves with each epoch, and a relay shortens that interval until the digests fit.
 """
@@ -26,6 +30,8 @@ MAX_STREAM_DIGEST_COUNT = 2048
 # A proposal lists at most this many witnesses, at 6 bytes each. Those that are down stay listed.
 MAX_FIELD_LACKING_COUNT = 32
 MAX_STREAM_LACKING_COUNT = 128
+# About this many devices report their node's expected totals in a wave, beside the root.
+AUDITOR_COUNT = 4
 
 
 class PairDigest(WireStruct, frozen=True):
@@ -34,7 +40,7 @@ class PairDigest(WireStruct, frozen=True):
     witness_hash: int
     peer_hash: int
     is_offer: bool
-    # The sum of their ranks; see WitnessGroup.get_rank.
+    # The sum of their ranks; see WitnessGroup.get_rank. In a total, their number.
     rank_sum: int
     checksum: int
 
@@ -47,7 +53,8 @@ class DigestSet(WireStruct, frozen=True):
 class LackingWitnesses(WireStruct, frozen=True):
     """The result of one collect wave's comparison."""
 
-    # By the hash of a witness, the number of peers that hold something which it lacks.
+    # By the hash of a witness, the number of peers that hold something which it lacks. With 0,
+    # only its total is too low.
     holder_counts: dict[int, int] = field(default_factory=dict)
     interval_length: int = RING_SIZE
 
@@ -61,6 +68,17 @@ def compute_ring_offset(witness_hash: int, head_epoch: int) -> int:
     return (witness_hash - head_epoch * RING_STEP) % RING_SIZE
 
 
+def is_auditor(index: int, head_epoch: int, roster_size: int) -> bool:
+    """The auditors' indexes are evenly spaced, so they tend to be on different nodes."""
+    stride = roster_size // AUDITOR_COUNT or 1
+    return index % stride == head_epoch * RING_STEP % RING_SIZE * stride // RING_SIZE
+
+
+def build_total(device_id: str, version_count: int, *, is_offer: bool) -> PairDigest:
+    witness_hash = hash_witness(device_id)
+    return PairDigest(witness_hash, witness_hash, is_offer, version_count, 0)
+
+
 def merge_digests(parts: Iterable[DigestSet], head_epoch: int, has_field_links: bool) -> DigestSet:
     interval_length = RING_SIZE
     digests: dict[tuple[int, int, bool], PairDigest] = {}
@@ -68,10 +86,14 @@ def merge_digests(parts: Iterable[DigestSet], head_epoch: int, has_field_links: 
         interval_length = min(interval_length, part.interval_length)
         for digest in part.digests:
             pair = compute_ring_offset(digest.witness_hash, head_epoch), digest.peer_hash
-            digests[*pair, digest.is_offer] = digest
+            key = *pair, digest.is_offer
+            if digest.rank_sum >= digests.get(key, digest).rank_sum:
+                digests[key] = digest
             offer, state = digests.get((*pair, True)), digests.get((*pair, False))
             if offer and state and _is_satisfied(offer, state):
-                del digests[*pair, True], digests[*pair, False]
+                del digests[*pair, True]
+                if digest.peer_hash != digest.witness_hash:
+                    del digests[*pair, False]
     max_count = MAX_FIELD_DIGEST_COUNT if has_field_links else MAX_STREAM_DIGEST_COUNT
     kept: list[PairDigest] = []
     for offset, keys in groupby(sorted(digests), key=lambda key: key[0]):
@@ -88,10 +110,11 @@ def find_lacking_witnesses(
     merged = merged or DigestSet()
     max_count = MAX_FIELD_LACKING_COUNT if has_field_links else MAX_STREAM_LACKING_COUNT
     counts: dict[int, int] = {}
-    for witness_hash, offers in groupby(d.witness_hash for d in merged.digests if d.is_offer):
+    all_offers = (digest for digest in merged.digests if digest.is_offer)
+    for witness_hash, offers in groupby(all_offers, key=lambda digest: digest.witness_hash):
         if len(counts) == max_count:
             return LackingWitnesses(counts, compute_ring_offset(witness_hash, head_epoch))
-        counts[witness_hash] = len(list(offers))
+        counts[witness_hash] = sum(offer.peer_hash != witness_hash for offer in offers)
     return LackingWitnesses(counts, merged.interval_length)
 
 

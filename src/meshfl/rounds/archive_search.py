@@ -20,7 +20,7 @@ from meshfl.protocol.archive_messages import (
 )
 from meshfl.protocol.effects import Port
 from meshfl.protocol.tree_view import TreeView
-from meshfl.protocol.witness_filter import may_contain
+from meshfl.protocol.witness_filter import compute_first_recent_version, may_contain
 from meshfl.rounds.witnesses import merge_witnesses
 
 # A search whose neighbor fails unnoticed never ends. It is evicted by later ones.
@@ -40,22 +40,33 @@ class _Search:
 class ArchiveSearch:
     """Answers and relays requests."""
 
-    __slots__ = ("_archive", "_child_filters", "_port", "_searches", "_tree", "device_id")
+    __slots__ = (
+        "_archive",
+        "_child_filters",
+        "_port",
+        "_searches",
+        "_tree",
+        "device_id",
+        "head_epoch",
+    )
 
     def __init__(self, port: Port, tree: TreeView, archive: Archive, device_id: str) -> None:
         self._port = port
         self._tree = tree
         self._archive = archive
         self.device_id = device_id
-        self._child_filters: dict[int, int] = {}
+        # The head of the last collect wave that the device answered.
+        self.head_epoch = -1
+        # By child, its filters, and the head of the last collect wave in which it sent one.
+        self._child_filters: dict[int, tuple[int, int]] = {}
         # By the request's nonce.
         self._searches: dict[int, _Search] = {}
 
-    def add_child_filter(self, child: int, witness_filter: int) -> None:
+    def add_child_filter(self, child: int, witness_filter: int, head_epoch: int) -> None:
         filters = self._child_filters
         for former_child in filters.keys() - self._tree.children.keys():
             del filters[former_child]
-        filters[child] = filters.get(child, 0) | witness_filter
+        filters[child] = filters.get(child, (0, 0))[0] | witness_filter, head_epoch
 
     def handle_request(self, source: int, request: SearchRequest) -> None:
         self.start_search(source, request, partial(self._port.send, source))
@@ -69,7 +80,11 @@ class ArchiveSearch:
             return
         if len(self._searches) >= MAX_SEARCH_COUNT:
             del self._searches[next(iter(self._searches))]
-        tree, filters = self._tree, self._child_filters
+        tree, min_epoch = self._tree, compute_first_recent_version(self.head_epoch)
+        # Holders move, so routes that never expired would come to cover the tree.
+        filters = {
+            c: bits for c, (bits, epoch) in self._child_filters.items() if epoch >= min_epoch
+        }
         targets = filters.keys() & tree.children.keys()
         if isinstance(request, VersionQuery):
             reply = self._archive.query_versions(self.device_id, request)
@@ -119,7 +134,8 @@ def _merge_replies(
     else:
         versions = versions[: request.max_count]
     holder_count = first.holder_count + second.holder_count
-    return RestoreReply(request.nonce, tuple(versions), holder_count, max_version)
+    has_copies = first.has_copies or second.has_copies
+    return RestoreReply(request.nonce, tuple(versions), holder_count, max_version, has_copies)
 
 
 def _select_newest(versions: list[ArchivedVersion], max_count: int) -> list[ArchivedVersion]:

@@ -1,14 +1,18 @@
-"""Restores the versions that a witness lacks, from any other device that they name.
+"""Restores the versions that a witness lacks, from any node that holds them.
 
 Any boot may have brought a blank or an old disk, and such a device cannot know what it witnessed.
 Its peers do: each proposal lists the witnesses that lack something (protocol.witness_digests). A
 listed device makes a pass over its history, oldest first, in which it says what it holds and gets
 the rest. It is listed again until it has all, also if a holder returns much later.
 
+Most nodes of several devices hold a copy of each version. So that they do not all send it, a pass
+scans the history for what witnesses supply, and only then, if needed, for the remaining copies.
+
 A boot counts as restoring until a comparison or the witness filter rules it out, or a pass has
 reached all holders that the comparison found.
 """
 
+import sys
 from collections.abc import Callable
 from enum import Enum, auto
 from functools import partial
@@ -24,10 +28,21 @@ from meshfl.protocol.archive_messages import (
     RestoreRequest,
 )
 from meshfl.protocol.effects import Port
+from meshfl.protocol.mesh_messages import RoundRequest
 from meshfl.protocol.records import Epoch, compute_hash
 from meshfl.protocol.tree_view import TreeView
-from meshfl.protocol.witness_digests import LackingWitnesses, compute_ring_offset, hash_witness
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.witness_digests import (
+    LackingWitnesses,
+    PairDigest,
+    build_total,
+    compute_ring_offset,
+    hash_witness,
+    is_auditor,
+)
 from meshfl.protocol.witness_filter import (
+    HALF_BIT_COUNT,
+    build_filter,
     compute_first_recent_version,
     estimate_false_positive_rate,
     may_contain,
@@ -51,6 +66,11 @@ MAX_TIMEOUT_SECONDS = 3600.0
 # A match in the witness filter starts a pass only while at most this many devices of the roster
 # are expected to match by chance. Otherwise the device waits for a comparison.
 MAX_FALSE_POSITIVE_COUNT = 32
+# A blank witness whose total is too low counts as restoring for this many comparisons in which no
+# peer offers anything. The versions may be lost, so afterwards it only retries at this interval.
+MAX_UNSUPPLIED_COUNT = 16
+# No pass reaches this many holders, so only a comparison ends the restoration.
+_UNKNOWN_HOLDER_COUNT = sys.maxsize
 
 
 class RestoredReplica(Protocol):
@@ -70,12 +90,16 @@ class Restorer:
         "_draw_nonce",
         "_filter",
         "_filter_requests",
+        "_has_requested_round",
         "_holder_count",
+        "_is_blank",
+        "_is_pass_due",
         "_pass",
         "_platform",
         "_port",
         "_replica",
         "_tree",
+        "_unsupplied_count",
         "has_reported",
         "search",
     )
@@ -99,7 +123,12 @@ class Restorer:
         self.has_reported = False
         # The holders that a due or running pass must reach. None until anything is known.
         self._holder_count: int | None = None
+        self._is_pass_due = self._has_requested_round = False
         self._pass: _RestorePass | None = None
+        # The boot began without any of the history.
+        self._is_blank = replica.first_unrestored_version == 0
+        # The comparisons that listed the device without a peer that can supply it.
+        self._unsupplied_count = 0
         # The newest witness filter, and the head of the collect wave that gathered it.
         self._filter: tuple[bytes, int] = b"", -1
         # By device index, the `min_head_epoch` of each unanswered request, also this device's own.
@@ -108,22 +137,51 @@ class Restorer:
     def is_restoring(self) -> bool:
         return self._replica.first_unrestored_version is not None or self._pass is not None
 
+    def build_report(self, head_epoch: int) -> tuple[int, tuple[PairDigest, ...]]:
+        """Return the device's own witness filter and digests for a collect wave."""
+        self.has_reported, self.search.head_epoch = True, head_epoch
+        archive, device_id = self._platform.archive, self.search.device_id
+        witness_filter, digests = 0, []
+        if archive.is_witness(device_id):
+            digests = archive.build_digests(device_id, head_epoch)
+        if archive.claim_custody(device_id, head_epoch) or digests:
+            witness_filter = archive.build_witness_filter(device_id, head_epoch)
+        is_root = self._tree.parent == NO_DEVICE
+        if is_root or is_auditor(self._port.index, head_epoch, len(self._replica.head.roster)):
+            for witness_id, version_count in archive.count_expected_versions().items():
+                digests.append(build_total(witness_id, version_count, is_offer=True))
+                # The root's filter routes nothing. It must not rule out a blank witness.
+                witness_filter |= build_filter(witness_id) << HALF_BIT_COUNT if is_root else 0
+        return witness_filter, tuple(digests)
+
     def handle_proposal(
         self, lacking: LackingWitnesses, witness_filter: bytes | None, head_epoch: int
     ) -> None:
-        replica, is_restoring = self._replica, self.is_restoring()
+        is_restoring = self.is_restoring()
         if is_restoring or (lacking.holder_counts and self.has_reported):
             own_hash = hash_witness(self.search.device_id)
             is_covered = compute_ring_offset(own_hash, head_epoch) < lacking.interval_length
             if own_hash in lacking.holder_counts:
-                self._holder_count = lacking.holder_counts[own_hash]
-                if not is_restoring:
-                    replica.first_unrestored_version = 0
-                self.continue_restoration()
+                self._handle_listing(lacking.holder_counts[own_hash])
             elif is_covered and self.has_reported:
                 self._rule_out()
         if witness_filter is not None:
             self.handle_filter(witness_filter, head_epoch)
+
+    def _handle_listing(self, holder_count: int) -> None:
+        if not holder_count:
+            cycle, position = divmod(self._unsupplied_count, MAX_UNSUPPLIED_COUNT)
+            self._unsupplied_count += 1
+            if self._is_blank and not cycle:
+                holder_count = _UNKNOWN_HOLDER_COUNT
+            elif position:
+                self._rule_out()
+                return
+            self._replica.first_unrestored_version = 0
+        elif not self.is_restoring():
+            self._replica.first_unrestored_version = 0
+        self._holder_count, self._is_pass_due = holder_count, True
+        self.continue_restoration()
 
     def handle_message(self, source: int, message: ArchiveMessage) -> None:
         if isinstance(message, RestoreReply):
@@ -165,7 +223,7 @@ class Restorer:
         elif self._replica.is_confirmed:
             rate = estimate_false_positive_rate(bits, recent_only=is_recent)
             is_selective = rate * len(self._replica.head.roster) <= MAX_FALSE_POSITIVE_COUNT
-            self._holder_count = int(is_selective)
+            self._holder_count, self._is_pass_due = int(is_selective), is_selective
             self.continue_restoration()
 
     def continue_restoration(self) -> None:
@@ -176,7 +234,9 @@ class Restorer:
         if self._pass is not None:
             if self._pass.handle_durable():
                 self._pass, self._holder_count, self.has_reported = None, 0, False
-        elif self._holder_count:
+                self._is_pass_due = False
+                self._request_comparison()
+        elif self._is_pass_due:
             self._pass = _RestorePass(
                 self._port,
                 self._platform,
@@ -190,8 +250,19 @@ class Restorer:
         elif self._holder_count is None:
             self._handle_filter_request(self._port.index, FilterRequest(replica.head.number - 1))
 
+    def _request_comparison(self) -> None:
+        """Start a round early, once per boot, if a witness's pass has missed a holder.
+
+        Restarted relays have no routes to the holders until the next collect wave.
+        """
+        is_witness = self._platform.archive.is_witness(self.search.device_id)
+        if is_witness and self.is_restoring() and not self._has_requested_round:
+            self._has_requested_round = True
+            if self._tree.parent >= 0:
+                self._port.send(self._tree.parent, RoundRequest(self._replica.head.number))
+
     def _rule_out(self) -> None:
-        self._holder_count = 0
+        self._holder_count, self._is_pass_due = 0, False
         if self._pass is None:
             self._replica.first_unrestored_version = None
 
@@ -233,6 +304,9 @@ class _RestorePass:
         self._persist_progress = persist_progress
         self._state = _PassState.FETCHING
         self._after_key = (first_version, "")
+        self._includes_copies = False
+        # The start of the first request for which a custodian withheld a copy.
+        self._first_copy_version: int | None = None
         self._holder_counts: set[int] = set()
         self._model_bytes = 0
         self._credit_bytes = FIELD_BUDGET_BYTES
@@ -260,7 +334,12 @@ class _RestorePass:
             max_count = FIRST_REQUEST_COUNT
         request = self._platform.archive.describe_held_versions(
             RestoreRequest(
-                self._draw_nonce(), self._search.device_id, self._after_key, MAX_VERSION, max_count
+                self._draw_nonce(),
+                self._search.device_id,
+                self._after_key,
+                MAX_VERSION,
+                max_count,
+                includes_copies=self._includes_copies,
             )
         )
 
@@ -285,8 +364,16 @@ class _RestorePass:
             self._credit_bytes -= sum(len(v.model) for v in reply.versions) or EMPTY_REQUEST_BYTES
         if len(reply.versions) < request.max_count:
             self._after_key = min(request.max_version, reply.max_version) + 1, ""
+        if reply.has_copies and self._first_copy_version is None and not self._includes_copies:
+            self._first_copy_version = request.after_key[0]
+        next_version = self._first_copy_version
+        if next_version is None:
+            next_version = self._after_key[0]
+        elif self._after_key[0] > MAX_VERSION:
+            self._after_key, self._first_copy_version = (next_version, ""), None
+            self._includes_copies = True
         is_last = self._after_key[0] > MAX_VERSION
         self._state = _PassState.STORING_LAST if is_last else _PassState.STORING
         self._holder_counts.add(reply.holder_count)
         self._platform.archive.add_versions(reply.versions)
-        self._persist_progress(None if is_last else self._after_key[0], min(self._holder_counts))
+        self._persist_progress(None if is_last else next_version, min(self._holder_counts))
