@@ -52,6 +52,19 @@ def test_blank_disks_count_once_while_another_node_is_down(seed):
     check_promises(simulation)
 
 
+def test_restarted_members_serve_before_their_signatures_are_computed(monkeypatch):
+    with start_simulation(LightFleet(100, 4, 2)) as simulation:
+        simulation.run_for(4)
+        expected = group_members(simulation)
+        set_running(simulation, list(range(100)), False)
+        monkeypatch.setattr("meshfl.device.device.Device.refresh_signature", lambda _: None)
+        set_running(simulation, list(range(100)), True)
+        simulation.run_for(8)
+        assert group_members(simulation) == expected
+        assert all(status.serving for status in simulation.get_statuses().values())
+    check_promises(simulation)
+
+
 def test_a_revocation_lowers_the_count_at_once_while_other_devices_are_silent():
     with start_simulation(LightFleet(200, 10, 5)) as simulation:
         simulation.run_for(4)

@@ -7,6 +7,7 @@ Members keep their update for the epoch, so a repeated wave needs no training.
 from collections.abc import Sequence
 
 from meshfl.consensus.majority import count_required_members
+from meshfl.consensus.quorum import Tally
 from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import Epoch
 
@@ -21,7 +22,7 @@ class CollectRetry:
         # The indexes of the clusters that had their majority in the previous collect wave.
         self._complete_indexes: set[int] = set()
 
-    def is_needed(self, head: Epoch, sums: Sequence[ClusterSum]) -> bool:
+    def is_needed(self, head: Epoch, sums: Sequence[ClusterSum], tally: Tally) -> bool:
         """Record a collect wave after `head`, and return whether to repeat it.
 
         A cluster that has lost its majority for good causes one retry, in one epoch.
@@ -41,7 +42,13 @@ class CollectRetry:
             for index, entry in enumerate(entries)
             if member_counts.get(index, 0) >= count_required_members(entry.member_count)
         }
-        if expected_indexes <= self._complete_indexes:
+        # An unconfirmed device has no sum to lose, so a retry after a blackout would gain nothing.
+        heard_count = sum(member_counts.values()) + len(tally.present) - len(tally.confirmed)
+        if not any(
+            member_counts.get(index, 0) + len(head.roster) - heard_count
+            >= count_required_members(entries[index].member_count)
+            for index in expected_indexes - self._complete_indexes
+        ):
             return False
         self._retry_count += 1
         return self._retry_count <= MAX_RETRY_COUNT
