@@ -204,7 +204,7 @@ class FieldMetrics:
         round_seconds = self._list_round_seconds() or [math.inf]
         return {
             "saved_share": self._compute_saved_share(),
-            "served_share": self._current_count / max(1, self._expected_count),
+            "served_share": self._current_count / (self._expected_count or math.nan),
             "max_lag_rounds": int(self._max_lags.max()),
             "lagging_device_count": int((self._max_lags > MAX_LAG_ROUNDS).sum()),
             "time_to_model_seconds": self._model_seconds,
