@@ -42,3 +42,27 @@ ones. Deflating gains 19 s per wave by itself. Sets add up to 10 kB per round to
 **Wrong guess.** The first estimate was 2.4 kB for a roaring bitmap of half the fleet with 0.1% absent.
 The largest set here is 10.9 kB, because a subtree is not a range of indexes: its boundary splits far
 more runs than the absent devices do.
+
+## Golomb codes, and batches only in the propose wave
+
+With 60,000 devices on `wisun-150`, a relay beside the root still sent 11 to 13 kB of votes per round,
+more than its sums. It forwarded each of three waves in six batches, and a batch is a ring of the mesh,
+which has far more runs than a subtree.
+
+Mean bytes of 10 subtrees per size, from the planned tree of 400,000 devices with 1.25% absent:
+
+| Votes | Roaring | Deflated runs | Exponential Golomb codes | Their encoding and decoding |
+|---|---|---|---|---|
+| 10 | 36 | 31 | 11 | 18 µs |
+| 100 | 116 | 68 | 32 | 53 µs |
+| 1,000 | 489 | 189 | 133 | 0.2 ms |
+| 10,000 | 1,532 | 536 | 444 | 0.7 ms |
+| 100,000 | 5,871 | 1,856 | 1,743 | 2.5 ms |
+
+**Decision.** Field links use the Golomb codes from 5 votes on, and batch only the propose wave, which
+alone ends at a majority. Each code's order follows from the median length; searching all orders gains
+at most 1.4%. The mean device then sent 88 bytes of votes per round instead of 141, and a relay near the
+root 5.3 kB instead of 7.9. Rounds took 53 and 62 s, against 55 and 59 s (simulated, one seed).
+
+**Wrong guess.** A better code was meant to help near the root. By itself it gains 6% there, and 53 to 69%
+on the small sets that make up the mean. The rest of the gain near the root is the missing batches.
