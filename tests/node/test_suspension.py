@@ -15,10 +15,10 @@ from tests.support.waiting import wait_until
 
 
 class VirtualNode:
-    """Always has work, of which it runs `cpu_share`."""
+    """Always has work, of which it runs `cpu_share`. With a share of 0, it is paused."""
 
     def __init__(self, name, network):
-        self.cpu_share, self.cpu_seconds = 1.0, 0.0
+        self.cpu_share, self.cpu_seconds, self.queued_seconds = 1.0, 0.0, 0.0
         # While this returns True, the node's event loop does not run.
         self.is_blocked = lambda: False
         self.has_quorum = lambda: True
@@ -29,7 +29,7 @@ class VirtualNode:
             lambda peer, status: network.nodes[peer].inbox.append((name, status)), self.set_active
         )
         self.suspension.sample_node = lambda: (
-            ProcessClocks(network.now, self.cpu_seconds, network.now),
+            ProcessClocks(network.now, self.cpu_seconds, network.now, self.queued_seconds),
             self.progress,
         )
 
@@ -54,6 +54,8 @@ class VirtualNetwork:
             is_new_epoch = self.step_count % round(self.epoch_seconds / SAMPLE_SECONDS) == 0
             for node in self.nodes.values():
                 node.cpu_seconds += node.cpu_share * SAMPLE_SECONDS
+                if node.cpu_share:
+                    node.queued_seconds += (1 - node.cpu_share) * SAMPLE_SECONDS
                 if is_new_epoch and node.has_quorum():
                     epoch_count = node.progress.epoch_count + 1
                     node.progress = node.progress._replace(epoch_count=epoch_count)
@@ -90,7 +92,7 @@ def test_a_node_that_runs_a_tenth_of_the_time_is_suspended_once_and_then_returns
 def test_a_cpu_quota_suspends_only_a_much_slower_node(cpu_share, is_suspended):
     network = VirtualNetwork()
     network.nodes["a"].cpu_share = cpu_share
-    network.run_for(10)
+    network.run_for(40)
     assert network.count_disconnections() == 4 * is_suspended
 
 
@@ -116,6 +118,15 @@ def test_evenly_loaded_nodes_are_never_suspended():
     assert network.count_disconnections() == 0
 
 
+def test_nodes_that_take_turns_on_a_crowded_core_are_never_suspended():
+    network = VirtualNetwork()
+    for name in "abc" * 10:
+        network.nodes[name].cpu_share = 0.1
+        network.run_for(5)
+        network.nodes[name].cpu_share = 1.0
+    assert network.count_disconnections() == 0
+
+
 def test_a_long_computation_is_no_starvation():
     network = VirtualNetwork()
     network.block_nodes("a", 10, cpu_share=1.0)
@@ -133,7 +144,7 @@ def test_a_node_whose_only_path_is_starved_has_it_resumed_by_all_peers():
     network = VirtualNetwork(links=("ab", "bc"))
     relay = network.nodes["b"]
     relay.cpu_share, network.nodes["c"].has_quorum = 0.1, lambda: len(relay.active_peers) == 2
-    network.run_for(2)
+    network.run_for(18)
     assert relay.active_peers == set()
     for _ in range(6):
         network.run_for(10)
@@ -147,7 +158,7 @@ def test_a_node_that_stays_starved_takes_part_periodically(has_paused_cluster, m
         node.progress = node.progress._replace(has_paused_cluster=has_paused_cluster)
     slow = network.nodes["a"]
     slow.cpu_share = 0.1
-    network.run_for(max_seconds + 2)
+    network.run_for(max_seconds + 18)
     assert (slow.active_peers, slow.disconnect_count) == ({"b", "c"}, 2)
     network.run_for(10)
     assert slow.active_peers == set()
@@ -156,7 +167,7 @@ def test_a_node_that_stays_starved_takes_part_periodically(has_paused_cluster, m
 def test_a_node_that_is_starved_only_while_it_takes_part_returns_ever_more_rarely():
     network = VirtualNetwork()
     slow = network.nodes["a"]
-    for _ in range(600):
+    for _ in range(800):
         slow.cpu_share = 0.1 if slow.active_peers else 1.0
         network.run_for(0.5)
     assert 5 < network.nodes["b"].disconnect_count < 15
@@ -167,7 +178,7 @@ def test_a_link_stays_inactive_until_the_peer_has_seen_its_suspension():
     slow, healthy = network.nodes["a"], network.nodes["b"]
     slow.cpu_share, slow.is_blocked = 0.1, lambda: "a" not in healthy.active_peers
     healthy.has_quorum = lambda: False
-    network.run_for(20)
+    network.run_for(40)
     assert healthy.active_peers == {"c"}
     slow.is_blocked = lambda: False
     network.run_for(3)
