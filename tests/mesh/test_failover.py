@@ -56,3 +56,18 @@ def test_members_behind_an_absent_node_do_not_count_toward_a_majority():
     member_counts = [Counter(a=1, b=2), Counter(), Counter(a=1, b=1), Counter(a=1, b=1)]
     line = np.array([(0, 1), (1, 2), (2, 3)])
     assert gaps.list_majority_clusters(member_counts, line, {1}) == {"a"}
+
+
+def test_a_root_at_the_edge_hands_its_role_to_the_center():
+    plan = plan_light_fleet(LightFleet(900, 9, round_interval_seconds=2))
+    with Simulation(plan) as simulation:
+        simulation.run_for(1.5)
+        planned_height = measure_tree(simulation)[0]
+        devices = [d for host in simulation.get_hosts().values() for d in host._devices.values()]
+        deepest = max(devices, key=lambda device: device.waves.position.level)
+        deepest.tree.become_root(9)
+        simulation.run_for(4)
+        assert list_roots(simulation) == [deepest.port.index]
+        assert measure_tree(simulation)[0] > 1.3 * planned_height
+        simulation.run_for(8)
+        assert measure_tree(simulation)[0] < 1.3 * planned_height
