@@ -1,0 +1,65 @@
+# A rotating training sample
+
+**Problem.** Updates took about 40% of a round's CPU time, although a large cluster's model has only a few
+hundred parameters. Cross-device systems train a sample instead. That may be the default only if the
+served error after 40 rounds is within 0.3% of training all members.
+
+## The draw
+
+Each member trains once in a cycle of n epochs, at a position drawn anew for each cycle.
+
+**Wrong guess: that Python's `hash((cycle, index))` is a good draw.** A tuple's hash is nearly linear in its
+items, so a new cycle mostly shifts all positions alike. With the first draw, up to a third of a sample
+recurred together in the next cycle. No other choice of bits helps; squaring the hash does. The largest
+share of a sample of 2,048 that recurs together, over six cycles:
+
+| Position from | n = 8 | n = 16 | n = 25 |
+|---|---|---|---|
+| The hash | 97% | 100% | 63% |
+| The hash, shifted by 16, 32 or 48 bits | 58 to 83% | 58 to 83% | 48 to 50% |
+| Its square, shifted by 48 bits (kept) | 15% | 8% | 6% |
+| Mean of independent draws (computed) | 12.5% | 6% | 4% |
+
+## Accuracy
+
+`python benchmarks/sample_accuracy.py --model M --members N --subgroup-fraction F --seeds S...` trains one
+cluster of generated residential devices for 40 rounds, with the product's draw, updates and serving path.
+It has no churn and no validation, and `mlp` gossips with uniformly drawn peers. Served error with samples
+of 2,048, over that of training all, per seed:
+
+| Model | Members | Industrial subgroup | Seeds | Cluster | Subgroup |
+|---|---|---|---|---|---|
+| `linear` | 16,384 | None | 1, 2, 3 | +0.05%, +0.05%, -0.02% | |
+| `linear` | 16,384 | 2% | 1, 2, 3 | +0.01%, +0.03%, -0.01% | +0.6%, +0.3%, +2.5% |
+| `mlp` | 8,192 | None | 1, 2 | -0.01%, +0.01% | |
+| `mlp` | 16,384; 8,192 | 2% | 1; 2 | +0.01%; +0.01% | +0.02%; 0.00% |
+
+Every cluster passes. With `linear`, the subgroup's own error **exceeds 0.3% in all three seeds**. The
+cause is the residual layer, which takes 32 contributors a round whether or not the cluster is sampled,
+so under one from the subgroup. Seed 3 was repeated with other draws of those contributors:
+
+| The subgroup's error | Sample | All |
+|---|---|---|
+| By draw | 0.0554, 0.0558, 0.0558, 0.0569, 0.0570, 0.0572 | 0.0552, 0.0558, 0.0559, 0.0576 |
+| Mean | 0.0563 | 0.0561 |
+| With the layer's weights set to zero | 0.0600 | 0.0603 |
+
+Training all differs from itself by up to 4%. The means differ by 0.4% with a standard error of 1.1%, so
+these runs show no loss from sampling, but cannot bound it to 0.3% for the subgroup alone. A steadier
+layer would need more contributors, at 15 to 25 ms each.
+
+## Gain by itself
+
+One cluster of 16,384, one run each, on a busy machine. The last three rows are from `meshfl simulate
+--workers 1 --rounds 10 --round-interval 0 --set training_sample_size=N` on the scenario `uniform`, with
+the CPU time of a run of 2 rounds subtracted.
+
+| Per member and round | All | Sample |
+|---|---|---|
+| CPU time of training, `linear` (measured) | 124 to 142 µs | 22 to 40 µs |
+| The same, `mlp` | 1,008 µs | 134 µs |
+| CPU time of the whole simulated round (measured) | 353 µs | 235 µs |
+| Bytes sent, mean (simulated) | 2,609 | 1,464 |
+| The same for the busiest device | 7,313 | 7,378 |
+
+The busiest device gains nothing: it still relays a sum, and every vote and version.
