@@ -75,6 +75,23 @@ of 196 and 212, but the p99 stayed: 496 to 586 ms against 540 and 574. Eight clu
 into small batches, and a request passes the gate twice. On 32 nodes few requests queue at all, so it
 was not kept. The p99 there is 28.9 ms: a **miss**.
 
+### Listings beside single forecasts
+
+With 16 closed-loop connections per node, a listing of 12,500 devices took 74 s: each step waited for the
+whole queue, and for 20 ms more. It also yielded only after every second step, since a step's time was
+recorded after that decision. One idle node of 3,000 devices, with a quarter to a half of them on cluster
+models, and the three versions running at the same time:
+
+| Version | Listing alone | Beside 16 connections | Their requests a second | p99 at 50 requests a second |
+|---|---|---|---|---|
+| Before | 0.82 s | 5.2 s | 998 | 22 ms |
+| [A queue per route](load-shedding.md), so a step waits for one request | 0.63 s | 3.6 s | 726 | 19 ms |
+| A yield after each step, for 4 ms on average; batches sized by CPU time; shorter stages (kept) | 0.59 s | 1.2 s | 627 | 14 ms |
+
+The pipeline itself has a flat profile: its largest line takes 5.5%. Computing the analogs' rows in place
+from one another gave 0.995 of the time, and was not kept. Of the CPU time by which the event loop was
+blocked beyond 11 ms, 81% was in contributions to the residual layer, which still cannot be interrupted.
+
 ## Memory
 
 Peak RSS per device, on nodes of 12,500 devices whose histories have left the window:
