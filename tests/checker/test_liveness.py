@@ -67,6 +67,24 @@ def test_restart_disconnection_and_millisecond_rounds_are_no_lag():
     assert all(verify_entries(entries).passed for entries in (restarted, disconnected, quick))
 
 
+@pytest.mark.parametrize(("round_count", "expected"), [(3, set()), (4, {"no_version"})])
+def test_a_device_that_reuses_an_index_starts_its_own_round_count(round_count, expected):
+    entries = build_history() + build_boot(4, -1, time=3.0)
+    entries += build_rounds_without_device_4([4, 5]) + build_entries(events.Stop(), [4], 5.0)
+    successor = build_boot(4, -1, time=3.0)
+    successor += build_rounds_without_device_4(range(6, 7 + round_count))
+    entries += [replace(e, node="node-5") if e.node == "node-4" else e for e in successor]
+    assert get_rules(verify_entries(entries)) == expected
+
+
+def test_the_votes_of_another_device_with_the_same_index_show_no_connection():
+    duplicate = build_boot(4, -1, time=0.0)
+    for number in range(1, 9):
+        duplicate += build_entries(events.Commit(number, f"e{number}", None), [4])
+    entries = build_history(8) + [replace(entry, node="node-5") for entry in duplicate]
+    assert verify_entries(entries).passed
+
+
 def test_epochs_that_an_old_disk_commits_again_are_no_lag():
     entries = build_history(8) + build_boot(4, 2, time=8.0)
     for number in range(3, 9):

@@ -68,6 +68,11 @@ class Evidence:
         self.unserved_commits: dict[str, BitMap] = defaultdict(BitMap)
         # Those of them that had just started, and may still have been computing a signature.
         self.starting_commits: dict[str, BitMap] = defaultdict(BitMap)
+        # Those of them that had committed no epoch on their node. After a conflict of signed
+        # changes, another device may have had the same index.
+        self.first_commits: dict[str, BitMap] = defaultdict(BitMap)
+        # By epoch hash, the devices that voted for it before the first Serve since their start.
+        self.unserved_voters: dict[str, BitMap] = defaultdict(BitMap)
         # By epoch number, the devices that restarted while it was their newest.
         self.restarts: dict[int, BitMap] = defaultdict(BitMap)
         # The devices on which each model hash has been durable.

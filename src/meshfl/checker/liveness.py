@@ -51,11 +51,12 @@ def check_unserved_devices(evidence: Evidence, log: EpochLog, findings: Findings
     """
     # At index n, the devices that have waited for at least n rounds.
     waiting = [BitMap() for _ in range(MAX_LAG_ROUNDS + 2)]
-    commits, voters, previous = evidence.commits, evidence.merge_voters(), None
+    commits, voters, previous = evidence.commits, evidence.unserved_voters, None
     for number, record in log.records.items():
         unserved, continuing = evidence.unserved_commits[record.epoch_hash], BitMap()
         if previous is not None and record.parent_hash == previous.epoch_hash:
             continuing = unserved - evidence.restarts[previous.epoch]
+            continuing -= evidence.first_commits[record.epoch_hash]
         advancing = continuing & voters[record.epoch_hash]
         has_version = any(head.version == number for head in record.heads)
         if not has_version or record.epoch_hash in evidence.recovered_hashes:

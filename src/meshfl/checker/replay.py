@@ -49,6 +49,7 @@ class NodeReplay:
         self._sealed_hashes: tuple[str, ...] = ()
         self._current_epochs: dict[int, int] = {}
         # Across restarts:
+        self._committed = BitMap()
         self._vouches: dict[int, Entry] = {}
         self.served_versions: dict[int, int] = {}
         self._durable_records: dict[str, BitMap] = defaultdict(BitMap)
@@ -183,6 +184,8 @@ class NodeReplay:
             message = f"voted as {event.voter_status}, which no commit since its start justifies"
             self._report("P2", "overstated_standing", overstated.min(), message, entry)
         self._evidence.voters[event.epoch_hash, event.ballot, event.voter_status] |= devices
+        if unserved := devices - self.serving:
+            self._evidence.unserved_voters[event.epoch_hash] |= unserved
 
     def _apply_propose(self, entry: Entry, event: history.Propose) -> None:
         if event in self._evidence.proposals.devices:
@@ -216,6 +219,8 @@ class NodeReplay:
             self._expire_starts(entry.time)
             self._evidence.unserved_commits[event.epoch_hash] |= unserved
             self._evidence.starting_commits[event.epoch_hash] |= unserved & self._starting
+            self._evidence.first_commits[event.epoch_hash] |= unserved - self._committed
+            self._committed |= unserved
         if event.cluster_id is not None:
             self._members[event.epoch, event.cluster_id] |= devices
             if unconfirmed := devices - self._confirmed:
