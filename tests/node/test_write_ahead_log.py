@@ -75,6 +75,27 @@ def test_the_commits_after_a_zeroed_block_survive(tmp_path, block_index):
     assert read_rows(directory) == rows
 
 
+@pytest.mark.parametrize("commit_count", [8, 55])
+@pytest.mark.parametrize("block", [bytes(4096), random.Random(2).randbytes(4096)], ids=["0", "rng"])
+def test_an_overwritten_header_of_the_last_commit_is_reported(
+    tmp_path, caplog, commit_count, block
+):
+    killed, rows = write_killed_directory(tmp_path, commit_count)
+    last_offset = list_frame_offsets((killed / LOG_NAME).read_bytes())[-1]
+    # The block covers a part of the header, all of it, or the header and its page.
+    for offset in (-4088, -4080, -2000, 0, 8):
+        directory = shutil.copytree(killed, tmp_path / str(offset))
+        with (directory / LOG_NAME).open("r+b") as file:
+            file.seek(last_offset + offset)
+            file.write(block)
+        caplog.clear()
+        assert len(read_rows(directory)) >= len(rows) - 1, offset
+        assert "wrong checksum" in caplog.text, offset
+        assert any(directory.glob(f"corrupt-*/{LOG_NAME}"))
+    assert read_rows(killed) == rows
+    assert not any(killed.glob("corrupt-*"))
+
+
 @pytest.mark.parametrize("removed_byte_count", [0, 1, FRAME_BYTES, FRAME_BYTES + 1])
 def test_an_interrupted_append_is_no_damage(tmp_path, removed_byte_count):
     directory, rows = write_killed_directory(tmp_path, 8)

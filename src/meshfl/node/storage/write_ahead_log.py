@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 PAGE_BYTES = 4096
 LOG_HEADER_BYTES = 32
+_RESTART_COUNT_OFFSET = 12
 # The page number, the database's page count if the frame is a commit, the salt and the checksum.
 _FRAME_HEADER = struct.Struct(">II8s8s")
 FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
@@ -78,7 +79,10 @@ def find_log_damage(database_path: Path) -> DamagedLog | None:
     is_commit = is_current & rows[:, 4:8].any(axis=1)
     lost_commit_count = int(np.count_nonzero(is_commit[max(first_index, 0) :]))
     if not (lost_commit_count or any(frame.page_count for frame in repairs)):
-        return None
+        # The frame after the last current one may have been a commit.
+        stop = first_index + int(np.append(is_current[first_index:], False).argmin()) + 1
+        is_damaged = first_index >= 0 and _has_invalid_header(rows[first_index:stop], content)
+        return DamagedLog(first_index, False, []) if is_damaged else None
     last_index = np.flatnonzero(is_commit).max(initial=first_index)
     frames = {
         index: _decode_frame(rows[index].tobytes(), bool(is_intact[index]))
@@ -117,6 +121,16 @@ def apply_frames(database_path: Path, frames: list[Frame]) -> None:
 def _decode_frame(row: bytes, is_intact: bool) -> Frame:
     page_number, page_count, *_ = _FRAME_HEADER.unpack_from(row)
     return Frame(page_number, page_count, row[_FRAME_HEADER.size :], is_intact)
+
+
+def _has_invalid_header(rows: _Bytes, content: bytes) -> bool:
+    """Return whether SQLite cannot have written a header of `rows` to the log `content`.
+
+    Page numbers start at 1. Each restart of the log increments the first half of the salt.
+    """
+    restart_count, salt = struct.unpack_from(">II", content, _RESTART_COUNT_OFFSET)
+    page_numbers, _, salts = np.ascontiguousarray(rows[:, :12]).view(">u4").T
+    return bool(((page_numbers == 0) | (np.uint32(salt) - salts > restart_count)).any())
 
 
 def _find_salt(rows: _Bytes, is_intact: NDArray[np.bool_]) -> _Bytes:
