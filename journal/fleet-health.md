@@ -31,3 +31,20 @@ sensors was left out, since every count costs each device bytes in each round.
 
 A report's age alone is a poor sign that it is outdated: at 15 minutes a round, a gateway behind a cut
 would show the old counts for half an hour. A lost quorum therefore outdates it at once.
+
+## States that the next record decides
+
+After a blackout at the default interval, `status` said "a fault has paused devices" for 15 minutes
+while all trained. The collect wave assessed the devices under the record with too few members, and the
+total travelled with the record that ended the pause. Recovering and overdue devices fared likewise.
+
+| Option | Result |
+|---|---|
+| Another round after such a record | Four more waves, on field links right after an outage. Not built |
+| Clients hide the warning once the head is newer | Also hides a lasting fault, and leaves the counts wrong. Not built |
+| **Such devices report by cluster, and the root sets their state from its proposal** | No wave; one more summary per affected cluster |
+
+A first version required a restarted device to hold its marker. The reply is often still in flight, so
+30 of 120 simulated devices stayed "recovering". A device that the record does not confirm hastens the
+next round, which corrects the report. Training devices are not grouped, since that would cost bytes in
+every round, so a pause still appears in the health one round after it begins.

@@ -1,10 +1,10 @@
 """Describes a device's state to local clients."""
 
 from meshfl.consensus.forks import ForkState
-from meshfl.consensus.majority import count_required_members
+from meshfl.device.cluster_pauses import describe_cluster_pause
 from meshfl.device.device import Device
 from meshfl.protocol.records import WITNESS_COUNT
-from meshfl.protocol.status import NO_QUORUM, DeviceStatus, State, describe_freeze
+from meshfl.protocol.status import NO_QUORUM, DeviceStatus, State
 
 
 def build_status(device: Device, job_error: str | None, disk_problem: str | None) -> DeviceStatus:
@@ -31,6 +31,7 @@ def build_status(device: Device, job_error: str | None, disk_problem: str | None
     if job_error is not None:
         # The device still receives its cluster's versions, so they are not stale for this reason.
         state, reason = "paused", job_error if state != "paused" else f"{job_error}; {reason}"
+    has_local_fault = fork_reason or disk_problem or job_error
     return DeviceStatus(
         state,
         reason,
@@ -41,6 +42,7 @@ def build_status(device: Device, job_error: str | None, disk_problem: str | None
         has_own_cluster,
         stale_reason,
         has_fork=fork_reason is not None,
+        deciding_cluster_index=None if has_local_fault else _find_deciding_cluster(device),
     )
 
 
@@ -60,19 +62,21 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
             return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this device"
         waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
-    if durable.head.record.policy.is_cluster_frozen(durable.cluster_id):
-        return "paused", describe_freeze(durable.cluster_id)
-    entry = durable.head.record.clusters[durable.head.cluster_indexes[durable.cluster_id]]
-    required_count = count_required_members(entry.member_count)
-    if entry.answered_count is not None and entry.answered_count < required_count:
-        return "paused", (
-            f"too few members of cluster {durable.cluster_id}: "
-            f"{entry.answered_count} present, {required_count} required in the last round; "
-            "waiting for the next round; reconnect any others, or replace or revoke them"
-        )
-    if stall_reason := device.stall_reasons.get(membership.cluster_index):
-        return "paused", f"cluster {durable.cluster_id} gets no new model: {stall_reason}"
-    return "training", None
+    stall_reason = device.stall_reasons.get(membership.cluster_index)
+    reason = describe_cluster_pause(durable.head, durable.cluster_id, stall_reason)
+    return "paused" if reason else "training", reason
+
+
+def _find_deciding_cluster(device: Device) -> int | None:
+    """Return the cluster of which the next record leaves or makes the device a training member."""
+    replica, membership = device.replica, device.membership
+    if not membership.cluster_mask:
+        return None
+    if membership.signature is None and (
+        membership.is_signature_known or not membership.is_counted
+    ):
+        return None
+    return membership.cluster_index if membership.index in replica.head.roster else None
 
 
 def _describe_missing_quorum(device: Device) -> str | None:

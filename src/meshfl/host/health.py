@@ -5,7 +5,9 @@ from collections import deque
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from meshfl.protocol.health import CAUSES, STATES, Cause, DeviceProblem, Health
+from msgspec.structs import replace
+
+from meshfl.protocol.health import CAUSES, STATES, Cause, DeviceProblem, Health, HealthGroup
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus, describe_freeze
@@ -67,13 +69,19 @@ class HostHealth:
 
     def assess_device(
         self, spec: DeviceSpec, head: Epoch, sent_bytes: int, is_relay: bool, has_failing_disk: bool
-    ) -> Health:
+    ) -> HealthGroup:
         status = self._get_status(spec.index)
         assert status is not None
         lag_rounds, serving = 0, status.serving
         if serving is not None and serving.cluster_id in head.cluster_indexes:
             entry = head.record.clusters[head.cluster_indexes[serving.cluster_id]]
             lag_rounds = max(entry.head.round - serving.round, 0)
+        pending, cluster_index = None, status.deciding_cluster_index
+        # A paused device that lags does not receive its cluster's versions, whatever the record.
+        is_pending = status.state == "recovering" or (status.state == "paused" and not lag_rounds)
+        if is_pending and cluster_index is not None:
+            pending, lag_rounds = (cluster_index, STATES.index(status.state)), 0
+            status = replace(status, state="training", reason=None, stale_reason=None)
         stale_causes = self.find_stale_causes(spec.index, status)
         is_stale = bool(stale_causes)
         counts = [0] * len(STATES) + [int(lag_rounds > 0), int(is_stale), int(has_failing_disk)]
@@ -85,10 +93,10 @@ class HostHealth:
         marked_count, marked_bytes = self._traffic_marks.get(spec.index, (epoch_count, sent_bytes))
         self._traffic_marks[spec.index] = epoch_count, sent_bytes
         epoch_bytes = (sent_bytes - marked_bytes) // max(epoch_count - marked_count, 1)
-        return Health(
+        problem = DeviceProblem(*severity, is_stale, state_index, spec.device_id)
+        health = Health(
             tuple(counts),
-            (DeviceProblem(*severity, is_stale, state_index, spec.device_id),)
-            if any(severity)
-            else (),
+            (problem,) if pending or problem.is_reportable() else (),
             ((epoch_bytes, spec.device_id),) if is_relay and epoch_bytes else (),
         )
+        return HealthGroup(health, pending)

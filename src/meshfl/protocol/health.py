@@ -9,11 +9,13 @@ from heapq import nlargest
 from typing import Annotated, Literal, get_args
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from meshfl.protocol.status import State
-from meshfl.protocol.wire import Count, WireStruct
+from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
 
 STATES: tuple[State, ...] = get_args(State)
+StateIndex = Annotated[int, Meta(ge=0, lt=len(STATES))]
 COUNT_NAMES = (*STATES, "lagging", "stale", "failing_disk", "expiring_certificate", "fork")
 # Each entry costs every device about 15 bytes up and 15 bytes down the tree.
 MAX_WORST_COUNT = 5
@@ -34,8 +36,11 @@ class DeviceProblem(WireStruct, frozen=True, order=True):
     lag_rounds: Count
     cause_index: Annotated[int, Meta(ge=0, lt=len(CAUSES))]
     is_stale: bool
-    state_index: Annotated[int, Meta(ge=0, lt=len(STATES))]
+    state_index: StateIndex
     device_id: str
+
+    def is_reportable(self) -> bool:
+        return bool(self.has_failing_disk or self.lag_rounds or self.cause_index)
 
 
 class Health(WireStruct, frozen=True):
@@ -46,6 +51,13 @@ class Health(WireStruct, frozen=True):
     worst: Annotated[tuple[DeviceProblem, ...], Meta(max_length=MAX_WORST_COUNT)]
     # The bytes that each sent per epoch since its previous report, and its identifier.
     relays: Annotated[tuple[tuple[Count, str], ...], Meta(max_length=MAX_RELAY_COUNT)]
+
+
+class HealthGroup(WireStruct, frozen=True):
+    health: Health
+    # The cluster and the present state of devices whose state the next record decides. `health`
+    # describes them as training, and lists some in `worst` even if they have no other problem.
+    pending: tuple[ClusterIndex, StateIndex] | None = None
 
 
 def compute_health_interval(voter_count: int) -> float:
@@ -61,3 +73,29 @@ def merge_health(parts: Sequence[Health]) -> Health:
         tuple(nlargest(MAX_WORST_COUNT, [problem for part in parts for problem in part.worst])),
         tuple(nlargest(MAX_RELAY_COUNT, [relay for part in parts for relay in part.relays])),
     )
+
+
+def merge_health_groups(groups: Sequence[HealthGroup]) -> tuple[HealthGroup, ...]:
+    if len(groups) < 2:
+        return tuple(groups)
+    return tuple(
+        HealthGroup(merge_health([g.health for g in groups if g.pending == pending]), pending)
+        for pending in dict.fromkeys(group.pending for group in groups)
+    )
+
+
+def override_state(health: Health, state: State, min_cause: Cause) -> Health:
+    """Return `health` with all of its devices in `state`, and stale."""
+    device_count = sum(health.counts[: len(STATES)])
+    counts = dict(zip(COUNT_NAMES, health.counts, strict=True)) | dict.fromkeys(STATES, 0)
+    counts[state] = counts["stale"] = device_count
+    worst = (
+        replace(
+            problem,
+            cause_index=max(problem.cause_index, CAUSES.index(min_cause)),
+            is_stale=True,
+            state_index=STATES.index(state),
+        )
+        for problem in health.worst
+    )
+    return Health(tuple(counts.values()), tuple(sorted(worst, reverse=True)), health.relays)

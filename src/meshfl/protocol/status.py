@@ -26,6 +26,8 @@ class DeviceStatus(Struct, frozen=True):
     stale_reason: str | None = None
     # `reason` reports a fork of the chain.
     has_fork: bool = False
+    # The cluster whose entry in the next record decides `state`; None if another cause does.
+    deciding_cluster_index: int | None = None
 
 
 def describe_freeze(cluster_id: str | None) -> str:
