@@ -80,6 +80,8 @@ def test_columns_of_several_meters(tmp_path, header, flags, expected):
         ["MW Depot", "Mill Lane", "Oak Road"],
         ["T1", "T2", "T3", "T4", "T5"],
         ["m1", "m3"],
+        ["Gas Works", "m3"],
+        ["A", "Current Road", "Temp House", "Volt Street", "Water Lane", "Wind Farm"],
     ],
 )
 @pytest.mark.parametrize(
@@ -159,6 +161,11 @@ def test_channels_are_netted(tmp_path, header, rows, flags):
         ("Delivered (kWh);Received (kWh)", ["1;2"], "--subtract-column"),
         ("Tüketim (kWh);Üretim (kWh)", ["1;2"], "--meter-columns"),
         ("Import kWh;Export kWh;Solar kWh", ["1;2;3"], "--subtract-column"),
+        ("Gas;m3", ["1;2"], "--meter-columns"),
+        ("Mill Lane;Hz", ["1;50"], "--meter-columns"),
+        ("Mill Lane;L1;L2;L3", ["6;1;2;3"], "--meter-columns"),
+        ("Mill Lane;Oak Road;Temp Mill Lane", ["1;2;9"], "--meter-columns"),
+        ("Garage;House;Temp House", ["1;2;21"], "--meter-columns"),
         ("V;A;W", ["230;9;2000"], "--value-column"),
         ("U;I;P;Q", ["230;9;2;1"], "--value-column"),
         ("Power (mW)", ["2000"], "--value-column"),

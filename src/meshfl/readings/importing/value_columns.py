@@ -136,6 +136,11 @@ def _is_site_name(stem: str) -> bool:
     )
 
 
+def _is_address(stem: str, first_word: str = r"\w+") -> bool:
+    pattern = rf"({first_word}) ({vocabulary.ADDRESS_WORDS})( \d+)?"
+    return re.fullmatch(pattern, " ".join(split_words(stem))) is not None
+
+
 def _find_homonyms(names: dict[int, str]) -> tuple[int, ...]:
     """Return the headers that resemble a quantity, but that their context shows to be meters."""
     stems = {index: strip_unit_suffix(name) for index, name in names.items()}
@@ -148,6 +153,15 @@ def _find_homonyms(names: dict[int, str]) -> tuple[int, ...]:
         if re.sub(r"\d+", "0", stem) in families
         or (_is_site_name(stem) and (families or has_word(stem, vocabulary.SITE_WORDS)))
     }
+    meter_stems = [stem for i, stem in stems.items() if i in homonyms or i not in suspects]
+    suffixes = {name.removeprefix(stems[index]) for index, name in names.items()}
+    if any(map(_is_address, meter_stems)) and len(suffixes) == 1:
+        homonyms.update(
+            index
+            for index, stem in suspects.items()
+            if _is_address(stem, vocabulary.ADDRESS_PREFIX_WORDS)
+            or (re.fullmatch(r"[A-Za-z]\d", stem) and not has_word(stem, vocabulary.PART_WORDS))
+        )
     if 2 * (len(suspects) - len(homonyms)) < len(stems):
         homonyms.update(
             index

@@ -74,9 +74,11 @@ PART_WORDS = (
 )
 # These name a quantity, but also begin the names of sites, as in "Gas Works" or "Peak Road".
 SITE_PREFIX_WORDS = "gas|solar|pv|power|energy|day|night|peak|price|flag|reading|production"
+ADDRESS_WORDS = "works|farm|park|house|estate|road|rd|lane|street|st|avenue|ave|hill"
+# These begin an address, as in "Current Road", only beside other addresses.
+ADDRESS_PREFIX_WORDS = "volt|current|temp|factor"
 SITE_WORDS = (
-    "works|farm|park|(sub)?station|plant|depot|cent(re|er)|school|club|house|hall|estate"
-    "|road|rd|lane|street|st|avenue|ave|hill|north|south|east|west"
+    f"{ADDRESS_WORDS}|(sub)?station|plant|depot|cent(re|er)|school|club|hall|north|south|east|west"
 )
 # After a quantity, these leave it a quantity, as in "Power total".
 QUALIFIER_WORDS = "total|sum|average|today|rate|output|input|yield|used|flow|meter|forecast|ac|dc"
