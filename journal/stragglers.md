@@ -1,0 +1,55 @@
+# Rounds that wait for no straggler
+
+All timings are from real nodes on a 32-core machine at a load average of 30 to 80, with
+`benchmarks/version_gaps.py` (20,000 devices, 5 nodes) and 1 to 3 trials each. A trial without any fault reached a
+ratio of 2.1 there, so only large differences mean anything. Even on a quieter machine, rounds alternated between
+about 2.3 and 4 s, which puts the floor of the ratio near 1.3.
+
+## Lost sums and witnesses
+
+**Problem.** A relay that dies after its children have replied takes their sums with it. About 1 epoch in 100
+skipped a cluster.
+
+| Option | Result |
+|---|---|
+| Orphans send their sums again | Not built: they cannot know whether the relay forwarded them |
+| Repeat the wave if a cluster lacks its members or its updates | Broke the fallback of cluster trees, which handles lost updates itself |
+| Repeat it if a cluster lacks the majority that it had in the previous wave (chosen) | 800 devices on 3 real nodes: no skip in 362 epochs, with 372 collect waves. Simulated radio at 900 s: none in 1,000 |
+
+The repetition is wasted when a killed node held the cluster's majority: 0.5 to 0.9 s, once. The root's device count
+cannot tell the two cases apart, since an orphan that joins a closed path is not counted.
+At first each repetition also doubled the write timeout, as a failed attempt does.
+
+Certification had one retry. When the tree changed during both waves, the version was saved an epoch later (ratio 2.5).
+It now has 3, and traces show the second one in use.
+
+## A slow node
+
+**Problem.** With a node that ran 0.1 s of each second, release 0.2.0 saved nothing during the 12 s fault (gaps of 16 s).
+
+| Design | Ratio; with the proposer's node | Verdict |
+|---|---|---|
+| The node reports its starvation, and faster peers suspend it | 1.2 to 1.6; 1.3 to 2.9. Gaps of 4.5 to 6.6 s | Chosen |
+| The same, with a peer timeout of 1 s (at least 0.33 s of silence), to act within the first pause | 1.8 to 1.9; 1.5 to 1.6, at normal gaps of 7 to 16 s | No visible gain. Links flapped, and a healthy node timed out |
+| A deadline per awaited neighbor | Not built | It leaves healthy subtrees below slow relays, the root on the slow node, and waves queuing there. Suspension reuses the repair after a crash for all three |
+
+Suspension costs the first pause plus a crash, so it cannot beat a crash's ratio. A cluster with half of its members on
+the node pauses, as with a slow disk; the alternative makes every cluster wait.
+
+Wrong guesses:
+
+- **Each peer decides alone.** A busy peer kept its link, stayed below the slow proposer, and 4 clusters paused.
+  Now one suspension makes the node leave all its links.
+- **Any loss of 70% of a second is starvation.** Ten processes on one core caused no suspension, which looked safe. But
+  on 32 oversubscribed cores, 3 nodes logged 74 suspensions in 575 epochs, since run queues are uneven for seconds.
+  With run-queue time counted only over 20 s, and a peer 3 times as fast, there were none in 362 epochs.
+- **A peer with 30% of its CPU time may suspend.** That suspended nodes at the onset of an even load (unit test). With 50%,
+  a fleet on a machine that is over twice oversubscribed waits for its slow node.
+- **The write timeout gives the epoch time.** It includes a backoff, and detection took 2 to 3 s.
+- **Resume at once.** The node then joined 1 s into a collect wave, which took 4.6 s instead of 3. It now returns at an epoch.
+
+## Kills and returns
+
+A second design flushed the collect wave at 1.1 times the second longest of the last 8. Its ratios (kill 0.9 to 1.0, return
+0.4 to 0.9, crash loop 1.5 to 2.2, proposer 1.1 to 1.4) came with normal gaps of 2 to 11 s, and are within the noise of the
+[default's](../docs/slow-nodes.md#figures). It discards the updates of whichever healthy node is last, so it was not kept.
