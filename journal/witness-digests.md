@@ -21,8 +21,7 @@ Simulated; the first column is release 0.2.0, so it also has the older rejoining
 | 10,000 devices, 5% churn, 6 replacements of 500 devices: requests, and those of non-witnesses | | 19 and 0 |
 
 In the 2 schedules, all three witnesses had lost the version; the campaign does not wait for readiness. The
-8 copies were not traced. A blank device is ready if no holder answers a collect wave, and is listed when one
-does. 400,000 devices were not run. By construction a proposal lists at most 32 witnesses on field links, and
+8 copies were not traced. 400,000 devices were not run. By construction a proposal lists at most 32 witnesses on field links, and
 an answer has about 1.7 kB of digests at most.
 
 ## What it needed
@@ -58,6 +57,22 @@ On real nodes at the default interval, a pass through relays that had restarted 
 no route, and the node stayed unready for 15 minutes. Repeating the pass would find none either, so the
 witness asks for one early round. Four blank nodes in turn, of 2,000 devices on 6, were then ready in 3 to 4 s.
 
+Simulated with `python benchmarks/restoration_cost.py --devices 40000 --rounds 8`, on 100 nodes with 5% churn:
+
+| Restoration traffic | Witnesses only | With custodians | All other traffic |
+|---|---|---|---|
+| Per round | 1,074 messages, 0.23 MB | 1,948, 0.41 MB | 626,000, 84 MB |
+| Per replacement of a witness's disk, until it is ready | 4,497, 0.68 MB | 237,000, 27 MB | 1,314,000, 307 MB |
+
+A node was ready after 2.0 instead of 1.6 s. The cost is that every request reaches every node; separate
+routes for the first scan would save about half. A radio device's mean stayed at 5.6 kB a round. No copy
+was missing after the 64 schedules or the 180 replacements above. That proves little, since other
+protocol changes had already removed those failures from these seeds; the tests construct both cases.
+
+**Bugs found.** On real nodes, a waiting witness was ready for one round, after a pass had reached the
+peers of a newer version. And a relay whose wave was reopened repeated its offers, so that witnesses which
+lacked nothing were listed.
+
 ## The index
 
 A node held the name of every saved version in memory, and verified every row at its start. It now stores
@@ -71,7 +86,8 @@ listings. With 525,000 versions written directly into a one-device node's store 
 | Peak after a full listing | 829 MB | 86 MB |
 
 The index still grows with each new list of witnesses, that is with faults near the root. A store of an
-earlier release is indexed once, at its first start.
+earlier release is indexed once, at its first start: 3.5 s for 525,000 versions in a store of release 0.2.0,
+then 0.6 s, at 88 MB. A node without peers at first never wrote that index, since nothing else needed a write.
 
 **Wrong guesses.** Version numbers do not fit 32 bits: a recovery continues above 10^12. A relay that waited
 for a neighbor whose link was down probably explains one restoration of 65 s, a timeout plus 5 s; it now

@@ -244,7 +244,6 @@ def test_a_blank_witness_gets_its_versions_when_their_holders_return(profile):
         for node in holder_nodes:
             simulation.apply_action(StopNode(node, "crash"))
         restart_node(simulation, blank_node, "empty")
-        run_rounds(simulation, 3)
         host = simulation.get_hosts()[blank_node]
         assert not simulation.run_until(lambda: not host.count_restoring_devices(), 480)
         run_until_ready(simulation, blank_node)

@@ -125,7 +125,7 @@ class Restorer:
         self._holder_count: int | None = None
         self._is_pass_due = self._has_requested_round = False
         self._pass: _RestorePass | None = None
-        # The boot began without any of the history.
+        # The boot began without any of the history, and no wait for its holders has ended.
         self._is_blank = replica.first_unrestored_version == 0
         # The comparisons that listed the device without a peer that can supply it.
         self._unsupplied_count = 0
@@ -164,22 +164,22 @@ class Restorer:
             if own_hash in lacking.holder_counts:
                 self._handle_listing(lacking.holder_counts[own_hash])
             elif is_covered and self.has_reported:
+                self._is_blank &= not self._unsupplied_count
                 self._rule_out()
         if witness_filter is not None:
             self.handle_filter(witness_filter, head_epoch)
 
     def _handle_listing(self, holder_count: int) -> None:
-        if not holder_count:
-            cycle, position = divmod(self._unsupplied_count, MAX_UNSUPPLIED_COUNT)
-            self._unsupplied_count += 1
-            if self._is_blank and not cycle:
-                holder_count = _UNKNOWN_HOLDER_COUNT
-            elif position:
-                self._rule_out()
-                return
+        cycle, position = divmod(self._unsupplied_count, MAX_UNSUPPLIED_COUNT)
+        self._unsupplied_count += not holder_count
+        if not (holder_count and self.is_restoring()):
             self._replica.first_unrestored_version = 0
-        elif not self.is_restoring():
-            self._replica.first_unrestored_version = 0
+        if self._is_blank and self._unsupplied_count and not cycle:
+            # The peers of its newer versions cannot show that it has the older ones.
+            holder_count = _UNKNOWN_HOLDER_COUNT
+        elif position and not holder_count:
+            self._rule_out()
+            return
         self._holder_count, self._is_pass_due = holder_count, True
         self.continue_restoration()
 
