@@ -27,7 +27,7 @@ HEIGHT_SLACK = 10
 # It first leaves the devices this many epochs to return to their uplinks.
 REBUILD_DELAY_EPOCH_COUNT = 8
 
-# On field links, a token bucket pays for the time of all rounds, and a round starts early only
+# On field links, a token bucket pays for the time of all waves, and a round starts early only
 # while it is not in debt. It fills at this rate, and holds the credit or debt of this much time.
 ROUND_DUTY_CYCLE = 0.04
 BUCKET_SECONDS = 1800.0
@@ -136,6 +136,7 @@ class FieldCadence(Cadence):
     def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
         super().__init__(port, waves, runner)
         self._member_count = _count_members(runner.get_head())
+        self._charged_seconds = 0.0
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
@@ -151,7 +152,8 @@ class FieldCadence(Cadence):
     def add_round(self, start_time: float, next_start_time: float) -> None:
         now = self._port.get_time()
         paid_time = max(self.early_round_time, start_time - BUCKET_SECONDS)
-        paid_time += (now - start_time) / ROUND_DUTY_CYCLE
+        paid_time += (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
+        self._charged_seconds = self._runner.busy_seconds
         self.early_round_time = min(paid_time, now + BUCKET_SECONDS)
         # A leaf whose parent has died misses at most one round.
         self._set_poll_interval(max(now, next_start_time) - start_time)

@@ -5,6 +5,7 @@ open in parallel. A device without a live uplink becomes a root after a timeout.
 """
 
 import math
+from functools import partial
 from typing import Protocol
 
 from meshfl.mesh.neighbors import Neighbors
@@ -41,7 +42,7 @@ class Joining:
         self._waves = waves
         self._tree = tree
         self._has_epoch = False
-        # The neighbors that expect a beacon once the device has a tree, and that owe it the same.
+        # The neighbors that expect a beacon once the device has a tree.
         self.contacts: tuple[int, ...] = ()
 
     def start(self, has_epoch: bool) -> None:
@@ -58,6 +59,13 @@ class Joining:
 
     def add_contact(self, neighbor: int) -> None:
         """Call after a beacon without a tree, in either direction. Stream links need no record."""
+
+    def take_contacts(self) -> tuple[int, ...]:
+        """Return the neighbors to invite into the first tree. A wave awaits them only briefly."""
+        contacts, self.contacts = self.contacts, ()
+        delay_seconds = UPLINK_REPAIR_COUNT * self._waves.get_repair_seconds()
+        self._port.call_later(delay_seconds, partial(self._end_invitations, contacts))
+        return contacts
 
     def handle_link_up(self, neighbor: int) -> None:
         if (
@@ -81,11 +89,15 @@ class Joining:
 
     def _poll_neighbors(self) -> None:
         """A neighbor that has a tree answers, and this device joins the first."""
-        position = self._waves.position
-        if position.state is DETACHED and position.tree_id == NO_TREE:
+        if self._waves.position.state is DETACHED:
             for neighbor in self._tree.neighbors.links:
                 self._tree.send_beacon(neighbor)
             self._port.call_later(POLL_INTERVAL_SECONDS, self._poll_neighbors)
+
+    def _end_invitations(self, contacts: tuple[int, ...]) -> None:
+        for contact in contacts:
+            if contact not in self._waves.children:
+                self._waves.remove_child(contact)
 
     def _create_tree_if_detached(self) -> None:
         if self._waves.position.state is DETACHED:
@@ -117,11 +129,20 @@ class FieldJoining(Joining):
     def _solicit_trees(self) -> None:
         if self._waves.position.state is not DETACHED:
             return
-        neighbors = self._tree.neighbors
-        rank = neighbors.spec.election_rank + self._has_epoch
-        if rank or neighbors.spec.uplinks is None:
-            for neighbor in neighbors.list_candidates(tuple(neighbors.list_uplinks())):
-                self.add_contact(neighbor)
-                self._tree.send_beacon(neighbor)
+        spec = self._tree.neighbors.spec
+        rank = spec.election_rank + self._has_epoch
+        if rank or spec.uplinks is None:
+            self._solicit_next_batch()
         delay_seconds = UPLINK_TIMEOUT_SECONDS * math.log2(1 + rank)
         self._port.call_later(delay_seconds, self._create_tree_if_detached)
+
+    def _solicit_next_batch(self) -> None:
+        if self._waves.position.state is not DETACHED:
+            return
+        candidates = self._tree.neighbors.list_candidates(self.contacts)
+        for neighbor in candidates:
+            self.add_contact(neighbor)
+            self._tree.send_beacon(neighbor)
+        if candidates and self._waves.children:
+            # They may all be descendants.
+            self._port.call_later(UPLINK_TIMEOUT_SECONDS, self._solicit_next_batch)

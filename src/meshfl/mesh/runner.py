@@ -86,7 +86,8 @@ class WaveRunner:
         self._is_flushed = False
         self._on_answer: Callable[[Answer], None] | None = None
         self._is_decided: Callable[[], bool] | None = None
-        self.census_seconds = 0.0
+        # The duration of the newest census, and that of all waves.
+        self.census_seconds = self.busy_seconds = 0.0
         self.poll_seconds = MAX_POLL_SECONDS
 
     def schedule_step(self, delay_seconds: float, callback: Callable[[], None]) -> None:
@@ -172,6 +173,7 @@ class WaveRunner:
         on_answer, self._on_answer = self._on_answer, None
         assert on_answer is not None
         duration_seconds = self._port.get_time() - self.start_time
+        self.busy_seconds += duration_seconds
         device_count, height, *_ = self._waves.measure_subtree()
         kind, timeout_seconds = self._kind, self._get_timeout()
         self._port.record(WaveEnd(kind.value, device_count, duration_seconds, self._is_flushed))
