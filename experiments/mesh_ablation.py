@@ -15,14 +15,23 @@ from unittest.mock import patch
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
+from benchmarks.radio_field import run
 from benchmarks.radio_field.cases import Case
-from benchmarks.radio_field.run import run_case
+from meshfl.protocol.history import Candidate, Propose
 
 NEVER = 1 << 30
 
 
 def ignore_call(*_):
     pass
+
+
+def verify_every_return(tree, source, beacon):
+    is_exempt = source in tree._waves.children or source == tree._verified_neighbor
+    is_election = bool(tree._position.tree_id) and not tree.term
+    return not is_exempt and (
+        beacon.tree_id in tree._former_trees or (is_election and beacon.term > 0)
+    )
 
 
 # For each rule, the attributes under meshfl that disable it.
@@ -35,14 +44,19 @@ RULES = {
     "load-limit": {"mesh.load.MAX_LOAD": NEVER},
     "holds": {"mesh.runner.AWAITED_UPDATE_SHARE": 1, "mesh.runner.AWAITED_VOTE_SHARE": 1},
     "early-retries": {"mesh.link._LOSSY_TRANSMISSION_COUNT": 0},
+    "unverified-returns": {"mesh.tree.Tree._needs_verification": verify_every_return},
     "hop-growth": {"mesh.runner.FIELD_HOP_GROWTH": 2},
 }
 CASES = {
     "feeders": Case("feeders", 300, conditions=("churn",), intervals=3),
+    "line": Case("line", 300, conditions=("churn",), intervals=3),
+    "storm": Case("regional", 300, 1, ("restarts", "storm"), intervals=5, link_profile="wisun-150"),
 }
 # Each is the mean over the seeds.
 COLUMNS = {
+    "lagging_device_count": "{:.1f} over 3 rounds behind",
     "saved_share": "saved {:.1%}",
+    "update_share": "updates {:.1%}",
     "time_to_model_seconds": "model {:.0f} s",
     "median_round_seconds": "round {:.0f} s",
     "max_round_seconds": "longest {:.0f} s",
@@ -55,7 +69,12 @@ def run_without_rule(rule, case):
     with ExitStack() as stack:
         for name, value in RULES[rule].items():
             stack.enter_context(patch(f"meshfl.{name}", value))
-        return run_case(case)
+        verify = stack.enter_context(patch.object(run, "verify_entries", wraps=run.verify_entries))
+        result = run.run_case(case)
+    events = [entry.event for entry in verify.call_args.args[0] if entry.time > case.start_time]
+    update_count = sum(event.update_count for event in events if isinstance(event, Candidate))
+    proposal_count = sum(isinstance(event, Propose) for event in events)
+    return result | {"update_share": update_count / max(1, proposal_count) / case.devices}
 
 
 def main():

@@ -35,10 +35,17 @@ def generate_feeder_positions(device_count, random):
     return np.c_[points.real, points.imag] + random.normal(0, 3, (device_count, 2))
 
 
+def generate_line_positions(device_count, random):
+    """Return poles 80 m apart on one line."""
+    positions = np.c_[80 * np.arange(device_count), np.zeros(device_count)]
+    return positions + random.normal(0, 3, positions.shape)
+
+
 def create_fleet(case, directory):
     layouts = {
         "streets": (generate_street_positions, 16),
         "feeders": (generate_feeder_positions, 14),
+        "line": (generate_line_positions, 6),
     }
     scenario = "regional" if case.mesh in layouts else case.mesh
     fleet = generate_fleet(directory, case.devices, seed=case.seed, scenario=scenario, days=14)
