@@ -1,5 +1,7 @@
 """Devices that start late, restart or miss waves on field links."""
 
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,6 +10,9 @@ from meshfl.checker.verify import verify_entries
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.protocol.history import WaveEnd
+from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import plan_fleet, run_to_round, set_running, wait_until_served
 
@@ -15,6 +20,16 @@ from tests.mesh.support import plan_fleet, run_to_round, set_running, wait_until
 def list_leaves(plan):
     parents = plan.placement.uplinks[:, 0]
     return sorted(set(range(len(parents))) - set(parents))
+
+
+def drop_packets(monkeypatch, is_link_failed):
+    send_packet = PacketExchange._send_packet
+
+    def send_on_other_links(exchange, source, target, *arguments):
+        if not is_link_failed({source, target}):
+            send_packet(exchange, source, target, *arguments)
+
+    monkeypatch.setattr(PacketExchange, "_send_packet", send_on_other_links)
 
 
 def measure_first_round():
@@ -63,12 +78,6 @@ def test_two_restarts_in_a_row_each_get_an_early_round():
 def test_a_device_whose_uplink_fails_after_the_check_in_serves_that_round(monkeypatch):
     plan = plan_fleet(100)
     leaf = list_leaves(plan)[0]
-    failed_link, send_packet = {leaf, plan.placement.uplinks[leaf, 0]}, PacketExchange._send_packet
-
-    def send_on_other_links(exchange, source, target, *arguments):
-        if {source, target} != failed_link:
-            send_packet(exchange, source, target, *arguments)
-
     with Simulation(plan) as simulation:
         run_to_round(simulation, 3)
         *_, last = (
@@ -77,7 +86,7 @@ def test_a_device_whose_uplink_fails_after_the_check_in_serves_that_round(monkey
             if isinstance(e.event, WaveEnd) and e.event.kind == "collect"
         )
         simulation.run_for(last.time - last.event.duration_seconds + 895 - simulation.time)
-        monkeypatch.setattr(PacketExchange, "_send_packet", send_on_other_links)
+        drop_packets(monkeypatch, lambda link: link == {leaf, plan.placement.uplinks[leaf, 0]})
         wait_until_served(simulation, 4, 40)
 
 
@@ -104,3 +113,17 @@ def test_a_joiner_whose_collect_answers_are_all_lost_serves_within_3_rounds(
         simulation.run_for(3 * 900)
         assert simulation.get_statuses()[joiner].serving.round == 6
     assert verify_entries(simulation.entries, assume_complete=True).passed
+
+
+def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(monkeypatch):
+    fleet = LightFleet(90, 5, group_count=2, round_interval_seconds=900)
+    plan = plan_light_fleet(fleet, SimulationOptions(profile=LINK_PROFILES["wisun-150"]))
+    with Simulation(plan) as simulation:
+        statuses = run_to_round(simulation, 3)
+        *_, (cluster_id, _) = Counter(s.serving.cluster_id for s in statuses.values()).most_common()
+        isolated = {i for i, status in statuses.items() if status.serving.cluster_id == cluster_id}
+        drop_packets(monkeypatch, lambda link: len(link & isolated) == 1)
+        simulation.run_for(1100)
+        assert list_served_rounds(simulation) == {3, 4}
+        monkeypatch.undo()
+        wait_until_served(simulation, 4, 400)

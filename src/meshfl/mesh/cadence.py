@@ -32,7 +32,8 @@ REBUILD_DELAY_EPOCH_COUNT = 8
 ROUND_DUTY_CYCLE = 0.04
 BUCKET_SECONDS = 1800.0
 # While a rollout adds RESTARTED_SHARE of the roster per round, the interval shrinks to this share.
-ROLLOUT_INTERVAL_SHARE = 0.25
+# A round that left a cluster without a version may be repeated as soon, whatever the bucket holds.
+SHORT_INTERVAL_SHARE = 0.25
 
 
 class Cadence(ABC):
@@ -59,8 +60,8 @@ class Cadence(ABC):
         return self._interval_seconds
 
     @abstractmethod
-    def add_round(self, start_time: float, next_start_time: float) -> None:
-        """Account for the round that has just been decided."""
+    def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
+        """Account for the round that was decided. `is_complete`: each cluster got a version."""
 
     @abstractmethod
     def compute_idle_seconds(self, change_time: float) -> float:
@@ -103,7 +104,7 @@ class StreamCadence(Cadence):
         self._interval_seconds = seconds
         self.max_delay_seconds = max(self.min_ceiling_seconds, seconds / IDLE_CENSUS_COUNT)
 
-    def add_round(self, start_time: float, next_start_time: float) -> None:
+    def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         """Stream links put no limit on early rounds."""
 
     def compute_idle_seconds(self, change_time: float) -> float:
@@ -136,7 +137,8 @@ class FieldCadence(Cadence):
     def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
         super().__init__(port, waves, runner)
         self._member_count = _count_members(runner.get_head())
-        self._charged_seconds = 0.0
+        # The wave time that the bucket has paid for, and when its debt ends.
+        self._charged_seconds, self._paid_time = 0.0, -math.inf
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
@@ -147,14 +149,16 @@ class FieldCadence(Cadence):
         min_count = self._member_count + RESTARTED_SHARE * len(epoch.roster)
         self._member_count = _count_members(epoch)
         is_rollout = min_count <= self._member_count < COMPLETE_SHARE * len(epoch.roster)
-        return self._interval_seconds * (ROLLOUT_INTERVAL_SHARE if is_rollout else 1)
+        return self._interval_seconds * (SHORT_INTERVAL_SHARE if is_rollout else 1)
 
-    def add_round(self, start_time: float, next_start_time: float) -> None:
+    def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         now = self._port.get_time()
-        paid_time = max(self.early_round_time, start_time - BUCKET_SECONDS)
+        paid_time = max(self._paid_time, start_time - BUCKET_SECONDS)
         paid_time += (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
         self._charged_seconds = self._runner.busy_seconds
-        self.early_round_time = min(paid_time, now + BUCKET_SECONDS)
+        self._paid_time = min(paid_time, now + BUCKET_SECONDS)
+        retry_time = start_time + SHORT_INTERVAL_SHARE * self._interval_seconds
+        self.early_round_time = self._paid_time if is_complete else min(self._paid_time, retry_time)
         # A leaf whose parent has died misses at most one round.
         self._set_poll_interval(max(now, next_start_time) - start_time)
 
