@@ -26,14 +26,6 @@ def ignore_call(*_):
     pass
 
 
-def verify_every_return(tree, source, beacon):
-    is_exempt = source in tree._waves.children or source == tree._verified_neighbor
-    is_election = bool(tree._position.tree_id) and not tree.term
-    return not is_exempt and (
-        beacon.tree_id in tree._former_trees or (is_election and beacon.term > 0)
-    )
-
-
 # For each rule, the attributes under meshfl that disable it.
 RULES = {
     "none": {},
@@ -44,7 +36,6 @@ RULES = {
     "load-limit": {"mesh.load.MAX_LOAD": NEVER},
     "holds": {"mesh.runner.AWAITED_UPDATE_SHARE": 1, "mesh.runner.AWAITED_VOTE_SHARE": 1},
     "early-retries": {"mesh.link._LOSSY_TRANSMISSION_COUNT": 0},
-    "unverified-returns": {"mesh.tree.Tree._needs_verification": verify_every_return},
     "hop-growth": {"mesh.runner.FIELD_HOP_GROWTH": 2},
 }
 CASES = {
