@@ -31,7 +31,6 @@ RULES = {
     "none": {},
     "link-costs": {"mesh.link_quality.RETRY_COST": 0, "mesh.link_quality.STALL_COST": 0},
     "wave-deadline": {"mesh.monitor.LinkMonitor._expect_wave": ignore_call},
-    "reply-probe": {"mesh.monitor.MIN_PROBING_DEVICE_COUNT": NEVER},
     "reversals": {"mesh.reparenting.MAX_REVERSAL_COUNT": 0},
     "load-limit": {"mesh.load.MAX_LOAD": NEVER},
     "holds": {"mesh.runner.AWAITED_UPDATE_SHARE": 1, "mesh.runner.AWAITED_VOTE_SHARE": 1},

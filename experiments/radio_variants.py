@@ -21,7 +21,6 @@ VARIANTS = {
     },
     "narrow-tree": {"admin.uplinks.MAX_LOAD": 16, "mesh.load.MAX_LOAD": 20},
     "unlimited-late-replies": {"mesh.waves.FORWARDED_LATE_RATIO": 1 << 30},
-    "constant-freshness": {"mesh.monitor.FRESH_SECONDS_PER_HOP": 0},
     "whole-surveys": {"device.tasks.collect.SURVEY_BATCH_COUNT": 1},
     "no-distances": {"rounds.member_distances.MIN_REPORTING_HEIGHT": 1 << 30},
     "unlimited-early-rounds": {"mesh.cadence.ROUND_DUTY_CYCLE": 1},
