@@ -18,7 +18,7 @@ from benchmarks import radio
 from benchmarks.radio_faults import FAULTS, set_running
 from meshfl.device import cluster_validation, validation
 from meshfl.device.tasks import delegation
-from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
+from meshfl.mesh.cadence import WARM_UP_ROUND_COUNT
 from meshfl.protocol.history import Candidate
 from meshfl.rounds.candidates import build_candidate_sets
 

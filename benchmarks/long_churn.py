@@ -19,7 +19,7 @@ from meshfl.checker.verify import Verdict, verify_entries
 from meshfl.faults.actions import ReplaceDevice, SetCuts
 from meshfl.faults.churn import NOMINAL_ROUND_SECONDS, ROUNDS_PER_HOUR
 from meshfl.faults.schedule import FaultSchedule, Partition
-from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
+from meshfl.mesh.cadence import WARM_UP_ROUND_COUNT
 from meshfl.protocol.history import Propose, Save
 from meshfl.simulator.durability import DurabilityCheck
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet

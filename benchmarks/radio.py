@@ -27,7 +27,7 @@ from benchmarks.radio_traffic import TrafficCounter
 from meshfl.admin.settings import build_settings, convert_values, parse_assignments
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.schedule import FaultSchedule, LossyLinks
-from meshfl.mesh.pacing import WARM_UP_ROUND_COUNT
+from meshfl.mesh.cadence import WARM_UP_ROUND_COUNT
 from meshfl.protocol import history
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
 from meshfl.readings.fleet import open_fleet

@@ -19,6 +19,7 @@ from tests.mesh.support import (
     plan_fleet,
     run_to_round,
     set_running,
+    wait_until,
     wait_until_served,
 )
 
@@ -133,3 +134,14 @@ def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(monk
         assert min(list_served_rounds(simulation)) == 3 < max(list_served_rounds(simulation))
         monkeypatch.undo()
         wait_until_served(simulation, 4, 400)
+
+
+def test_a_fragment_soon_finds_a_bridge_that_starts_an_hour_late():
+    plan = plan_fleet(30, links=[(row, row + 1) for row in range(29)])
+    bridge = plan.placement.rows.tolist().index(26)
+    with Simulation(plan) as simulation:
+        set_running(simulation, bridge, False)
+        simulation.run_for(4000)
+        assert len(list_roots(simulation)) == 2
+        set_running(simulation, bridge, True)
+        wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 200)

@@ -10,6 +10,8 @@ from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch
 
+# A cluster's first rounds run back to back, whatever the round interval.
+WARM_UP_ROUND_COUNT = 3
 # A fleet with this share of its roster is not waiting for more devices.
 COMPLETE_SHARE = 0.99
 # The return of this share of the roster is reason for an early round. It exceeds the 1.25% that
@@ -31,7 +33,8 @@ REBUILD_DELAY_EPOCH_COUNT = 8
 # while it is not in debt. It fills at this rate, and holds the credit or debt of this much time.
 ROUND_DUTY_CYCLE = 0.04
 BUCKET_SECONDS = 1800.0
-# While a rollout adds RESTARTED_SHARE of the roster per round, the interval shrinks to this share.
+# An incomplete fleet waits only this share of the interval after its warm-up, and after each round
+# that RESTARTED_SHARE of the roster joined.
 # A round that left a cluster without a version may be repeated as soon, whatever the bucket holds.
 SHORT_INTERVAL_SHARE = 0.25
 
@@ -136,7 +139,6 @@ class FieldCadence(Cadence):
 
     def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
         super().__init__(port, waves, runner)
-        self._member_count = _count_members(runner.get_head())
         # The wave time that the bucket has paid for, and when its debt ends.
         self._charged_seconds, self._paid_time = 0.0, -math.inf
 
@@ -146,9 +148,14 @@ class FieldCadence(Cadence):
         self._set_poll_interval(max(FIELD_REPAIR_SECONDS, seconds))
 
     def choose_interval(self, epoch: Epoch) -> float:
-        min_count = self._member_count + RESTARTED_SHARE * len(epoch.roster)
-        self._member_count = _count_members(epoch)
-        is_rollout = min_count <= self._member_count < COMPLETE_SHARE * len(epoch.roster)
+        entries, size = epoch.record.clusters, len(epoch.roster)
+        joining_count = sum(entry.joining_count for entry in entries)
+        heard_count = joining_count + sum(entry.answered_count or 0 for entry in entries)
+        is_new = (epoch.number, WARM_UP_ROUND_COUNT) in [
+            (e.head.version, e.head.round) for e in entries
+        ]
+        is_growing = is_new or joining_count >= RESTARTED_SHARE * size
+        is_rollout = is_growing and heard_count < COMPLETE_SHARE * size
         return self._interval_seconds * (SHORT_INTERVAL_SHARE if is_rollout else 1)
 
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
@@ -171,7 +178,3 @@ class FieldCadence(Cadence):
 
     def _set_poll_interval(self, seconds: float) -> None:
         self._runner.poll_seconds = min(math.ceil(seconds), MAX_POLL_SECONDS)
-
-
-def _count_members(epoch: Epoch) -> int:
-    return sum(entry.member_count + entry.joining_count for entry in epoch.record.clusters)

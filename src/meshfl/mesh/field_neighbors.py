@@ -40,8 +40,9 @@ class FieldNeighbors(Neighbors):
     def record_path_cost(self, neighbor: int, path_cost: int) -> None:
         self._path_costs[neighbor] = path_cost, self._port.get_time()
 
-    def clear_path_costs(self) -> None:
+    def enter_tree(self, parent: int, path_cost: int) -> None:
         self._path_costs.clear()
+        self.record_path_cost(parent, path_cost)
 
     def compute_path_cost(self) -> int:
         position = self._waves.position
