@@ -15,6 +15,7 @@ from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (
+    list_roots,
     list_served_rounds,
     plan_fleet,
     run_to_round,
