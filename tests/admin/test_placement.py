@@ -33,6 +33,15 @@ def test_specs_describe_the_same_mesh():
     assert links == expected
 
 
+def test_self_links_duplicate_links_and_threads_do_not_change_the_placement(monkeypatch):
+    topology = build_topology(300)
+    expected = plan_placement(topology, range(7), has_stream_links=True)
+    topology.links = np.concatenate([[[0, 0], [7, 7]], topology.links, topology.links[::3, ::-1]])
+    monkeypatch.setattr("meshfl.admin.placement.MIN_THREADED_ROW_COUNT", 1)
+    actual = plan_placement(topology, range(7), has_stream_links=True)
+    assert list(map(actual.build_specs, range(7))) == list(map(expected.build_specs, range(7)))
+
+
 def test_single_device_nodes_follow_the_rows_while_indexes_follow_the_mesh():
     placement = plan_placement(build_topology(300), range(300))
     specs = [spec for node in range(300) for spec in placement.build_specs(node)]

@@ -28,6 +28,7 @@ def test_init_writes_node_directories_without_operator_secrets(fleet_path, tmp_p
     entries = json.loads((state / "nodes.json").read_text())
     assert set(entries[0]) == {"name", "config", "api_url", "mesh_address", "device_count"}
     assert [entry["name"] for entry in entries] == ["node-0", "node-1", "node-2"]
+    assert [entry["device_count"] for entry in entries] == [10, 10, 10]
     assert entries[0]["api_url"] != entries[1]["api_url"]
     configs = [read_config(entry["config"]) for entry in entries]
     assert [config.failure_domain for config in configs] == [0, 0, 1]
@@ -40,6 +41,17 @@ def test_init_writes_node_directories_without_operator_secrets(fleet_path, tmp_p
     assert (state / "node-0/write.token").stat().st_mode & 0o077 == 0
     state.rename(tmp_path / "moved")
     assert all(Path(entry.config).exists() for entry in read_node_list(tmp_path / "moved"))
+
+
+def test_forked_workers_write_the_same_specs(fleet_path, tmp_path, monkeypatch):
+    def provision_nodes(state):
+        run_command("init", fleet_path, "--state", state, "--nodes", 7)
+        return [(state / f"node-{node}/devices.msgpack").read_bytes() for node in range(7)]
+
+    expected = provision_nodes(tmp_path / "serial")
+    monkeypatch.setattr("meshfl.admin.provisioning.MIN_DEVICES_PER_WORKER", 1)
+    monkeypatch.setattr("meshfl.admin.provisioning.cpu_count", lambda: 3)
+    assert provision_nodes(tmp_path / "forked") == expected
 
 
 def test_init_refuses_existing_state(fleet_path, tmp_path):

@@ -1,7 +1,9 @@
 """Provisioning plan from a topology: indexes, each node's region, election ranks and uplinks."""
 
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 from typing import Any, Protocol
 
@@ -20,6 +22,8 @@ Coordinates = NDArray[np.floating[Any]]
 EMBEDDING_LANDMARK_COUNT = 6
 MAX_CENTER_SWEEPS = 12
 HILBERT_BITS = 10
+# The halves of a region of this many devices are ordered on two threads.
+MIN_THREADED_ROW_COUNT = 80_000
 
 
 class Topology(Protocol):
@@ -115,7 +119,7 @@ def plan_placement(
     boundaries = [device_count * node // node_count for node in range(node_count + 1)]
     cuts = [0, device_count] if node_count == device_count else boundaries
     rows = _order_regions(coordinates, np.arange(device_count), cuts)
-    graph = _build_graph(np.argsort(rows)[links], device_count)
+    graph = _build_graph(np.argsort(rows).astype(np.int32)[links], device_count)
     device_ids = fleet.device_ids
     region_nodes = rows if node_count == device_count else np.arange(node_count)
     regions = [range(start, stop) for start, stop in pairwise(boundaries)]
@@ -148,9 +152,18 @@ def _build_graph(links: Integers, device_count: int) -> Graph:
     """Return the symmetric adjacency matrix, without loops or duplicate links."""
     from scipy.sparse import csr_array
 
-    sources, targets = links[links[:, 0] != links[:, 1]].astype(np.int32).T
-    endpoints = np.concatenate([sources, targets]), np.concatenate([targets, sources])
-    return csr_array((np.ones(2 * len(sources)), endpoints), shape=(device_count, device_count))
+    # The bytes of a key are a target and its source. Sorting the keys in place takes half
+    # the time of SciPy's conversion from coordinates.
+    pairs = np.empty((2, len(links), 2), "<i4")
+    pairs[0], pairs[1, :, 0], pairs[1, :, 1] = links, links[:, 1], links[:, 0]
+    keys, (targets, sources) = pairs.view("<i8").ravel(), pairs.reshape(-1, 2).T
+    keys.sort()
+    is_kept = targets != sources
+    is_kept[1:] &= keys[1:] != keys[:-1]
+    offsets = keys.searchsorted(np.arange(device_count + 1, dtype=np.int64) << 32)
+    offsets -= np.flatnonzero(~is_kept).searchsorted(offsets)
+    arrays = np.ones(offsets[-1]), targets[is_kept], offsets.astype(np.int32)
+    return csr_array(arrays, shape=(device_count, device_count))
 
 
 def _measure_hops(graph: Graph, source: int) -> Integers:
@@ -158,17 +171,14 @@ def _measure_hops(graph: Graph, source: int) -> Integers:
     from scipy.sparse.csgraph import breadth_first_order
 
     order, predecessors = breadth_first_order(graph, source)
-    predecessors[source] = source
-    positions = np.empty(graph.shape[0], np.int32)
-    positions[order] = np.arange(len(order))
-    # Pointer jumping gives the depths in the search tree in a logarithmic number of passes.
-    ancestors = positions[predecessors[order]]
-    depths = np.minimum(np.arange(len(order)), 1)
-    while ancestors[-1]:
-        depths += depths[ancestors]
-        ancestors = ancestors[ancestors]
+    # In breadth-first order, a level ends with the last child of the previous level.
+    child_counts = np.bincount(predecessors[predecessors >= 0], minlength=len(predecessors))
+    child_ends = 1 + child_counts[order].cumsum()
+    level_bounds = [0, 1]
+    while level_bounds[-1] < len(order):
+        level_bounds.append(child_ends.item(level_bounds[-1] - 1))
     hops = np.full(graph.shape[0], -1)
-    hops[order] = depths
+    hops[order] = np.repeat(np.arange(len(level_bounds) - 1), np.diff(level_bounds))
     return hops
 
 
@@ -193,7 +203,7 @@ def _project_on_principal_axes(coordinates: Coordinates) -> Coordinates:
 
 def _order_regions(coordinates: Coordinates, rows: Integers, boundaries: list[int]) -> Integers:
     """Order `rows` by recursive bisection at `boundaries`, then along a curve in each region."""
-    points = coordinates[rows]
+    points = coordinates.take(rows, axis=0)
     if points.shape[1] > 2:
         points = _project_on_principal_axes(points)
     if len(boundaries) == 2:
@@ -201,9 +211,12 @@ def _order_regions(coordinates: Coordinates, rows: Integers, boundaries: list[in
     rows = rows[np.argsort(points[:, points.var(axis=0).argmax()], kind="stable")]
     middle = len(boundaries) // 2
     lower_count = boundaries[middle] - boundaries[0]
-    lower = _order_regions(coordinates, rows[:lower_count], boundaries[: middle + 1])
-    upper = _order_regions(coordinates, rows[lower_count:], boundaries[middle:])
-    return np.concatenate([lower, upper])
+    halves = np.split(rows, [lower_count]), (boundaries[: middle + 1], boundaries[middle:])
+    order_half = partial(_order_regions, coordinates)
+    if len(rows) < MIN_THREADED_ROW_COUNT:
+        return np.concatenate(list(map(order_half, *halves)))
+    with ThreadPoolExecutor(2) as executor:
+        return np.concatenate(list(executor.map(order_half, *halves)))
 
 
 def _compute_hilbert_keys(points: Coordinates) -> Integers:

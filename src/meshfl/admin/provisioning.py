@@ -2,11 +2,14 @@
 
 import os
 import shutil
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Protocol
 
+from joblib import cpu_count
 from msgspec import Raw, msgpack
 
 from meshfl.admin.authority import create_authority, encode_private_key
@@ -23,6 +26,10 @@ from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, sync_tr
 from meshfl.node.storage.data_directory import Identity, format_directory
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.forked_workers import map_in_forks
+
+# Encoding this many specs takes about ten times as long as a fork.
+MIN_DEVICES_PER_WORKER = 50_000
 
 
 class FleetTopology(Topology, Protocol):
@@ -126,6 +133,25 @@ def _create_operator_state(
     return OperatorState(state_directory, authority, registry)
 
 
+def _encode_nodes(placement: Placement) -> list[tuple[bytes, list[int]]]:
+    """Return each node's encoded specs and its peer nodes."""
+    node_count, device_count = len(placement.node_ranges), len(placement.device_ids)
+    worker_count = min(cpu_count(), node_count, device_count // MIN_DEVICES_PER_WORKER)
+
+    def encode_range(start: int, stop: int) -> list[tuple[bytes, list[int]]]:
+        return [
+            (msgpack.encode(placement.build_specs(node)), placement.get_peer_nodes(node))
+            for node in range(start, stop)
+        ]
+
+    # The system libraries of macOS do not survive a fork.
+    if worker_count < 2 or sys.platform != "linux":
+        return encode_range(0, node_count)
+    bounds = [node_count * worker // worker_count for worker in range(worker_count + 1)]
+    with map_in_forks(worker_count, encode_range, bounds[:-1], bounds[1:]) as results:
+        return list(chain.from_iterable(results))
+
+
 def _register_nodes(
     state: OperatorState,
     fleet_directory: Path,
@@ -145,9 +171,10 @@ def _register_nodes(
     )
     peers = [(format_node_name(node), str(site.mesh_address)) for node, site in enumerate(sites)]
     ranges = [(devices.start, devices.stop) for devices in placement.node_ranges]
+    encoded_nodes = _encode_nodes(placement)
     for node, site in enumerate(sites):
-        (name, mesh_address), specs = peers[node], placement.build_specs(node)
-        peer_nodes = placement.get_peer_nodes(node)
+        (name, mesh_address), (encoded_specs, peer_nodes) = peers[node], encoded_nodes[node]
+        device_count = len(placement.node_ranges[node])
         config_path = os.path.join(state.state_directory, name, files.CONFIG_FILE)
         record = NodeRecord(
             config=create_config(
@@ -157,9 +184,9 @@ def _register_nodes(
                 api_listen=str(site.api_address.get_listen_address()),
                 peers=dict(peers[peer] for peer in peer_nodes),
             ),
-            entry=NodeEntry(name, config_path, site.api_url, mesh_address, len(specs)),
+            entry=NodeEntry(name, config_path, site.api_url, mesh_address, device_count),
             initial_devices=ranges[node],
-            initial_specs=Raw(msgpack.encode(specs)),
+            initial_specs=Raw(encoded_specs),
             serial=state.registry.allocate_serial(),
         )
         state.registry.nodes.append(record)

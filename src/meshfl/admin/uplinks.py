@@ -68,7 +68,9 @@ class _TreePlanner:
             self._levels[devices] = len(levels)
             levels.append(devices)
             reached = np.concatenate([frontier, self._list_links(devices)[1]])
-            frontier = np.unique(reached[self._levels[reached] < 0])
+            # `np.unique` takes several times as long.
+            reached = np.sort(reached[self._levels[reached] < 0])
+            frontier = reached[np.diff(reached, prepend=-1) > 0]
             max_count = max(max_count, MAX_LEVEL_GROWTH * count)
         return levels
 
@@ -162,7 +164,8 @@ class _TreePlanner:
 
 def find_minima(groups: Integers, values: Floats) -> Integers:
     """Return the index of the first least value in each run of equal `groups`."""
-    is_start = np.concatenate([[True], groups[1:] != groups[:-1]])
-    starts = np.flatnonzero(is_start)
-    minima = np.flatnonzero(values == np.minimum.reduceat(values, starts)[is_start.cumsum() - 1])
+    bounds = np.concatenate([[True], groups[1:] != groups[:-1], [True]]).nonzero()[0]
+    starts = bounds[:-1]
+    least_values = np.minimum.reduceat(values, starts).repeat(bounds[1:] - starts)
+    minima: Integers = (values == least_values).nonzero()[0]
     return minima[np.searchsorted(minima, starts)]

@@ -1,11 +1,9 @@
 """Decodes readings.parquet on all cores, into the file that decoded_file.py describes."""
 
-import multiprocessing
 import os
-import threading
 from collections import defaultdict
 from collections.abc import Iterator
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from concurrent.futures import BrokenExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -25,6 +23,7 @@ from meshfl.readings.decoded_file import (
 )
 from meshfl.readings.files import open_reading_file, read_parquet_chunks, split_devices
 from meshfl.readings.fleet import Fleet
+from meshfl.readings.forked_workers import map_in_forks
 from meshfl.readings.history_cache import MIN_CACHED_READINGS
 from meshfl.readings.tables import TableFile
 from meshfl.readings.time_range import find_time_range
@@ -33,9 +32,6 @@ from meshfl.readings.time_range import find_time_range
 ROWS_PER_TASK = 4_000_000
 # Each task writes at its own multiple of this offset. The holes between them take no memory.
 _TASK_STRIDE_BYTES = 1 << 40
-
-# In a worker process: the table, its columns, the step, and the shards' file descriptors.
-_worker_input: tuple[TableFile, list[int], int, list[int]]
 
 
 @contextmanager
@@ -74,13 +70,10 @@ def _write_files(
     if not 0 < row_count < MIN_CACHED_READINGS * device_count:
         return False
     tasks = np.array_split(np.arange(group_count), min(row_count // ROWS_PER_TASK + 1, group_count))
-    with ProcessPoolExecutor(
-        min(len(tasks), len(shards)),
-        multiprocessing.get_context("fork"),
-        _initialize_worker,
-        ((table, [*columns, table.require_column("device_id")], step_seconds, shards),),
-    ) as executor:
-        results = executor.map(_decode_row_groups, range(1, len(tasks) + 1), tasks)
+    columns = [*columns, table.require_column("device_id")]
+    decode_task = partial(_decode_row_groups, table, columns, step_seconds, shards)
+    worker_count, task_numbers = min(len(tasks), len(shards)), range(1, len(tasks) + 1)
+    with map_in_forks(worker_count, decode_task, task_numbers, tasks) as results:
         time_range = find_time_range([table])
         index = np.concatenate(list(results))
     inodes = [(shard, os.fstat(shard).st_ino) for shard in shards]
@@ -89,22 +82,15 @@ def _write_files(
     return True
 
 
-def _initialize_worker(worker_input: tuple[TableFile, list[int], int, list[int]]) -> None:
-    global _worker_input
-    _worker_input = worker_input
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
-
-
-def _exit_with_parent() -> None:
-    """An executor's worker would otherwise wait forever after its parent was killed."""
-    if parent := multiprocessing.parent_process():
-        parent.join()
-        os._exit(1)
-
-
-def _decode_row_groups(task_number: int, groups: NDArray[np.int64]) -> NDArray[np.void]:
+def _decode_row_groups(
+    table: TableFile,
+    columns: list[int],
+    step_seconds: int,
+    shards: list[int],
+    task_number: int,
+    groups: NDArray[np.int64],
+) -> NDArray[np.void]:
     """Write the blocks of each device in `groups`, and return their index entries."""
-    table, columns, step_seconds, shards = _worker_input
     averagers: dict[str, StepAverager] = defaultdict(partial(StepAverager, step_seconds))
     for chunk in read_parquet_chunks(table, columns, groups.tolist()):
         for device_id, timestamps, loads in split_devices(table, chunk):
