@@ -16,7 +16,6 @@ from rich.progress import Progress
 
 from meshfl.admin.settings import build_settings, convert_values, get_run_defaults
 from meshfl.errors import InputError
-from meshfl.launcher.topology_check import check_topology, select_first_voters
 from meshfl.node.config import NodeEntry, TransportName
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet, open_fleet
@@ -24,6 +23,7 @@ from meshfl.report.schema import Report
 
 if TYPE_CHECKING:
     from meshfl.faults.schedule import FaultSchedule
+    from meshfl.launcher.state import StatePlan
     from meshfl.report.observer import RunObserver
     from meshfl.report.served import ModelReader
 
@@ -77,6 +77,7 @@ def init_fleet(
 ) -> list[NodeEntry]:
     """Run `meshfl init`. Return the content of nodes.json."""
     from meshfl.admin.provisioning import provision_fleet
+    from meshfl.launcher.topology_check import check_topology, select_first_voters
     from meshfl.learning.registry import load_model
 
     _check_argument_names(arguments, SettingArguments)
@@ -120,41 +121,36 @@ def run_fleet(
     **arguments: Unpack[RunArguments],
 ) -> Report:
     """Run `meshfl up`. With `rounds=None`, the nodes run until SIGINT or SIGTERM."""
-    from meshfl.launcher import supervisor
-    from meshfl.launcher.state import plan_state
-
     run, state_directory = RunRequest(fleet, rounds, arguments), Path(state_directory)
-    with run.console.status("Preparing the nodes"):
-        plan = plan_state(
-            run.fleet, state_directory, run.node_count, run.setting_values, run.default_values
+    with ExitStack() as stack:
+        with run.console.status("Preparing the nodes"):
+            with run.fleet.prefetch_topology():
+                from meshfl.launcher import supervisor
+                from meshfl.launcher.state import plan_state
+                from meshfl.launcher.topology_check import check_topology
+
+            plan = plan_state(
+                run.fleet, state_directory, run.node_count, run.setting_values, run.default_values
+            )
+            if plan.is_new:
+                check_topology(run.fleet, requires_quorum=rounds is not None)
+            settings = plan.settings
+            run.check_outputs(settings)
+            schedule = run.select_schedule(plan.node_count, settings.round_interval_seconds)
+            options = supervisor.RunOptions(
+                rounds,
+                run.churn_per_hour,
+                run.replay_steps,
+                run.capture_directory,
+                schedule if schedule.faults else None,
+                run.seed,
+            )
+            processes = stack.enter_context(supervisor.preload_nodes(plan, options))
+            plan.create_state()
+        _print_plan(run, plan)
+        nodes = supervisor.run_fleet(
+            run.fleet, state_directory, options, console=run.console, preloaded_processes=processes
         )
-        if plan.is_new:
-            check_topology(run.fleet, requires_quorum=rounds is not None)
-        settings = plan.settings
-        run.check_outputs(settings)
-        schedule = run.select_schedule(plan.node_count, settings.round_interval_seconds)
-        plan.create_state()
-    run.console.out(
-        f"{'Starting' if plan.is_new else 'Resuming'} {len(run.fleet.device_ids):,} devices on "
-        f"{plan.node_count} nodes. "
-        f"See also: meshfl status --state {shlex.quote(str(state_directory))}"
-    )
-    if run.is_evaluated and settings.train_fraction == 1:
-        run.console.out("The report will omit accuracy, because the fleet trains on all readings.")
-    elif settings.train_fraction < 1 and not run.needs_held_out_range:
-        run.console.out(
-            f"Devices see only the first {settings.train_fraction:.0%} of their reading files; "
-            "--train-fraction 1 gives them all."
-        )
-    options = supervisor.RunOptions(
-        rounds,
-        run.churn_per_hour,
-        run.replay_steps,
-        run.capture_directory,
-        schedule if schedule.faults else None,
-        run.seed,
-    )
-    nodes = supervisor.run_fleet(run.fleet, state_directory, options, console=run.console)
     report = run.write_outputs(nodes.observer, settings, nodes.build_model_reader())
     supervisor.check_outcome(nodes)
     return report
@@ -175,6 +171,7 @@ def simulate_fleet(
     KeyboardInterrupt.
     """
     from meshfl.launcher.supervisor import catch_stop_signals
+    from meshfl.launcher.topology_check import check_topology
     from meshfl.report.progress import ProgressDisplay
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
     from meshfl.simulator.plan import SimulationOptions
@@ -304,6 +301,22 @@ class RunRequest:
             print(format_summary(summary))
         # Encoding first makes the result equal to that of `read_report`: NaN becomes None.
         return msgspec.json.decode(msgspec.json.encode(summary), type=Report)
+
+
+def _print_plan(run: RunRequest, plan: "StatePlan") -> None:
+    run.console.out(
+        f"{'Starting' if plan.is_new else 'Resuming'} {len(run.fleet.device_ids):,} devices on "
+        f"{plan.node_count} nodes. "
+        f"See also: meshfl status --state {shlex.quote(str(plan.state_directory))}"
+    )
+    train_fraction = plan.settings.train_fraction
+    if run.is_evaluated and train_fraction == 1:
+        run.console.out("The report will omit accuracy, because the fleet trains on all readings.")
+    elif train_fraction < 1 and not run.needs_held_out_range:
+        run.console.out(
+            f"Devices see only the first {train_fraction:.0%} of their reading files; "
+            "--train-fraction 1 gives them all."
+        )
 
 
 def _check_argument_names(arguments: Mapping[str, object], argument_type: type) -> None:

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 from typer.main import get_command
 
-from meshfl import api
+from meshfl import api, runs
 from meshfl.api import InputError, generate_fleet, read_report, simulate_fleet
 from meshfl.cli.main import build_application
 from meshfl.node.config import read_config
@@ -49,7 +49,9 @@ def test_each_option_of_a_command_is_passed_to_its_function(monkeypatch, command
         calls.append(len(arguments) + len(keywords))
         raise InputError("recorded")
 
-    monkeypatch.setattr(api, function_name, record_call)
+    assert getattr(api, function_name) is getattr(runs, function_name)
+    for module in (api, runs):
+        monkeypatch.setattr(module, function_name, record_call)
     with pytest.raises(InputError, match="recorded"):
         run_command(command, "fleet", *(() if command == "simulate" else ("--state", "state")))
     assert calls == [len(get_command(build_application((command,))).commands[command].params)]

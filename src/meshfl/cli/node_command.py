@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -62,6 +63,7 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     _import_http_server()
     from meshfl.admin.settings import convert_values
+    from meshfl.launcher.preloading import wait_for_start_request
     from meshfl.node import process
 
     faults = {
@@ -86,7 +88,13 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
         capture_directory=arguments.capture,
         setting_overrides=convert_values(settings),
     )
-    sys.exit(process.run_node(options, prepare_node=prepare_node))
+    wait_for_start_request()
+    exit_code = process.run_node(options, prepare_node=prepare_node)
+    for stream in filter(None, (sys.stdout, sys.stderr)):
+        with suppress(OSError):
+            stream.flush()
+    # All files are closed. Finalizing the interpreter would take 0.2 s with 12,500 devices.
+    os._exit(exit_code)
 
 
 def _import_http_server() -> None:

@@ -25,6 +25,6 @@ def run_up(
     **arguments: Any,
 ) -> None:
     """Run a fleet's nodes on this machine, until --rounds or Ctrl-C. Resumes existing state."""
-    from meshfl.api import run_fleet
+    from meshfl.runs import run_fleet
 
     run_fleet(fleet_path, state, node_count=nodes, evaluate=False, **arguments)

@@ -122,7 +122,13 @@ class SealExchange:
 
     def _list_links(self) -> list[tuple[int, int]]:
         """Return one link to each peer, first those that need no handshake."""
-        router, devices = self._queues.router, self._devices
+        router = self._queues.router
+        local_indexes = set(router.specs)
+        devices = {
+            index: device
+            for index, device in self._devices.items()
+            if not local_indexes.issuperset(router.specs[index].neighbors)
+        }
         neighbor_lists = [
             *((index, device.tree.list_session_links()) for index, device in devices.items()),
             *((index, router.specs[index].neighbors) for index in devices),

@@ -17,10 +17,12 @@ from meshfl.errors import MeshflError
 from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
+from meshfl.launcher.preloading import PreloadedProcesses
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import read_node_list
 from meshfl.node.files import lock_directory
 from meshfl.protocol.history import Entry, Start
+from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.parallel_decoding import decode_fleet_file
@@ -29,6 +31,14 @@ from meshfl.report.served import ModelReader
 
 # A node that has not exited this long after SIGTERM is killed.
 STOP_TIMEOUT_SECONDS = 60.0
+
+
+def build_fleet_arguments(fleet: Fleet, settings: FleetSettings) -> list[str]:
+    return [
+        *("--fleet", str(fleet.path.resolve())),
+        f"--round-interval={settings.round_interval_seconds}",
+        f"--train-fraction={settings.train_fraction}",
+    ]
 
 
 class LocalFleet:
@@ -44,22 +54,19 @@ class LocalFleet:
         node_arguments: Sequence[str] = (),
         *,
         fault_control: bool = False,
+        preloaded_processes: PreloadedProcesses | None = None,
     ) -> None:
         entries = read_node_list(state_directory)
         self.fleet = fleet
         self.state_directory = state_directory
         self.settings = read_run_config(entries[0].config).settings
-        arguments = [
-            *("--fleet", str(fleet.path.resolve())),
-            f"--round-interval={self.settings.round_interval_seconds}",
-            f"--train-fraction={self.settings.train_fraction}",
-            *node_arguments,
-        ]
+        arguments = [*build_fleet_arguments(fleet, self.settings), *node_arguments]
         self.nodes = [NodeProcess(entry, arguments, fault_control) for entry in entries]
         self.observer = RunObserver(fleet.device_ids, fleet.links)
         self.entry_listeners: list[Callable[[Entry], None]] = [self.observer.add_entry]
         # One message for each node that exited with an error.
         self.failures: list[str] = []
+        self._preloaded_processes = preloaded_processes or {}
         self._tails: list[HistoryTail] = []
         self._log_tails = [LogTail(node.log_path) for node in self.nodes]
         self._started_nodes: set[str] = set()
@@ -79,8 +86,9 @@ class LocalFleet:
                 self.add_annotation(f"restarting {orphan_count} nodes of an earlier `meshfl up`")
             decoding = decode_fleet_file(self.fleet, self.settings.step_seconds)
             decoded_path = cleanup.enter_context(self._startup_cleanup).enter_context(decoding)
+            variables = {DECODED_PATH_VARIABLE: str(decoded_path or "")}
             for node in self.nodes:
-                node.start_process({DECODED_PATH_VARIABLE: str(decoded_path or "")})
+                node.start_process(variables, self._preloaded_processes.pop(node.name, None))
             self._cleanup = cleanup.pop_all()
         return self
 

@@ -15,12 +15,24 @@ from pathlib import Path
 import psutil
 
 from meshfl.launcher.fault_commands import FaultCommand, encode_command
+from meshfl.launcher.preloading import StartRequest, send_start_request
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry
 
 # In the node directory, and outside the data directory so that they outlast a replaced disk.
 HISTORY_FILE = "history.jsonl"
 LOG_FILE = "node.log"
 PID_FILE = "node.pid"
+
+
+def build_arguments(config_path: str, options: Sequence[str]) -> list[str]:
+    """Return the arguments of `meshfl` that run a node with `options` and a history."""
+    history_path = Path(config_path).parent.resolve() / HISTORY_FILE
+    return ["node", config_path, "--history", str(history_path), *options]
+
+
+def build_command(arguments: Sequence[str], fault_control: bool) -> list[str]:
+    # -P keeps the working directory off sys.path, as for the installed script.
+    return [sys.executable, "-P", "-m", "meshfl", *arguments] + ["--fault-control"] * fault_control
 
 
 class NodeProcess:
@@ -31,7 +43,7 @@ class NodeProcess:
         self.data_directory = self.directory / DATA_DIRECTORY
         self.history_path = self.directory / HISTORY_FILE
         self.log_path = self.directory / LOG_FILE
-        self.arguments = ["node", entry.config, "--history", str(self.history_path), *arguments]
+        self.arguments = build_arguments(entry.config, arguments)
         self._fault_control = fault_control
         self._process: subprocess.Popen[bytes] | None = None
         self._pending_commands = bytearray()
@@ -43,20 +55,27 @@ class NodeProcess:
         """None before the start, and after `poll_exit_code` or `wait_for_exit` saw the exit."""
         return None if self._process is None else self._process.pid
 
-    def start_process(self, variables: Mapping[str, str] | None = None) -> None:
+    def start_process(
+        self,
+        variables: Mapping[str, str] | None = None,
+        preloaded_process: subprocess.Popen[bytes] | None = None,
+    ) -> None:
+        """Take over `preloaded_process` if it still runs. Otherwise create a process."""
         assert self._process is None
         self._is_powered_off = False
-        # -P keeps the working directory off sys.path, as for the installed script.
-        command = [sys.executable, "-P", "-m", "meshfl", *self.arguments]
+        request = StartRequest(str(self.log_path), variables or {})
         with self.log_path.open("ab") as log:
             self._log_offset = log.tell()
-            self._process = subprocess.Popen(
-                command + ["--fault-control"] * self._fault_control,
-                stdin=subprocess.PIPE if self._fault_control else subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                env={**os.environ, **(variables or {})},
-            )
+            if preloaded_process and send_start_request(preloaded_process, request):
+                self._process = preloaded_process
+            else:
+                self._process = subprocess.Popen(
+                    build_command(self.arguments, self._fault_control),
+                    stdin=subprocess.PIPE if self._fault_control else subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    env={**os.environ, **request.variables},
+                )
         if self._process.stdin is not None:
             os.set_blocking(self._process.stdin.fileno(), False)
         (self.directory / PID_FILE).write_text(f"{self._process.pid}\n")

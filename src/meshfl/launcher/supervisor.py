@@ -4,17 +4,22 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from rich.console import Console
 
+from meshfl.admin.placement import format_node_name
 from meshfl.errors import MeshflError
 from meshfl.faults.schedule import FaultSchedule
 from meshfl.launcher.fault_driver import FaultDriver
-from meshfl.launcher.local_fleet import LocalFleet
+from meshfl.launcher.local_fleet import LocalFleet, build_fleet_arguments
+from meshfl.launcher.node_process import build_arguments, build_command
+from meshfl.launcher.preloading import PreloadedProcesses, preload_processes
 from meshfl.launcher.stalls import StallReporter
+from meshfl.launcher.state import StatePlan, count_available_cores
+from meshfl.node.config import CONFIG_FILE
 from meshfl.readings.fleet import Fleet
 from meshfl.report.progress import ProgressDisplay
 
@@ -43,17 +48,41 @@ class RunOptions:
         return [f"{option}={value}" for option, value in values.items() if value]
 
 
+def preload_nodes(
+    plan: StatePlan, options: RunOptions
+) -> AbstractContextManager[PreloadedProcesses]:
+    """Preload the nodes of a new state directory, at most one per core."""
+    node_options = [
+        *build_fleet_arguments(plan.fleet, plan.settings),
+        *options.build_node_arguments(),
+    ]
+    commands = {}
+    process_count = min(plan.node_count, count_available_cores()) if plan.is_new else 0
+    for name in map(format_node_name, range(process_count)):
+        config_path = str(plan.state_directory.absolute() / name / CONFIG_FILE)
+        arguments = build_arguments(config_path, node_options)
+        commands[name] = build_command(arguments, fault_control=options.faults is not None)
+    return preload_processes(commands)
+
+
 def run_fleet(
     fleet: Fleet,
     state_directory: Path,
     options: RunOptions,
     on_poll: Callable[[LocalFleet], None] = lambda local_fleet: None,
     console: Console | None = None,
+    preloaded_processes: PreloadedProcesses | None = None,
 ) -> LocalFleet:
     """Run the nodes of a provisioned state directory, and return them stopped."""
     has_faults = options.faults is not None
     arguments = options.build_node_arguments()
-    local_fleet = LocalFleet(fleet, state_directory, arguments, fault_control=has_faults)
+    local_fleet = LocalFleet(
+        fleet,
+        state_directory,
+        arguments,
+        fault_control=has_faults,
+        preloaded_processes=preloaded_processes,
+    )
     observer = local_fleet.observer
     with ExitStack() as stack:
         driver = None
@@ -63,6 +92,9 @@ def run_fleet(
         stop_signals = stack.enter_context(catch_stop_signals())
         display = stack.enter_context(ProgressDisplay(observer, options.rounds, console))
         stack.enter_context(local_fleet)
+        # While the nodes start, cache the labels for the summary, which reports an invalid file.
+        with suppress(MeshflError, OSError):
+            fleet.load_labels()
         stall_reporter = StallReporter(
             local_fleet, display, awaits_readings=not options.rounds or options.replay_steps > 0
         )

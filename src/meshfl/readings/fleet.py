@@ -1,9 +1,11 @@
 """The fleet directory. A "row" is a device's position in devices.csv."""
 
+import importlib
 import os
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import cached_property
 from pathlib import Path
@@ -33,6 +35,7 @@ class Fleet:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.metadata = read_metadata(path)
+        self._labels: dict[str, list[str | None]] = {}
 
     @property
     def device_ids(self) -> list[str]:
@@ -85,7 +88,20 @@ class Fleet:
         from meshfl.readings.topology import read_labels
 
         path = self.path / "labels.csv"
-        return read_labels(path, self.device_ids, column) if path.exists() else None
+        if not path.exists():
+            return None
+        if column not in self._labels:
+            self._labels[column] = read_labels(path, self.device_ids, column)
+        return list(self._labels[column])
+
+    @contextmanager
+    def prefetch_topology(self) -> Iterator[None]:
+        """Read the devices and links on a thread. Their next use raises any error again."""
+        # Two threads that import PyArrow at once could see its modules half initialized.
+        importlib.import_module("meshfl.readings.topology")
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(lambda: self.links)
+            yield
 
     @cached_property
     def _devices(self) -> tuple[list[str], NDArray[np.float64] | None]:

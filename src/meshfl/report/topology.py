@@ -1,6 +1,7 @@
 """The mesh as an observer sees it: device names, links and known cuts."""
 
 from collections.abc import Callable, Iterable, Sequence
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,11 +19,14 @@ class ObservedTopology:
     """Relates device indexes to the rows of a fleet directory, and finds cut-off devices."""
 
     def __init__(self, device_ids: Sequence[str], links: Indexes) -> None:
-        self._rows_by_id = {device_id: row for row, device_id in enumerate(device_ids)}
-        self._link_ends = np.ascontiguousarray(links.T, np.int32)
+        self._device_ids, self._links = device_ids, links
         # Device index of each row; -1 until a history names the device.
         self.row_indexes = np.full(len(device_ids), -1, np.int32)
         self.is_link_cut: CutPredicate | None = None
+
+    @cached_property
+    def _rows_by_id(self) -> dict[str, int]:
+        return {device_id: row for row, device_id in enumerate(self._device_ids)}
 
     def name_devices(self, indexes: Sequence[int], device_ids: Sequence[str]) -> None:
         rows = np.array([self._rows_by_id.get(device_id, -1) for device_id in device_ids], int)
@@ -36,7 +40,7 @@ class ObservedTopology:
         """
         is_named = self.row_indexes >= 0
         is_row_running = ~is_named | is_running[self.row_indexes]
-        sources, targets = self._link_ends
+        sources, targets = self._links.T
         is_up = is_row_running[sources] & is_row_running[targets]
         if self.is_link_cut is not None:
             is_up &= ~self.is_link_cut(self.row_indexes[sources], self.row_indexes[targets])
