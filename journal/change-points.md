@@ -57,3 +57,24 @@ second pass.
 One fleet of the independent generator, `metropolis` at 2,000 devices, gets a 25th cluster on day 22
 (ARI 0.993), but on no other even day from 14 to 28. Three quarters of its heat pumps then detect a
 change. Shape thresholds of 16 and 20, and removing either other feature, did not help; none was adopted.
+
+## Why `weekly` stays at 0.87
+
+Of the devices in its 40 fleets, 4.8% have no readings of the day on which their kind differs from
+another. An oracle that knows each device's present pattern on the days that it has seen, and breaks
+ties alike, reaches ARI 0.939 and passes 17 of 40. So about half of the error is unavoidable.
+
+| Cause of the other 0.070 | ARI |
+|---|---|
+| 141 of 3,859 changed devices are in a wrong cluster | 0.015 |
+| 91 short histories that suffice; 76 are weekend loads that have seen only idle weekdays | 0.009 |
+| Short histories fill the valley between two groups, which merge in 5 fleets | 0.021 |
+| The remainder; presumably ambiguous devices that join none of their possible groups | 0.025 |
+
+No device with a full, unchanged history is separated from its group. Two rules were tried against the
+merges. Both end them, and neither was adopted, since each makes other fleets worse:
+
+| Rule | Seeds from | `weekly` | Cost |
+|---|---|---|---|
+| Plan the partition without the incomplete histories | 0 | 0.907 to 0.924 | `nuisance` passes 37 instead of 40, ARI 0.998 to 0.992 |
+| Plan it with and without them, and keep the one with more groups | 1000 | 0.869 to 0.890; still 10 pass | Surplus clusters: named kinds 0.994 to 0.993, and seed 1062 of `cluster_nuisance.py` 0.997 to 0.994. A second partitioning at the root |
