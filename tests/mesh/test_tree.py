@@ -8,7 +8,6 @@ from msgspec import structs
 from pyroaring import BitMap
 
 from meshfl.admin.placement import Placement
-from meshfl.device.tasks.sweep import SWEEP_HEIGHT_SHARE
 from meshfl.faults.actions import SetCuts
 from meshfl.mesh.pacing import choose_absent_ranges
 from meshfl.protocol.history import WaveEnd
@@ -174,7 +173,7 @@ def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted():
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     # The first proposal needs three quarters of the votes, and so has no sweep.
     first_seconds, *later_seconds = [w.duration_seconds for w in waves if w.kind == "propose"]
-    assert min(later_seconds) < SWEEP_HEIGHT_SHARE * first_seconds
+    assert min(later_seconds) < 0.6 * first_seconds
 
 
 def test_relays_that_died_between_rounds_do_not_delay_the_next_round():

@@ -19,6 +19,8 @@ class VirtualNode:
 
     def __init__(self, name, network):
         self.cpu_share, self.cpu_seconds, self.queued_seconds = 1.0, 0.0, 0.0
+        # False for a node that loses the rest of its time in short pauses.
+        self.waits_in_run_queue = True
         # While this returns True, the node's event loop does not run.
         self.is_blocked = lambda: False
         self.has_quorum = lambda: True
@@ -54,7 +56,7 @@ class VirtualNetwork:
             is_new_epoch = self.step_count % round(self.epoch_seconds / SAMPLE_SECONDS) == 0
             for node in self.nodes.values():
                 node.cpu_seconds += node.cpu_share * SAMPLE_SECONDS
-                if node.cpu_share:
+                if node.cpu_share and node.waits_in_run_queue:
                     node.queued_seconds += (1 - node.cpu_share) * SAMPLE_SECONDS
                 if is_new_epoch and node.has_quorum():
                     epoch_count = node.progress.epoch_count + 1
@@ -88,11 +90,18 @@ def test_a_node_that_runs_a_tenth_of_the_time_is_suspended_once_and_then_returns
     assert healthy.disconnect_count == 1
 
 
+# At a share of 0.1, waiting in the run queue takes 16 s to lose 70% of 20 s.
+STARVATION_CASES = pytest.mark.parametrize(("is_queued", "delay_seconds"), [(False, 0), (True, 16)])
+
+
+@STARVATION_CASES
 @pytest.mark.parametrize(("cpu_share", "is_suspended"), [(0.1, True), (0.4, False)])
-def test_a_cpu_quota_suspends_only_a_much_slower_node(cpu_share, is_suspended):
+def test_a_cpu_quota_suspends_only_a_much_slower_node(
+    cpu_share, is_suspended, is_queued, delay_seconds
+):
     network = VirtualNetwork()
-    network.nodes["a"].cpu_share = cpu_share
-    network.run_for(40)
+    network.nodes["a"].cpu_share, network.nodes["a"].waits_in_run_queue = cpu_share, is_queued
+    network.run_for(10 + delay_seconds)
     assert network.count_disconnections() == 4 * is_suspended
 
 
@@ -140,11 +149,13 @@ def test_rounds_at_the_default_interval_wait_for_a_starved_node():
     assert network.count_disconnections() == 0
 
 
-def test_a_node_whose_only_path_is_starved_has_it_resumed_by_all_peers():
+@STARVATION_CASES
+def test_a_node_whose_only_path_is_starved_has_it_resumed_by_all_peers(is_queued, delay_seconds):
     network = VirtualNetwork(links=("ab", "bc"))
     relay = network.nodes["b"]
     relay.cpu_share, network.nodes["c"].has_quorum = 0.1, lambda: len(relay.active_peers) == 2
-    network.run_for(18)
+    relay.waits_in_run_queue = is_queued
+    network.run_for(2 + delay_seconds)
     assert relay.active_peers == set()
     for _ in range(6):
         network.run_for(10)
@@ -152,33 +163,43 @@ def test_a_node_whose_only_path_is_starved_has_it_resumed_by_all_peers():
 
 
 @pytest.mark.parametrize(("has_paused_cluster", "max_seconds"), [(True, 60), (False, 900)])
-def test_a_node_that_stays_starved_takes_part_periodically(has_paused_cluster, max_seconds):
+@STARVATION_CASES
+def test_a_node_that_stays_starved_takes_part_periodically(
+    has_paused_cluster, max_seconds, is_queued, delay_seconds
+):
     network = VirtualNetwork()
     for node in network.nodes.values():
         node.progress = node.progress._replace(has_paused_cluster=has_paused_cluster)
     slow = network.nodes["a"]
-    slow.cpu_share = 0.1
-    network.run_for(max_seconds + 18)
+    slow.cpu_share, slow.waits_in_run_queue = 0.1, is_queued
+    network.run_for(max_seconds + 2 + delay_seconds)
     assert (slow.active_peers, slow.disconnect_count) == ({"b", "c"}, 2)
     network.run_for(10)
     assert slow.active_peers == set()
 
 
-def test_a_node_that_is_starved_only_while_it_takes_part_returns_ever_more_rarely():
+@STARVATION_CASES
+def test_a_node_that_is_starved_only_while_it_takes_part_returns_ever_more_rarely(
+    is_queued, delay_seconds
+):
     network = VirtualNetwork()
     slow = network.nodes["a"]
-    for _ in range(800):
+    slow.waits_in_run_queue = is_queued
+    # Each of at least 6 suspensions is delayed.
+    for _ in range(2 * (300 + 6 * delay_seconds)):
         slow.cpu_share = 0.1 if slow.active_peers else 1.0
         network.run_for(0.5)
     assert 5 < network.nodes["b"].disconnect_count < 15
 
 
-def test_a_link_stays_inactive_until_the_peer_has_seen_its_suspension():
+@STARVATION_CASES
+def test_a_link_stays_inactive_until_the_peer_has_seen_its_suspension(is_queued, delay_seconds):
     network = VirtualNetwork()
     slow, healthy = network.nodes["a"], network.nodes["b"]
     slow.cpu_share, slow.is_blocked = 0.1, lambda: "a" not in healthy.active_peers
     healthy.has_quorum = lambda: False
-    network.run_for(40)
+    slow.waits_in_run_queue = is_queued
+    network.run_for(20 + delay_seconds)
     assert healthy.active_peers == {"c"}
     slow.is_blocked = lambda: False
     network.run_for(3)

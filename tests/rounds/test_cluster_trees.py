@@ -152,14 +152,18 @@ def test_the_proposer_validates_if_an_aggregators_subtree_cannot(monkeypatch):
     with create_simulation() as simulation:
         run_to_round(simulation, 5)
         hosts, nodes = simulation.get_hosts(), simulation.plan.placement.device_nodes
-        pending = [collect_candidates(simulation)[0].aggregator]
+        delegated = collect_candidates(simulation)[0]
+        pending = [delegated.aggregator]
         while pending:
             subtree.add(index := pending.pop())
             pending += hosts[nodes[index]]._devices[index].waves.children
         monkeypatch.setattr(LightWorkload, "score_models", score_elsewhere)
-        run_to_round(simulation, 7)
-        candidates = [event for event in list_events(simulation, Candidate) if event.round == 7]
-    assert any(candidate.aggregator is None for candidate in candidates)
+        # One round interval, and the time for repeated samples before the wide validation.
+        events = [entry.event for entry in collect_entries(simulation, 1.2, Candidate | Decide)]
+    *candidates, decision = events
+    assert isinstance(decision, Decide)
+    assert [candidate.round for candidate in candidates] == [delegated.round + 1] * 3
+    assert delegated.cluster_id in {c.cluster_id for c in candidates if c.aggregator is None}
     assert sum(candidate.update_count for candidate in candidates) == FLEET.device_count
 
 
