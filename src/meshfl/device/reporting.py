@@ -90,7 +90,8 @@ def _describe_missing_quorum(device: Device) -> str | None:
         if not device.get_head().partition:
             return f"{counts}; {remedy}, or if they are not installed run `meshfl fleet start`"
         return f"{counts}{cause}; {remedy}, or if they are lost run `meshfl recover`"
-    if device.tree.term == 0 or device.tree.is_wave_overdue():
+    # Before the first epoch, the duration of a wave is unknown.
+    if device.tree.term == 0 or (device.get_head().partition and device.tree.is_wave_overdue()):
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
         return f"electing a proposer: 1 voter present, {int(share * roster_size) + 1} required"
     return None

@@ -33,8 +33,8 @@ REBUILD_DELAY_EPOCH_COUNT = 8
 # while it is not in debt. It fills at this rate, and holds the credit or debt of this much time.
 ROUND_DUTY_CYCLE = 0.04
 BUCKET_SECONDS = 1800.0
-# An incomplete fleet waits only this share of the interval after its warm-up, and after each round
-# that RESTARTED_SHARE of the roster joined.
+# Only this share of the interval follows a round that RESTARTED_SHARE of the roster joined, and the
+# warm-up of an incomplete fleet.
 # A round that left a cluster without a version may be repeated as soon, whatever the bucket holds.
 SHORT_INTERVAL_SHARE = 0.25
 
@@ -146,6 +146,9 @@ class FieldCadence(Cadence):
         self._interval_seconds = seconds
         self.max_delay_seconds = max(self.min_ceiling_seconds, seconds)
         self._set_poll_interval(max(FIELD_REPAIR_SECONDS, seconds))
+        if not (head := self._runner.get_head()).partition:
+            # Estimates the duration of a round, which grows with the radius of the mesh.
+            self._set_poll_interval(math.sqrt(len(head.roster)) / 4)
 
     def choose_interval(self, epoch: Epoch) -> float:
         entries, size = epoch.record.clusters, len(epoch.roster)
@@ -154,14 +157,16 @@ class FieldCadence(Cadence):
         is_new = (epoch.number, WARM_UP_ROUND_COUNT) in [
             (e.head.version, e.head.round) for e in entries
         ]
-        is_growing = is_new or joining_count >= RESTARTED_SHARE * size
-        is_rollout = is_growing and heard_count < COMPLETE_SHARE * size
+        is_rollout = joining_count >= RESTARTED_SHARE * size
+        is_rollout |= is_new and heard_count < COMPLETE_SHARE * size
         return self._interval_seconds * (SHORT_INTERVAL_SHARE if is_rollout else 1)
 
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         now = self._port.get_time()
         paid_time = max(self._paid_time, start_time - BUCKET_SECONDS)
-        paid_time += (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
+        if next_start_time > -math.inf:
+            # The warm-up is free, which leaves credit for the devices that missed it.
+            paid_time += (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
         self._charged_seconds = self._runner.busy_seconds
         self._paid_time = min(paid_time, now + BUCKET_SECONDS)
         retry_time = start_time + SHORT_INTERVAL_SHARE * self._interval_seconds
