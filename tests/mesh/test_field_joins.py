@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from meshfl.admin.placement import Placement
 from meshfl.checker.verify import verify_entries
 from meshfl.device.tasks.collect import CollectTask
+from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.protocol.history import WaveEnd
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -146,3 +147,16 @@ def test_a_fragment_soon_finds_a_bridge_that_starts_an_hour_late():
         assert len(list_roots(simulation)) == 2
         set_running(simulation, bridge, True)
         wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 200)
+
+
+def test_devices_do_not_stay_paused_after_one_census_has_lost_its_votes(monkeypatch):
+    with Simulation(plan_fleet(40)) as simulation:
+        run_to_round(simulation, 1)
+        monkeypatch.setattr(CensusTask, "add_answer", lambda *_: None)
+
+        def list_states():
+            return {status.state for status in simulation.get_statuses().values()}
+
+        wait_until(simulation, lambda: list_states() == {"paused"}, 100)
+        monkeypatch.undo()
+        wait_until(simulation, lambda: list_states() == {"training"}, 30)
