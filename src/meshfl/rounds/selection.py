@@ -14,12 +14,15 @@ from meshfl.protocol.answers import ClusterSum, ValidationResult, Witness
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, compute_hash
 from meshfl.protocol.round_messages import ValidationGroup, ValidationScope
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.sums import count_eligible_members
 from meshfl.rounds.witnesses import has_enough_witnesses
 
 # Members that validate each candidate. More cost a longer validation wave.
 SAMPLE_SIZE = 12
+# From a cluster's third validation wave in a row, each sample is this many times as large.
+SAMPLE_GROWTH_FACTOR = 4
 # Blends differ from the candidate by about 1%, which takes more members to see. Those of a large
 # cluster can be far from the root, and it gains nothing from blends.
 BLEND_SAMPLE_SIZE = 32
@@ -61,6 +64,8 @@ class CandidateSet:
     stall_reason: str | None = None
     # Another validation wave may change the outcome.
     is_open: bool = True
+    # The calls of build_group so far.
+    attempt_count: int = 0
     # Enough devices to witness a version, which have stored the models.
     holders: tuple[Witness, ...] = ()
     selection: Selection | None = None
@@ -73,16 +78,17 @@ class CandidateSet:
     def build_group(self, scope: ValidationScope) -> ValidationGroup:
         baseline = () if self.head_model is None else (self.head_model,)
         model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
-        if not self.candidates:
-            return ValidationGroup(self.cluster_index, 2 * WITNESS_COUNT, model_hashes, 0)
+        # Outdated routes can fail a sample of one size again and again.
+        growth = SAMPLE_GROWTH_FACTOR ** max(0, self.attempt_count - 1)
+        self.attempt_count += 1
         member_count = self.total.member_count
-        stride = (
-            1
-            if scope == ValidationScope.SAMPLE
-            else max(1, member_count // (2 * BLEND_SAMPLE_SIZE))
-        )
         has_close_choice = len(self.candidates) > 1 and member_count < LARGE_CLUSTER_SIZE
         quota = BLEND_SAMPLE_SIZE if has_close_choice else SAMPLE_SIZE
+        quota = min(growth * (quota if self.candidates else 2 * WITNESS_COUNT), MAX_DEVICE_COUNT)
+        reached_count = (
+            min(quota, member_count) if scope == ValidationScope.SAMPLE else member_count
+        )
+        stride = max(1, reached_count // (2 * BLEND_SAMPLE_SIZE)) if self.candidates else 0
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
     def add_result(self, result: ValidationResult, domain_count: int) -> None:
