@@ -1,0 +1,26 @@
+# Confirming a restarted device
+
+**Problem.** On 1,000 machines with 400,000 devices and 5% churn, release 0.2.0 stopped training in 3 of 5
+runs. A restarted device had to learn that a record was newer than its boot. A *receipt* retraced the collect
+wave once, and flooded around dead relays. A relay remembered 16 receipts but could issue 19 per wave, so the
+flood never ended: one node sent 7.5 million messages in 32 s. Fleets of a few thousand never issued that many.
+
+| Option | Epochs until a restarted device serves: p50 / p99 / maximum |
+|---|---|
+| Receipts | Livelock on one seed; 3 / 10 / 12 on the other |
+| Receipts that are never evicted, and are kept for late subtrees | 3 / 8 / 9 |
+| **Markers: Raft's ReadIndex, hop by hop** | 1 / 2 / 2 |
+
+These figures are from the design's prototype: 40,000 simulated devices, 10 large relays killed a round, and the
+worse of 2 seeds. A receipt is valid for one record and one path, so every repair loses some. A marker is
+valid for all later records of its root, whichever neighbor supplies them, and costs one request per link and wave.
+
+## What markers alone left
+
+| Fault | Fix | Result |
+|---|---|---|
+| Blank disks were counted twice | [The member table](member-counts.md) | No count error and 1 / 2 / 2 epochs, with half of the disks blank (simulated, 20,000 devices) |
+| A new device needed separate epochs to be confirmed and admitted | It is admitted unconfirmed while a quorum remains | It serves its first epoch's version |
+| Confirmation waited for the signature. After a large node's restart, rounds for the first confirmed devices left CPU time for only 80 signatures each: 1,400 of 3,000 devices still waited after 10 epochs | A device with a label needs no signature to be confirmed | `test_restarted_members_serve_before_their_signatures_are_computed` |
+
+The last fault appeared only on real nodes, because the campaign's signatures cost no time.
