@@ -18,24 +18,43 @@ from meshfl.protocol.round_messages import JoinRetry
 # A relay forwards at most this many per wave. The devices of a large lost subtree mostly succeed in
 # the next collect wave.
 MAX_RETRIES_PER_WAVE = 16
+# On field links, a device that missed its fleet's first rounds requests a round after this many
+# commits: one to be confirmed, one to be counted, and one more if a link fails meanwhile.
+MAX_ROUND_REQUEST_COUNT = 3
 
 
 class JoinRelay:
     """Exists in a device that has been uncounted, or has forwarded a retry."""
 
-    __slots__ = ("_commit_count", "_on_root", "_port", "_sent_count", "_wave_id", "_waves")
+    __slots__ = (
+        "_commit_count",
+        "_is_first_boot",
+        "_on_root",
+        "_port",
+        "_sent_count",
+        "_wave_id",
+        "_waves",
+    )
 
     def __init__(self, port: Port, waves: Waves, on_root: Callable[[JoinRetry], None]) -> None:
         self._port = port
         self._waves = waves
         self._on_root = on_root
         self._commit_count = self._wave_id = self._sent_count = 0
+        self._is_first_boot = False
 
-    def handle_uncounted_commit(self, head: Epoch, membership: Membership) -> None:
+    def handle_uncounted_commit(self, previous: Epoch, head: Epoch, membership: Membership) -> None:
         """A device that starts during a round commits 2 epochs before its first collect wave."""
         self._commit_count += 1
         if self._commit_count + membership.has_asked > 2 and membership.choose_target(head):
             self.forward_retry(JoinRetry(self._port.index, head.hash, membership.cluster_index))
+        self._is_first_boot |= previous.number == 0 and self._port.has_field_links
+        if (
+            self._is_first_boot
+            and head.model_masks
+            and self._commit_count <= MAX_ROUND_REQUEST_COUNT
+        ):
+            self._waves.request_round(head.number)
 
     def forward_retry(self, retry: JoinRetry) -> None:
         waves = self._waves
