@@ -10,7 +10,7 @@ from meshfl.checker.verify import verify_entries
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
-from meshfl.protocol.history import WaveEnd
+from meshfl.protocol.history import Serve, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -120,7 +120,9 @@ def test_a_joiner_whose_collect_answers_are_all_lost_serves_within_3_rounds(
             set_running(simulation, joiner, True)
         monkeypatch.setattr(CollectTask, "add_answer", add_other_answer)
         simulation.run_for(3 * 900)
-        assert simulation.get_statuses()[joiner].serving.round == 6
+    serves = [entry for entry in simulation.entries if isinstance(entry.event, Serve)]
+    served_rounds = [entry.event.round for entry in serves if joiner in entry.devices]
+    assert served_rounds[0] <= 6 <= served_rounds[-1] == serves[-1].event.round
     assert verify_entries(simulation.entries, assume_complete=True).passed
 
 
