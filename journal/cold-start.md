@@ -54,4 +54,4 @@ a parent missed the notice, and nothing repeated it before the next collect wave
 
 Left alone: the assignment rule (80 ms per node), the neighbors outside the roster (60 ms without the censuses),
 markers (110 ms, and part of the safety argument) and the root's partitioning (60 ms). Decoding Parquet takes
-200 µs per device in a flat profile. Provisioning is still serial and takes about 6 s of `meshfl up`.
+200 µs per device in a flat profile. `launcher-overhead.md` has the provisioning.

@@ -23,6 +23,23 @@ about 130 s for 400,000. Without its workers, the parent needs 33 s for 400,000,
 with them. The final `sync` took 7 of the 25 s, so a thread called `sync` continuously meanwhile. That
 run took 44 s at a load of 27 to 38, a comparison timed out, and the change was withdrawn as unproven.
 
+20,000 nodes on three workers take 11 to 28 s, and 23 to 64 s of CPU (five runs at a load of 18 to 45). Encoding the
+specs in forked workers applies only from 100,000 devices. In a profile, a node costs a worker 1.2 ms, half of it in the
+file system, and the parent about 0.1 ms. For 400,000 nodes on 32 cores that is 15 s and 40 s (computed), plus
+what the file system needs for 18 GB. The runs above suggest that this last part decides.
+
+## audit and collect
+
+Two rounds on three nodes, one run each. CPU seconds, with one worker:
+
+| Devices | Searched | `audit` | History | `collect` |
+|---|---|---|---|---|
+| 2,000 | 31 MB | 9.6 | 0.12 MB | 0.58 |
+| 8,000 | 129 MB | 22.8 | 0.61 MB | 0.64 |
+| 32,000 | 645 MB | 62.7 | 2.2 MB | 0.83 |
+
+Neither grows faster than its input.
+
 ## Changes
 
 Each command reads and rewrites a registry of 630 MB. Enrolling 4,000 devices took 46 s, adding a

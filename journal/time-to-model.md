@@ -50,6 +50,22 @@ device-rounds per second:
 None is a gain. Not tried: a compiled kernel (33% of the time), and training during the propose wave,
 which P3 forbids.
 
+With the flat protocol path, a traced round on 4 nodes kept them about 90% busy. The training kernel had 60% of the
+event loop's samples, and the protocol a flat 33%. Two matrix products make up over half of the kernel. On AVX2, each takes
+1.7 to 2.9 µs, against about 1.2 µs at 32 operations per cycle (computed). None of these variants was kept:
+
+| Variant, 100 to 150 interleaved batches | Kernel time |
+|---|---|
+| Column-major hidden weights, so that 32 units and not 33 inputs fill the registers | -1% |
+| Reused buffers aligned to 64 bytes | Unchanged |
+| The ReLU mask converted to float32 first | Unchanged |
+| The mask from `np.sign` | +11% |
+| 32 or 128 devices per call, instead of 64 | +3% and +1% |
+
+Wrong guess: timed alone, the transposed product seemed 30% faster, but that was noise from other processes. With 3,750
+devices on 3 nodes at a load of 18 to 40, the ratios to pfl were 2.0, 2.0, 1.1 and 1.4. Reaching 2.5 probably needs a fused,
+compiled kernel, and so binary wheels.
+
 ## After the rewrite of the protocol
 
 The pure consensus core, the flat epoch path and the sparse tree, together, against d512fb0 on a quiet
