@@ -7,8 +7,17 @@ from datetime import datetime
 
 import numpy as np
 
+from benchmarks.promise_check.fault_log import REPLACED_DISKS
+
 # A forecast can equal the last reading by chance, but not this many times in a row.
 MAX_ECHO_COUNT = 3
+
+
+def get_reading_key(post):
+    """Return the device identifier, Unix microseconds and load of a post, as a node stores them."""
+    [reading] = post.request
+    time_us = round(datetime.fromisoformat(reading["timestamp"]).timestamp() * 1e6)
+    return post.subject, time_us, float(np.float32(reading["load_kw"]))
 
 
 class DurabilityChecker:
@@ -17,36 +26,43 @@ class DurabilityChecker:
         self._safety = safety
         self._replacement_times = defaultdict(list)
         for event in fault_events:
-            if event.kind in ("old", "empty"):
+            if event.kind in REPLACED_DISKS:
                 self._replacement_times[event.nodes[0]].append(event.time)
         self._device_nodes = {}
         # By (device identifier, disk number).
         self._newest_readings = {}
         self._echo_counts = Counter()
-        # (device identifier, Unix microseconds, load), acknowledged by and found on a final disk.
+        # Reading keys: posted and not shed, acknowledged by a final disk, and found on one.
+        self._admitted_readings = set()
         self._acknowledged_readings = set()
         self._stored_readings = set()
         self.saved_versions = set()
         self._listed_versions = defaultdict(set)
         self._final_versions = defaultdict(set)
         self._fetched_models = set()
+        self._ready_nodes = set()
+        # By cluster and version: when a response first showed it as saved.
+        self._save_times = {}
         # The epoch by which all devices of a node were first seen confirmed on its final disk.
         self._rejoin_epochs = {}
 
     def add_exchange(self, exchange):
+        if exchange.request and not exchange.is_shed:
+            self._admitted_readings.add(get_reading_key(exchange))
         replacement_times = self._replacement_times[exchange.node]
         disk_number = bisect_left(replacement_times, exchange.start_time)
         if disk_number != bisect_left(replacement_times, exchange.end_time):
             return
         is_final_disk = disk_number == len(replacement_times)
+        if exchange.request and exchange.status == 200 and is_final_disk:
+            self._acknowledged_readings.add(get_reading_key(exchange))
         match exchange.operation, exchange.status:
             case "post", 200:
                 self._newest_readings[exchange.subject, disk_number] = exchange.request[0]
-                if is_final_disk:
-                    reading = exchange.request[0]
-                    time_us = round(datetime.fromisoformat(reading["timestamp"]).timestamp() * 1e6)
-                    load_kw = float(np.float32(reading["load_kw"]))
-                    self._acknowledged_readings.add((exchange.subject, time_us, load_kw))
+            case "ready", 200:
+                self._ready_nodes.add(exchange.node)
+            case "fleet_versions", 200:
+                self._check_fleet_versions(exchange)
             case "stored", 200:
                 self._stored_readings.update(
                     (exchange.subject, *pair) for pair in exchange.response
@@ -64,6 +80,8 @@ class DurabilityChecker:
     def finish_checks(self):
         for reading in self._acknowledged_readings:
             self._check("reading_kept", reading in self._stored_readings, *reading)
+        for reading in self._stored_readings:
+            self._check("reading_shed", reading in self._admitted_readings, *reading)
         for node, names in self._listed_versions.items():
             for name in names:
                 self._check("version_kept", name in self._final_versions[node], node, *name)
@@ -75,9 +93,23 @@ class DurabilityChecker:
             self._check("witnesses", len(nodes) >= required_node_count, cluster_id, version, nodes)
             for node in nodes:
                 is_replaced = bool(self._replacement_times[node])
+                is_kept = (node, model_hash) in self._fetched_models
                 if not is_replaced or version > self._rejoin_epochs.get(node, math.inf):
-                    is_kept = (node, model_hash) in self._fetched_models
                     self._check("model_kept", is_kept, node, cluster_id, version)
+                if node in self._ready_nodes:
+                    self._check("model_restored", is_kept, node, cluster_id, version)
+
+    def _check_fleet_versions(self, exchange):
+        """The listing has each version saved before the request, from its oldest entry on."""
+        listed = defaultdict(set)
+        for version in exchange.response:
+            listed[version["cluster_id"]].add(version["version"])
+        for (cluster_id, version), save_time in self._save_times.items():
+            versions = listed[cluster_id]
+            if save_time < exchange.start_time and version >= min(versions, default=0):
+                self._check(
+                    "fleet_versions", version in versions, exchange.node, cluster_id, version
+                )
 
     def _check_witnesses(self, cluster_id, version, witnesses):
         """A witness is refuted if it was seen in that epoch, and never in the cluster since."""
@@ -110,6 +142,7 @@ class DurabilityChecker:
         for version in exchange.response:
             name = version["cluster_id"], version["version"]
             self.saved_versions.add((*name, version["model_hash"], frozenset(version["witnesses"])))
+            self._save_times.setdefault(name, exchange.end_time)
             if exchange.operation == "all_versions":
                 self._final_versions[exchange.node].add(name)
             elif is_final_disk:

@@ -10,13 +10,15 @@ else is wrong, and `healthy` just before the last fault ends. Log phases on the 
 import argparse
 import os
 import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import msgspec
 
-DISKS = ("formatted", "same", "old", "empty")
+REPLACED_DISKS = ("old", "backup", "empty")
+DISKS = ("formatted", "same", *REPLACED_DISKS)
 PHASES = ("faults", "cut", "healthy")
 LOG_NAME = "faults.log"
 
@@ -42,7 +44,8 @@ def read_events(directory):
 def prepare_node(log_directory, disk, config_path, root_directory):
     """Set up the disk of a stopped node, and return the command that starts it.
 
-    An old disk is the data directory as it was at the last start on another kind of disk.
+    An old disk is the data directory as it was at the last start on a formatted, same or empty
+    disk. A backup is that copy, restored through meshfl backup.
     """
     name = config_path.parent.name
     log_event(log_directory, disk, [name])
@@ -52,8 +55,11 @@ def prepare_node(log_directory, disk, config_path, root_directory):
         shutil.rmtree(data_directory, ignore_errors=True)
     if disk in sources:
         copy_durably(sources[disk], data_directory)
+    elif disk == "backup":
+        options = ["--data-dir", snapshot_directory, "--output", data_directory]
+        subprocess.check_call([sys.executable, "-m", "meshfl", "backup", config_path, *options])
     data_directory.mkdir(parents=True, exist_ok=True)
-    if disk != "old":
+    if disk not in ("old", "backup"):
         shutil.rmtree(snapshot_directory, ignore_errors=True)
         copy_durably(data_directory, snapshot_directory)
     options = ["--data-dir", data_directory, "--history", log_directory / f"{name}.jsonl"]

@@ -3,6 +3,7 @@
     python -m benchmarks.promise_check.load_client RECORD URL... [--token-file F --ca-file F]
 
 The i-th URL is node-<i>. After SIGTERM, a final sweep asks for every saved version.
+SIGUSR1 overloads the next node in turn with a burst of posts.
 """
 
 import argparse
@@ -13,9 +14,11 @@ import signal
 import ssl
 import time
 from collections import defaultdict
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta
+from itertools import count, cycle, islice
 from pathlib import Path
 from random import Random
+from urllib.parse import urljoin
 
 import aiohttp
 import msgspec
@@ -26,6 +29,11 @@ from meshfl.client.node import build_headers, read_token
 REQUEST_TIMEOUT_SECONDS = 5
 WRITERS_PER_NODE = 2
 READING_INTERVAL = timedelta(minutes=15)
+BURST_POST_COUNT = 400
+# Precedes each device's window, so that a burst's readings are only stored.
+BURST_START_TIME = datetime(2010, 1, 1, tzinfo=UTC)
+# Whitespace in each post of a burst, which together exceed a node's 16 MiB of posts in progress.
+BURST_PADDING_BYTES = 500_000
 
 
 class LoadClient:
@@ -42,29 +50,50 @@ class LoadClient:
         self._device_nodes = {}
         # By model hash.
         self._witnesses = defaultdict(set)
+        self._burst_nodes = cycle(self._urls)
+        self._burst_times = (BURST_START_TIME + step * READING_INTERVAL for step in count())
+        self._bursts = []
 
     async def run_load(self):
         await asyncio.gather(*map(self._load_node, self._urls))
+        await asyncio.gather(*self._bursts)
+        for node in self._urls:
+            await self._send_request(node, "fleet_versions", "fleet/versions?limit=16")
+            await self._send_request(node, "ready", "/readyz")
         for node in self._urls:
             await self._list_versions(node, "all_versions", "versions")
         await asyncio.gather(*map(self._fetch_witnessed_models, self._urls))
 
+    def start_burst(self):
+        node = next(self._burst_nodes)
+        device_ids = [key for key, value in self._device_nodes.items() if value == node]
+        for device_id in islice(cycle(device_ids), BURST_POST_COUNT):
+            body = [{"timestamp": next(self._burst_times).isoformat(), "load_kw": 1.0}]
+            post = self._send_request(node, "burst_post", "devices/{}/readings", device_id, body)
+            self._bursts.append(asyncio.create_task(post))
+
     async def _send_request(self, node, operation, path, subject="", body=None):
         """Record one exchange. Return its response if the status is 200, or else None."""
         start_time, status, content = self._clock_offset + time.monotonic(), 0, None
-        url = f"{self._urls[node]}/v1/{path.format(subject)}"
-        headers = self.write_headers.get(node) if body else None
+        url = urljoin(f"{self._urls[node]}/v1/", path.format(subject))
+        headers, payload, is_shed = None, None, False
+        if body:
+            headers = {"Content-Type": "application/json", **self.write_headers.get(node, {})}
+            padding = b" " * BURST_PADDING_BYTES if operation == "burst_post" else b""
+            payload = msgspec.json.encode(body) + padding
         try:
             async with self._session.request(
-                "POST" if body else "GET", url, json=body, headers=headers
+                "POST" if body else "GET", url, data=payload, headers=headers
             ) as response:
                 data = await response.read()
+            is_shed = "Retry-After" in response.headers
             status, is_json = response.status, response.content_type == "application/json"
             content = msgspec.json.decode(data) if is_json else hashlib.sha256(data).hexdigest()
         except (aiohttp.ClientError, OSError) as error:
             content = type(error).__name__
         end_time = self._clock_offset + time.monotonic()
         exchange = Exchange(node, operation, subject, start_time, end_time, status, body, content)
+        exchange.is_shed = is_shed
         self._record_file.write(msgspec.json.encode(exchange) + b"\n")
         return content if status == 200 else None
 
@@ -123,8 +152,9 @@ def draw_reading(device_id, forecast):
 
 async def record_load(arguments):
     token = read_token(arguments.token_file) if arguments.token_file else None
+    context = ssl.create_default_context(cafile=arguments.ca_file)
     session = aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=arguments.ca_file)),
+        connector=aiohttp.TCPConnector(ssl=context, limit=0),
         headers=build_headers(token),
         timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
     )
@@ -140,6 +170,7 @@ async def record_load(arguments):
             for index, path in enumerate(arguments.write_token_file or ()):
                 client.write_headers[f"node-{index}"] = build_headers(read_token(path))
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, client.should_stop.set)
+            asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, client.start_burst)
             await client.run_load()
 
 

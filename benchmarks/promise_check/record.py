@@ -8,7 +8,8 @@ import msgspec
 
 class Exchange(msgspec.Struct, omit_defaults=True):
     node: str
-    # devices, fleet, versions, all_versions, model, served_model, forecast, post or stored.
+    # devices, fleet, versions, all_versions, fleet_versions, ready, model, served_model, forecast,
+    # post, burst_post or stored.
     operation: str
     # The device identifier or model hash in the path.
     subject: str
@@ -21,6 +22,8 @@ class Exchange(msgspec.Struct, omit_defaults=True):
     # Decoded JSON, or the SHA-256 of any other body.
     response: Any = None
     format_version: int = 1
+    # The response has a Retry-After header.
+    is_shed: bool = False
 
 
 def read_record(path):

@@ -1,7 +1,7 @@
 """P2 and P3, which hold whatever the faults."""
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 
 class SafetyChecker:
@@ -39,7 +39,7 @@ class SafetyChecker:
                 self._check("one_epoch", first == epoch_fields, exchange.node, response["epoch"])
                 for head in response["clusters"]:
                     self._add_link(head)
-            case "versions" | "all_versions":
+            case "versions" | "all_versions" | "fleet_versions":
                 for version in response:
                     self._add_link(version)
 
@@ -58,6 +58,12 @@ class SafetyChecker:
         for device_id, clusters in self.memberships.items():
             for epoch in clusters.keys() & cluster_ids.keys():
                 self._check("one_cluster", clusters[epoch] in cluster_ids[epoch], device_id, epoch)
+        counts = Counter(pair for seen in self.memberships.values() for pair in seen.items())
+        for epoch, fleet in self.epochs.items():
+            for cluster in fleet["clusters"]:
+                count = counts[epoch, cluster["cluster_id"]]
+                context = epoch, cluster["cluster_id"], count, cluster["member_count"]
+                self._check("member_count", count <= cluster["member_count"], *context)
 
     def _add_device(self, exchange, device):
         epoch, cluster_id, serving = device["epoch"], device["cluster_id"], device["serving"]

@@ -18,7 +18,7 @@ def build_poll(epoch, state="training", reason=None):
     status = {"state": state, "reason": reason, "epoch": epoch, "cluster_id": "c1", "serving": head}
     return {
         "devices": [status | {"device_id": device_id} for device_id in "abc"],
-        "fleet": {"epoch": epoch, "clusters": [link]},
+        "fleet": {"epoch": epoch, "clusters": [link | {"member_count": 3}]},
         "versions": [link | {"witnesses": ["a", "b", "c"]}],
         "forecast": {"origin": READING["timestamp"], "load_kw": [4.0], "serving": head},
         "served_model": f"m{epoch}",
@@ -36,6 +36,8 @@ def build_record():
     versions = [poll["versions"][0].copy() for poll in polls.values()]
     exchanges.append(Exchange("node-0", "stored", "a", 121, 121.1, 200, None, [[READING_US, 5.0]]))
     exchanges.append(Exchange("node-0", "all_versions", "", 122, 122.1, 200, None, versions))
+    exchanges.append(Exchange("node-0", "fleet_versions", "", 122, 122.1, 200, None, versions))
+    exchanges.append(Exchange("node-0", "ready", "", 122, 122.1, 200))
     for time, version in enumerate(versions, 123):
         model_hash = version["model_hash"]
         exchanges.append(Exchange("node-0", "model", model_hash, time, time, 200, None, model_hash))
@@ -47,12 +49,19 @@ DEFECTS = {
     "witnesses": ([5], "versions", {"witnesses": ["a", "b", "b"]}),
     "model_kept": ([123], "model", 404),
     "version_kept": ([122], "all_versions", []),
+    "model_restored": ([123], "model", 404),
+    "fleet_versions": ([122], "fleet_versions", build_poll(19)["versions"]),
     "one_model": ([5], "versions", {"model_hash": "other"}),
     "chain": ([5], "versions", {"parent_hash": "other"}),
     "monotonic": ([6], "forecast", build_poll(4)["forecast"]),
     "model_bytes": ([6], "served_model", "m4"),
     "one_epoch": ([101], "fleet", {"epoch_hash": "other"}),
     "one_cluster": ([101], "devices", {"cluster_id": "c2"}),
+    "member_count": (
+        [5],
+        "fleet",
+        {"clusters": [build_poll(5)["versions"][0] | {"member_count": 2}]},
+    ),
     "committed": ([5], "devices", {"epoch": 4}),
     "minority_stops": ([120], "fleet", {"epoch": 22}),
     "minority_reason": ([120], "devices", {"reason": "no quorum"}),
@@ -60,6 +69,7 @@ DEFECTS = {
     "no_echo": ([5, 6, 7], "forecast", {"load_kw": [5.0]}),
     "reading_used": ([5], "forecast", {"origin": "2025-02-02T23:45:00Z"}),
     "reading_kept": ([121], "stored", [[READING_US, 6.0]]),
+    "reading_shed": ([121], "stored", [[READING_US, 5.0], [0, 1.0]]),
     "forecast": ([120], "forecast", 503),
     "available": ([18], "fleet", 0),
     "progress": (range(4, 21), "versions", []),
@@ -98,3 +108,18 @@ def test_only_a_later_disk_replacement_excuses_a_lost_reading(time, disk, is_vio
     record[121, "stored"].response = []
     results = check_record(record.values(), sorted([*EVENTS, FaultEvent(time, disk, ("node-0",))]))
     assert ("reading_kept" in results.violations) == is_violation
+
+
+@pytest.mark.parametrize("is_shed", [False, True])
+def test_failed_post_may_be_stored_only_without_retry_after(is_shed):
+    record = build_record()
+    record[1, "post"].status, record[1, "post"].is_shed = 503, is_shed
+    assert ("reading_shed" in check_record(record.values(), EVENTS).violations) == is_shed
+
+
+@pytest.mark.parametrize(("ready_status", "expected"), [(200, {"model_restored"}), (503, set())])
+def test_replaced_disk_excuses_a_missing_model_until_the_node_is_ready(ready_status, expected):
+    record = build_record()
+    record[122, "ready"].status, record[123, "model"].status = ready_status, 404
+    events = sorted([*EVENTS, FaultEvent(50, "backup", ("node-0",)), FaultEvent(121, "faults")])
+    assert check_record(record.values(), events).violations.keys() == expected
