@@ -8,7 +8,7 @@ from meshfl.faults.actions import SetDeviceRunning
 from meshfl.protocol.history import Decide, Serve
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.simulator.campaign import run_seed
-from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
     check_promises,
@@ -126,3 +126,20 @@ def test_clients_see_a_new_device_as_a_member_once_it_serves():
             simulation.run_for(seconds)
             assert sum(bool(status.serving) for status in simulation.get_statuses().values()) == 25
             assert count_serving_members(get_newest_epoch(simulation)) == [25]
+
+
+def test_clients_see_a_mover_in_its_new_cluster_only(monkeypatch):
+    with start_simulation(LightFleet(40, 1, 2, round_interval_seconds=900)) as simulation:
+        simulation.run_for(100)
+        signature, movers = compute_signature_pool()[1][0], [0]
+        monkeypatch.setattr(LightWorkload, "compute_signatures", lambda *_: [signature])
+        monkeypatch.setattr(
+            LightWorkload, "take_changed_devices", lambda _: [movers.pop()] if movers else []
+        )
+        initial_counts = count_running_members(simulation)
+        for _ in range(3):
+            simulation.run_for(900)
+            epoch = get_newest_epoch(simulation)
+            counts = dict(zip(epoch.cluster_indexes, count_serving_members(epoch), strict=True))
+            assert counts == count_running_members(simulation)
+        assert counts != initial_counts

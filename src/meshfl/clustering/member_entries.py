@@ -62,14 +62,21 @@ def plan_members(
 def count_serving_members(epoch: Epoch) -> list[int]:
     """Return each cluster's member count for clients.
 
-    A new device serves from the epoch that admits it, but a record counts it only from the next.
+    A joiner serves from the epoch that admits it, but a record counts it only from the next. Until
+    then it is UNCOUNTED or in its former cluster. With an UNKNOWN label, it may be counted already.
     """
-    uncounted = _get_set(group_by_label(epoch.member_table), UNCOUNTED)
-    return [
-        entry.member_count
-        + min(entry.joining_count, len(uncounted & decode_indexes(entry.joiners)))
-        for entry in epoch.record.clusters
-    ]
+    groups, entries = group_by_label(epoch.member_table), epoch.record.clusters
+    counts = [entry.member_count for entry in entries]
+    labels = [*range(len(entries)), UNCOUNTED]
+    for index, entry in enumerate(entries):
+        joiners = decode_indexes(entry.joiners)
+        former_counts = [len(joiners & _get_set(groups, label)) for label in labels]
+        counts[index] += min(entry.joining_count, sum(former_counts))
+        # A joiner of an earlier epoch is silent, and may still hold its former cluster.
+        if entry.joining_count == len(joiners):
+            for former_index in range(len(entries)):
+                counts[former_index] -= former_counts[former_index]
+    return counts
 
 
 def _get_set(sets: Mapping[int, AbstractBitMap], key: int) -> AbstractBitMap:
