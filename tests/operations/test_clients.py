@@ -133,6 +133,7 @@ def test_openapi_document_is_valid_and_lists_every_route(running_fleet, document
     node = SimpleNamespace(
         config=read_config(running_fleet.get_entry(0).config),
         host=None,
+        driver=SimpleNamespace(request_gate=None),
         credentials=SimpleNamespace(directory=Path()),
     )
     routes = NodeApi(node).build_application().router.routes()
