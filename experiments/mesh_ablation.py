@@ -1,4 +1,4 @@
-"""Run field cases with one rule of the mesh layer disabled.
+"""Run field cases with one rule of the mesh layer disabled. See journal/imperfect-radio.md.
 
 python -m experiments.mesh_ablation --seeds 4 none reversals
 """

@@ -10,10 +10,13 @@ from unittest.mock import patch
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
-from benchmarks import radio
 
-# The values of constants under meshfl.
+from benchmarks import radio
+from benchmarks.radio_field.run import plan_without_uplinks
+
+# The values of attributes under meshfl.
 VARIANTS = {
+    "no-uplinks": {"simulator.fleet_run.plan_placement": plan_without_uplinks},
     "flat-tree": {
         "admin.uplinks.MAX_LOAD": 50,
         "admin.uplinks.MAX_LEVEL_GROWTH": 5,

@@ -1,0 +1,79 @@
+# The tree on imperfect radio
+
+## Problem
+
+With dead, poor and flapping links, staggered boots and churn, 12 runs at 500 and 2,000 devices gave one
+device 5 rounds behind and two P4 violations. On the imperfect meshes, 92.5 to 100% of the versions were
+saved, a first model took up to 1,140 s, rounds 71 to 127 s, and the mean device sent 14 to 20 kB. Without
+planned uplinks, a first model on good links took 122 s instead of 42 s.
+
+All figures are simulated. [The tree](../docs/tree.md#figures) has the current ones.
+
+## Causes, in the order found
+
+Each came from the message log of a device that lagged, or from the devices that a collect wave missed.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Every check-in returned to the planned uplink, however poor | Path costs from retries and stalls | Rounds of 38 to 62 s, and 10.6 to 14.7 kB (6 runs) |
+| A link failed between the check-in and the wave. The child noticed after the round, so its own cost never rose. One device missed 4 collect waves in a row | The child probes once the wave is 3 s late, and counts a reset by its peer as a stall | See the ablation |
+| Only a collect wave carried a join. A device on a poor link voted for 3 proposals and was still uncounted | `device/join_retry.py` | Serves within 3 rounds although all of its collect answers are lost (a test) |
+| The last devices of a rollout waited a whole interval | A quarter interval after a round that 3% joined | 720 to 840 s became 60 to 240 s (6 runs, with the next row) |
+| Without uplinks, each local minimum of the index became a root, and merges reversed long paths | Solicit 3 neighbors, and become a root after a timeout that grows with the rank | 122 s became 44 s at 2,000 devices, for 7 kB more than with a plan |
+| A fragment's only neighbor started later. The link's backoff had reached 1,536 s | A tree without a quorum probes its failed links every 160 s | 4 devices were 4 rounds behind in 1 of 13 runs; then none in 60 under those conditions |
+| A first root paused for 900 s after a collect wave. Only a census enables wakes | That pause is limited to the grace period | 600 s to a model became 60 s in that seed |
+| A new root's certification lost a witness, and was not repeated | The retry that follows a commit also precedes a proposal | It caused the only 2 unsaved versions in 40 runs |
+| A restart waited 25 round durations for its early round | A token bucket | At 1,000 devices, up to 589 s became 12 to 14 s, with restarts 5 minutes apart |
+
+## Ablation
+
+`python -m experiments.mesh_ablation`, 300 devices. `feeders` has 5 seeds, the others 4. `line` has imperfect
+links too, and `storm` good ones. Cells give the means of the median round and of the kB per interval. One
+dead relay moves a mean by 5 s, and a later run of `feeders` with all rules gave 54 s, so only large
+differences count. Removed rules were run before their removal.
+
+| Without | `feeders` | `line` | `storm` | Decision |
+|---|---|---|---|---|
+| Nothing | 40 s, 12.4 | 93 s, 20.8 | 16 s, 13.7 | |
+| Link costs | 85 s, 14.4 | | | Kept |
+| The probe for a late wave | 62 s, 12.1; 99.2% saved | | | Kept |
+| Repair holds | 47 s, 12.2; 99.2% saved | | | Kept |
+| Early retries | 52 s, 12.8 | | | Kept |
+| The load limit | 42 s, 11.7; busiest 7.0 instead of 6.1 times | | | Kept |
+| Reversals | 45 s, 12.4 | 97 s, 20.4; 2% fewer updates | 16 s, 13.7 | Kept |
+| The limit on the hop estimate's growth | 39 s, 12.4 | 90 s, 23.1 | 16 s, 13.4 | Kept, narrowly |
+| A longer hold and parallel candidates for large subtrees | 38 s, 11.9; 432 instead of 234 s to a model | | | Candidates kept; one formula for holds |
+| Faster polls after a loss of 4% | 67 s, 12.2 | | | Removed with the storm rule. This figure speaks for it, but rounds at 500 devices stayed at 39 to 55 s |
+| Size thresholds for verifying a former tree | | 105 s, 19.7 | 16 s, 13.7 | Removed. Six elections and three root deaths took the same times |
+| The probe before a reply | 44 s, 12.3 | 98 s, 21.3 | 15 s, 13.5 | Removed (`experiments/reply_probe.patch`) |
+
+The probe before a reply [once saved](sparse-tree.md) up to 20% of a round's updates. A collect wave that
+loses a cluster's majority is now repeated. On a line of 600 with a reach of 6 and 40% churn an hour, 3
+seeds had about 1% more updates with it. It cost six constants, a message type and a queue.
+
+## Failures and wrong guesses
+
+| Attempt | Result |
+|---|---|
+| The bucket pays only for an epoch's last attempt | A storm's next two intervals cost 25.5 and 15.8 kB instead of 10.1 and 9.4. Paying for all waves gives 9.1 and 9.4, and 15.7 and 8.9 in another seed |
+| Detect a rollout by the growth of member counts | 930 and 960 s to a model in 2 of 13 runs. A first partition's counts are upper bounds |
+| End the rollout once 99% have answered | 930 s: a few late boots and the churn together exceeded 1% |
+| A wave awaits every solicited neighbor's beacon | Offers crossed or were lost, and first waves took 53 to 93 s. Invitations now expire |
+| Keep searching for a parent after its link resumes | Rounds of 54 s against 53 s |
+| Poll every √(roster) / 4 seconds before the first epoch (kept) | With 15% of the links down, 70 devices all serve after a median of 73 s instead of 326 s. A line of 1,000 sends 28.3 instead of 24.7 kB until its first model |
+
+## Not reached
+
+- **No device over 3 rounds behind.** Two of the final 64 runs had one each. On `feeders` at 2,000 devices,
+  it started during a collect wave, and its link failed in the next. Its first retry left while it had no
+  parent. Why the following ones failed is undiagnosed; a guess is the limit of 16 per relay and wave. The
+  other device, on `bridges` with a storm and a cut, was not traced.
+- **Half the constants and link-mode branches.** `mesh/` went from 98 module constants to 83, and 8 more
+  values are attributes of the two cadences. Lines that name `has_field_links` there and in `device/` went
+  from 47 to 40. The first approach, one rule for both link types, worked for verification, holds and
+  backoff. The second, a class per link type, removed branches and no constants. Costs and solicitation
+  added about 500 lines.
+- **One rule for partial answers.** Vote batches, survey batches, the sweep and pipelined sums are unchanged.
+- **Poor links in the tree.** 12 to 18% of the tree's links still lose over 10% of their long packets. A
+  leaf sends too few of those to measure it.
+- On `line`, 98% of the versions are saved, and the mean device sends 21 kB.
