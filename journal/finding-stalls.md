@@ -38,6 +38,29 @@ the recorded count explains the skip.
 A frozen cluster trains and votes like a stalled one, so proposals now record the frozen clusters and
 the round interval. Older histories fail only if the recorded count explains the stall.
 
+## False alarms in 20,000 schedules
+
+These two rules failed 14 of 20,000 simulated schedules on streams, and radio seed 585. Each was compared
+with the proposer's member table and collect answers, and with the last commit of every device. The
+protocol was right in all of them.
+
+| Seeds | Cause | Correction |
+|---|---|---|
+| 1022, 5600, 6529, 6817, 7159, 9017, 9474, 10627, 16185, 16432, 19420; radio 585 | A new model renamed the clusters, and the rule lost their absent members. In 1022 it saw 4 voters of 4 members; 10 devices held that cluster, as recorded | Members are kept by cluster number, which a rename preserves |
+| 16096, 17806 | A record listed joiners, which were cut off before they committed it. The proposer cannot tell them from members that committed and were then cut off, so 8 of 13 + 3 and 11 of 14 + 9 must pause | Proposals record their joiners. Each counts until it votes as a member |
+| 3785 | Churn split a line. The device missed the deciding collect waves of epochs 11 to 14, but voted for 12 and 14 after their decisions. It served 15, the first that it could | After a missed vote, the next round does not count |
+
+The first guess for 17806 was a protocol fault, since the message said that 14 of 23 had voted. That
+described only the last epoch, in which 3 members had just returned and only 11 updates were from the head's model.
+
+Weaker corrections were rejected without a run. Counting every absent device as a possible joiner would
+hide an overcount during any cut. Joiners are united with the recounted members instead, so counting a device
+twice still fails: so do all 12 seeds that failed with `--no-member-table`. Resetting a device's
+round count at a missed vote would hide a device that is never confirmed and misses every fourth vote.
+
+A vote still does not prove that the device answered the collect wave. One that reconnects just in time for
+four consecutive proposals would be a false alarm; no schedule had one.
+
 ## A stalled fleet
 
 Recording link states was considered and not built: a flooded node loses its connections too, and

@@ -59,6 +59,14 @@ def test_connected_device_needs_a_version_within_three_rounds(round_count, expec
     assert get_rules(verify_entries(entries)) == expected
 
 
+@pytest.mark.parametrize(("last_epoch", "expected"), [(9, set()), (10, {"no_version"})])
+def test_only_the_round_of_a_reconnection_is_exempt(last_epoch, expected):
+    entries = build_history() + build_boot(4, -1, time=3.0) + build_rounds_without_device_4([4, 5])
+    entries += build_epoch(6, range(4)) + build_entries(events.Commit(6, "e6", None), [4], 7.0)
+    entries += build_rounds_without_device_4(range(7, last_epoch + 1))
+    assert get_rules(verify_entries(entries)) == expected
+
+
 def test_restart_disconnection_and_millisecond_rounds_are_no_lag():
     start = build_history() + build_boot(4, -1, time=3.0) + build_rounds_without_device_4([4, 5, 6])
     restarted = start + build_boot(4, 6, time=6.0) + build_rounds_without_device_4([7, 8, 9])
@@ -108,6 +116,51 @@ def test_epochs_that_an_old_disk_commits_again_are_no_lag():
     ],
 )
 def test_cluster_whose_majority_votes_must_train(entries, expected):
+    assert get_rules(verify_entries(entries)) == expected
+
+
+def build_cut_history(absent_cluster_id, *, new_prefix="c", joiners=()):
+    """Devices 0 to 2 are in c1 and 3 to 5 in c2. Devices 6 to 8 are cut off after epoch 3.
+
+    The record counts 6 members of c1, which gets no version. c2 is frozen.
+    """
+    roster = ((0, 9),)
+    cluster_ids = ["c1"] * 3 + ["c2"] * 3 + [absent_cluster_id] * 3
+    entries = [entry for device in range(9) for entry in build_boot(device, 0, time=0.0)]
+    for number in range(1, 11):
+        epoch_hash, voters = f"e{number}", range(9 if number <= 3 else 6)
+        prefix = "c" if number <= 4 else new_prefix
+        heads = (
+            events.HeadSummary(f"{prefix}1", 6, 0, 0, "", "", "", joiners if number >= 3 else ()),
+            events.HeadSummary(f"{prefix}2", 6, 0, 0, "", "", ""),
+        )
+        record = events.Propose(number, epoch_hash, f"e{number - 1}", roster, prefix, heads)
+        for event, devices in (
+            (replace(record, frozen_ids=(f"{prefix}2",)), [0]),
+            (events.Persist(number - 1, epoch_hash, ()), voters),
+            (events.Vote(number, epoch_hash, "confirmed" if number > 1 else "unconfirmed"), voters),
+            (events.Decide(number, epoch_hash, roster), [0]),
+        ):
+            entries += build_entries(event, devices, number)
+        for device in voters:
+            commit = events.Commit(number, epoch_hash, cluster_ids[device].replace("c", prefix))
+            if device < 6 or number < 3:
+                entries += build_entries(commit, [device], number)
+    return entries
+
+
+@pytest.mark.parametrize(
+    ("entries", "expected"),
+    [
+        (build_cut_history("c1", new_prefix="m1-"), set()),
+        (build_cut_history("c2", new_prefix="m1-"), {"stalled_cluster"}),
+        (build_cut_history("c2", joiners=((6, 9),)), set()),
+        (build_cut_history("c2", joiners=((6, 8),)), {"stalled_cluster"}),
+        # Members of c1 count once, and voting members of c2 do not count.
+        (build_cut_history("c2", joiners=((0, 6),)), {"stalled_cluster"}),
+    ],
+)
+def test_only_absent_members_and_joiners_count_against_a_majority(entries, expected):
     assert get_rules(verify_entries(entries)) == expected
 
 

@@ -17,6 +17,7 @@ from meshfl.checker.replay import MIN_WAIT_SECONDS, NodeReplay
 from meshfl.checker.verdict import Findings
 from meshfl.checker.versions import REQUIRED_WITNESS_COUNT
 from meshfl.protocol.history import Commit, Propose
+from meshfl.protocol.records import get_cluster_number
 
 # Exceeds the longest timeout of a first wave.
 MIN_FLEET_STALL_SECONDS = 35.0
@@ -58,9 +59,11 @@ def iterate_skipped_clusters(
 
     Members are recounted from the devices' own commits, since a record's count may be wrong. A
     device whose cluster is unknown counts as an absent member of every cluster. No proposer
-    can know of a device's move before its next vote, so until then it counts as before, too.
+    can know of a device's move before its next vote, so until then it counts in both clusters,
+    whether or not it has committed the move.
     """
     voters = evidence.merge_voters("confirmed")
+    # By cluster number, so that absent members stay counted across a rename.
     members: dict[str, BitMap] = {}
     known = BitMap()
     for parent, record in pairwise(log.records.values()):
@@ -73,10 +76,11 @@ def iterate_skipped_clusters(
         assigned, roster = BitMap().union(*current.values()), expand_ranges(parent.roster)
         reported = assigned & voters[record.epoch_hash]
         known |= reported
-        members = {
-            cluster_id: (members.get(cluster_id, BitMap()) - reported | devices) & roster
-            for cluster_id, devices in current.items()
-        }
+        former_members, members = members, {}
+        for head in parent.heads:
+            number = get_cluster_number(head.cluster_id)
+            absent = (former_members.get(number, BitMap()) | expand_ranges(head.joiners)) - reported
+            members[number] = (absent | current[head.cluster_id]) & roster
         if record.parent_hash != parent.epoch_hash:
             members, known = {}, BitMap()
         elif record.partition_hash != parent.partition_hash:
@@ -87,11 +91,11 @@ def iterate_skipped_clusters(
             epoch_hash in evidence.unstable_hashes or epoch_hash in evidence.recovered_hashes
         )
         for head in record.heads:
-            cluster_id = head.cluster_id
-            if head.version == record.epoch or cluster_id not in members.keys() & current.keys():
+            cluster_id, number = head.cluster_id, get_cluster_number(head.cluster_id)
+            if head.version == record.epoch or number not in members or cluster_id not in current:
                 continue
             present_count = current[cluster_id].intersection_cardinality(voters[epoch_hash])
-            member_count = len(members[cluster_id] | (roster - known))
+            member_count = len(members[number] | (roster - known))
             has_counted_majority = 2 * present_count > head.member_count
             has_majority = has_counted_majority or 2 * present_count > member_count
             frozen_ids = record.frozen_ids

@@ -4,7 +4,7 @@ import numpy as np
 from pyroaring import AbstractBitMap
 
 from meshfl.protocol.history import Decide, HeadSummary, Propose
-from meshfl.protocol.records import Ballot, Epoch
+from meshfl.protocol.records import Ballot, Epoch, decode_indexes
 from meshfl.protocol.settings import FleetSettings
 
 
@@ -21,6 +21,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
             entry.head.record_hash.hex(),
             entry.head.parent_hash.hex(),
             entry.head.model_hash.hex(),
+            _list_ranges(decode_indexes(entry.joiners)) if entry.joiners else (),
         )
         for entry in record.clusters
     )
@@ -45,8 +46,8 @@ def describe_decision(
     )
 
 
-def _list_ranges(roster: AbstractBitMap) -> tuple[tuple[int, int], ...]:
-    indexes = np.asarray(roster.to_array(), dtype=np.int64)
+def _list_ranges(devices: AbstractBitMap) -> tuple[tuple[int, int], ...]:
+    indexes = np.asarray(devices.to_array(), dtype=np.int64)
     starts = indexes[np.diff(indexes, prepend=-2) != 1]
     ends = indexes[np.diff(indexes, append=-2) != 1] + 1
     return tuple(zip(starts.tolist(), ends.tolist(), strict=True))

@@ -70,6 +70,8 @@ class HeadSummary(Struct, frozen=True):
     record_hash: str
     parent_hash: str
     model_hash: str
+    # Half-open index ranges of the devices that join the cluster by committing the record.
+    joiners: tuple[tuple[int, int], ...] = ()
 
 
 class Propose(BaseEvent, frozen=True, tag="propose"):

@@ -6,17 +6,12 @@ device that is cut off.
 
 from collections import Counter
 from itertools import chain, starmap
-from string import digits
 
 from pyroaring import BitMap
 
 from meshfl.protocol.history import Commit, Entry, Propose
+from meshfl.protocol.records import get_cluster_number
 from meshfl.simulator.simulation import Simulation
-
-
-def _get_cluster_number(cluster_id: str) -> str:
-    """Return the part of `cluster_id` that a rename keeps."""
-    return cluster_id.removeprefix(cluster_id.rstrip(digits))
 
 
 def _is_rename(record: Propose, parent: Propose) -> bool:
@@ -24,7 +19,7 @@ def _is_rename(record: Propose, parent: Propose) -> bool:
     return len(record.heads) == len(parent.heads) and all(
         new.round == 0
         and new.cluster_id != old.cluster_id
-        and _get_cluster_number(new.cluster_id) == _get_cluster_number(old.cluster_id)
+        and get_cluster_number(new.cluster_id) == get_cluster_number(old.cluster_id)
         for new, old in zip(record.heads, parent.heads, strict=True)
     )
 
@@ -101,13 +96,13 @@ class MinorityCheck:
         for device, commit in self._commits.items():
             is_absent = commit.epoch < parent.epoch
             if commit.epoch not in survey_epochs and not (is_absent and device in self._revoked):
-                number = _get_cluster_number(commit.cluster_id or "")
+                number = get_cluster_number(commit.cluster_id or "")
                 member_counts[number] += 1
                 absent_counts[number] += is_absent
         rounds = {head.cluster_id: head.round for head in record.heads}
         is_rename = _is_rename(record, parent)
         for index, head in enumerate(parent.heads):
-            number = _get_cluster_number(head.cluster_id)
+            number = get_cluster_number(head.cluster_id)
             absent_count, member_count = absent_counts[number], member_counts[number]
             if is_rename and record.heads[index].member_count >= absent_count:
                 continue
