@@ -123,6 +123,8 @@ def test_a_joiner_whose_collect_answers_are_all_lost_serves_within_3_rounds(
     serves = [entry for entry in simulation.entries if isinstance(entry.event, Serve)]
     served_rounds = [entry.event.round for entry in serves if joiner in entry.devices]
     assert served_rounds[0] <= 6 <= served_rounds[-1] == serves[-1].event.round
+    # Only a device that missed the first rounds causes an early one.
+    assert served_rounds[-1] == (6 if is_enrolled else 7)
     assert verify_entries(simulation.entries, assume_complete=True).passed
 
 
