@@ -159,7 +159,7 @@ def main():
     for name in NODE_NAMES:
         config_path = directory / "state" / name / "node.toml"
         record_stored_readings(directory, config_path, directory / name / "data")
-    results = check_files(directory / "requests.record", directory)
+    results = check_files(directory / "requests.record", directory, arguments.settling_seconds)
     histories = [directory / f"{name}.jsonl" for name in NODE_NAMES]
     sys.stdout.flush()
     verify_code = subprocess.call([sys.executable, "-m", "meshfl", "verify", *histories])
