@@ -1,5 +1,8 @@
 """A device counts once, in one cluster, whatever happens to its disk."""
 
+import operator
+from dataclasses import replace
+
 import pytest
 
 from meshfl.clustering.member_entries import count_serving_members
@@ -128,7 +131,7 @@ def test_clients_see_a_new_device_as_a_member_once_it_serves():
             assert count_serving_members(get_newest_epoch(simulation)) == [25]
 
 
-def test_clients_see_a_mover_in_its_new_cluster_only(monkeypatch):
+def test_clients_see_a_mover_in_its_new_cluster(monkeypatch):
     with start_simulation(LightFleet(40, 1, 2, round_interval_seconds=900)) as simulation:
         simulation.run_for(100)
         signature, movers = compute_signature_pool()[1][0], [0]
@@ -142,4 +145,6 @@ def test_clients_see_a_mover_in_its_new_cluster_only(monkeypatch):
             epoch = get_newest_epoch(simulation)
             counts = dict(zip(epoch.cluster_indexes, count_serving_members(epoch), strict=True))
             assert counts == count_running_members(simulation)
+            bounds = count_serving_members(replace(epoch, member_table=b""))
+            assert all(map(operator.ge, bounds, counts.values()))
         assert counts != initial_counts

@@ -7,7 +7,7 @@ from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.clustering.member_counts import Attendance, MemberCounter
 from meshfl.clustering.table_updates import group_by_label, update_table
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
+from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_indexes
 
 
@@ -62,21 +62,19 @@ def plan_members(
 def count_serving_members(epoch: Epoch) -> list[int]:
     """Return each cluster's member count for clients.
 
-    A joiner serves from the epoch that admits it, but a record counts it only from the next. Until
-    then it is UNCOUNTED or in its former cluster. With an UNKNOWN label, it may be counted already.
+    The devices in `joining_count` serve from this epoch on, although the record's `member_count`
+    has a mover in its former cluster until the next.
     """
     groups, entries = group_by_label(epoch.member_table), epoch.record.clusters
-    counts = [entry.member_count for entry in entries]
-    labels = [*range(len(entries)), UNCOUNTED]
-    for index, entry in enumerate(entries):
-        joiners = decode_indexes(entry.joiners)
-        former_counts = [len(joiners & _get_set(groups, label)) for label in labels]
-        counts[index] += min(entry.joining_count, sum(former_counts))
+    movers = BitMap()
+    for entry in entries:
         # A joiner of an earlier epoch is silent, and may still hold its former cluster.
-        if entry.joining_count == len(joiners):
-            for former_index in range(len(entries)):
-                counts[former_index] -= former_counts[former_index]
-    return counts
+        if entry.joining_count == len(joiners := decode_indexes(entry.joiners)):
+            movers |= joiners
+    return [
+        entry.member_count + entry.joining_count - len(movers & _get_set(groups, index))
+        for index, entry in enumerate(entries)
+    ]
 
 
 def _get_set(sets: Mapping[int, AbstractBitMap], key: int) -> AbstractBitMap:
