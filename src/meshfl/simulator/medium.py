@@ -44,6 +44,7 @@ class Medium:
         # By device and heard neighbor, when the oldest packet that may await an answer was sent.
         # The driver removes a device that stops.
         self.sessions: dict[int, dict[int, float]] = defaultdict(dict)
+        # Called for each packet on a session.
         self.on_session: Callable[[int, int], None] = lambda source, target: None
         # By (source, target), until when an unanswered redial is paid for.
         self._redial_end_times: dict[tuple[int, int], float] = {}
@@ -87,7 +88,7 @@ class Medium:
             # Devices have IP addresses, so the end that dialed a session never dials again.
             dial = self._handshakes.get((source, target))
             request_times[target] = math.inf if dial and dial.succeeds else -math.inf
-            self.on_session(source, target)
+        self.on_session(source, target)
         if request_times[target] <= receive_time:
             if self._redial_end_times.pop((source, target), -math.inf) >= receive_time:
                 self.handshake_count += self._run_handshake(source, target, now).succeeds

@@ -118,7 +118,9 @@ class RadioChanges(NodeChanges):
         return self._boots[device]
 
     def _announce_session(self, device: int, neighbor: int) -> None:
-        if self.signed_changes or device in self._boots:
+        """An empty packet stands for the handshake. A cut can drop it, so it is repeated."""
+        boot = self._boots.get(device)
+        if self.signed_changes if boot is None else neighbor not in boot.peer_boot_ids:
             self._schedule(self._now, partial(self._send_packet, device, neighbor, b""))
 
     def _extend_chain(self, device: int, signed_changes: Iterable[bytes]) -> None:
@@ -144,7 +146,7 @@ class RadioChanges(NodeChanges):
             self._send_packet(device, neighbor, b"")
             if is_stale:
                 self._medium.open_session(device, neighbor, self._now)
-        elif is_stale:
+        elif packet.target_boot_id != boot.boot_id:
             self._send_packet(device, neighbor, b"")
         if packet.data and not is_stale and boot.peer_boot_ids[neighbor] == packet.source_boot_id:
             self._extend_chain(device, boot.exchange.receive_message(neighbor, packet.data))
