@@ -31,7 +31,7 @@ class JoinRelay:
         "_is_first_boot",
         "_on_root",
         "_port",
-        "_sent_count",
+        "_sent",
         "_wave_id",
         "_waves",
     )
@@ -40,7 +40,9 @@ class JoinRelay:
         self._port = port
         self._waves = waves
         self._on_root = on_root
-        self._commit_count = self._wave_id = self._sent_count = 0
+        self._commit_count = self._wave_id = 0
+        # The retries of wave `_wave_id`.
+        self._sent: list[JoinRetry] = []
         self._is_first_boot = False
 
     def handle_uncounted_commit(self, previous: Epoch, head: Epoch, membership: Membership) -> None:
@@ -59,12 +61,19 @@ class JoinRelay:
     def forward_retry(self, retry: JoinRetry) -> None:
         waves = self._waves
         if waves.wave_id != self._wave_id:
-            self._wave_id, self._sent_count = waves.wave_id, 0
+            self._wave_id, self._sent = waves.wave_id, []
         if waves.position.is_root:
             self._on_root(retry)
-        elif self._sent_count < MAX_RETRIES_PER_WAVE:
-            self._sent_count += 1
+        elif len(self._sent) < MAX_RETRIES_PER_WAVE:
+            self._sent.append(retry)
             self._port.send(waves.position.parent, retry)
+
+    def repeat_retries(self) -> None:
+        """Call after a change of parent."""
+        for retry in self._sent:
+            self._port.send(self._waves.position.parent, retry)
+        if self._waves.wave_id != self._wave_id:
+            self._sent = []
 
 
 class RetriedJoins:
@@ -87,9 +96,11 @@ class RetriedJoins:
         self._retries = {
             index: retry
             for index, retry in self._retries.items()
-            if retry.head_hash in valid_hashes and index not in present
+            if retry.head_hash in valid_hashes
         }
         joiners: dict[int, BitMap] = {}
         for index, retry in self._retries.items():
-            joiners.setdefault(retry.cluster_index, BitMap()).add(index)
+            # The next attempt at this epoch may miss a device that is present in this one.
+            if index not in present:
+                joiners.setdefault(retry.cluster_index, BitMap()).add(index)
         return joiners
