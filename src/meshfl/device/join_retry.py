@@ -15,9 +15,9 @@ from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import JoinRetry
 
-# A relay forwards at most this many per wave. The devices of a large lost subtree mostly succeed in
-# the next collect wave.
-MAX_RETRIES_PER_WAVE = 16
+# A relay forwards at most this many per wave, about 50 kB. On a deep mesh, a subtree of over 100
+# joiners can miss several collect waves.
+MAX_RETRIES_PER_WAVE = 256
 # On field links, a device that missed its fleet's first rounds requests a round after this many
 # commits: one to be confirmed, one to be counted, and one more if a link fails meanwhile.
 MAX_ROUND_REQUEST_COUNT = 3
@@ -45,10 +45,14 @@ class JoinRelay:
         self._sent: list[JoinRetry] = []
         self._is_first_boot = False
 
-    def handle_uncounted_commit(self, previous: Epoch, head: Epoch, membership: Membership) -> None:
+    def handle_uncounted_commit(
+        self, previous: Epoch, head: Epoch, membership: Membership, was_cut_off: bool
+    ) -> None:
         """A device that starts during a round commits 2 epochs before its first collect wave."""
         self._commit_count += 1
-        if self._commit_count + membership.has_asked > 2 and membership.choose_target(head):
+        has_missed = self._commit_count + membership.has_asked > 2
+        has_missed |= was_cut_off and self._port.has_field_links and bool(head.model_masks)
+        if has_missed and membership.choose_target(head):
             self.forward_retry(JoinRetry(self._port.index, head.hash, membership.cluster_index))
         self._is_first_boot |= previous.number == 0 and self._port.has_field_links
         if (
@@ -64,7 +68,8 @@ class JoinRelay:
             self._wave_id, self._sent = waves.wave_id, []
         if waves.position.is_root:
             self._on_root(retry)
-        elif len(self._sent) < MAX_RETRIES_PER_WAVE:
+        if len(self._sent) < MAX_RETRIES_PER_WAVE:
+            # A root keeps it too, in case it joins another tree.
             self._sent.append(retry)
             self._port.send(waves.position.parent, retry)
 
