@@ -141,6 +141,7 @@ class FieldCadence(Cadence):
         super().__init__(port, waves, runner)
         # The wave time that the bucket has paid for, and when its debt ends.
         self._charged_seconds, self._paid_time = 0.0, -math.inf
+        self._rollout_end_time = -math.inf
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
@@ -159,7 +160,11 @@ class FieldCadence(Cadence):
         ]
         is_rollout = joining_count >= RESTARTED_SHARE * size
         is_rollout |= is_new and heard_count < COMPLETE_SHARE * size
-        return self._interval_seconds * (SHORT_INTERVAL_SHARE if is_rollout else 1)
+        now, short_seconds = self._port.get_time(), SHORT_INTERVAL_SHARE * self._interval_seconds
+        if is_rollout:
+            # An early round soon after this one has few joiners even if the rollout goes on.
+            self._rollout_end_time = now + short_seconds / 2
+        return short_seconds if now <= self._rollout_end_time else self._interval_seconds
 
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         now = self._port.get_time()
