@@ -23,6 +23,9 @@ Each came from the message log of a device that lagged, or from the devices that
 | A fragment's only neighbor started later. The link's backoff had reached 1,536 s | A tree without a quorum probes its failed links every 160 s | 4 devices were 4 rounds behind in 1 of 13 runs; then none in 60 under those conditions |
 | A first root paused for 900 s after a collect wave. Only a census enables wakes | That pause is limited to the grace period | 600 s to a model became 60 s in that seed |
 | A new root's certification lost a witness, and was not repeated | The retry that follows a commit also precedes a proposal | It caused the only 2 unsaved versions in 40 runs |
+| The root dropped the retry of a device that an undecided attempt had heard, and an orphan's retry was never sent | Keep it, and repeat it after a parent change | One device of 2,000 serves a round sooner, within P4 |
+| A device missed 4 rounds in another tree, and then its first collect answer was lost | A device that was cut off retries at its first commit | 4 rounds behind in 1 of 8 runs with a storm and a cut; then in none of 12 |
+| An early round ended a rollout's short interval | The short interval outlasts it | 840 s to a model became 180 s in that seed |
 | A restart waited 25 round durations for its early round | A token bucket | At 1,000 devices, up to 589 s became 12 to 14 s, with restarts 5 minutes apart |
 
 ## Ablation
@@ -64,13 +67,13 @@ seeds had about 1% more updates with it. It cost six constants, a message type a
 
 ## Not reached
 
-- **No device over 3 rounds behind.** Two of the final 64 runs had one each. On `feeders` at 2,000 devices,
-  it started during a collect wave, and its link failed in the next. Its first retry left while it had no
-  parent. Why the following ones failed is undiagnosed; a guess is the limit of 16 per relay and wave. The
-  other device, on `bridges` with a storm and a cut, was not traced.
+- **No device over 3 rounds behind, at 20,000 devices.** Before most changes to join retries, 114 devices on
+  `feeders` had no version for over 3 rounds. The limit of 16 retries per relay and wave is the likely cause,
+  and is now 256. That run has not been repeated.
+- **Bytes in small fleets.** 120 devices on `streets` with a storm and a cut send 18 to 23 kB.
 - **Half the constants and link-mode branches.** `mesh/` went from 98 module constants to 83, and 8 more
   values are attributes of the two cadences. Lines that name `has_field_links` there and in `device/` went
-  from 47 to 40. The first approach, one rule for both link types, worked for verification, holds and
+  from 47 to 42. The first approach, one rule for both link types, worked for verification, holds and
   backoff. The second, a class per link type, removed branches and no constants. Costs and solicitation
   added about 500 lines.
 - **One rule for partial answers.** Vote batches, survey batches, the sweep and pipelined sums are unchanged.
