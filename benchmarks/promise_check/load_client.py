@@ -27,6 +27,8 @@ from benchmarks.promise_check.record import Exchange
 from meshfl.client.node import build_headers, read_token
 
 REQUEST_TIMEOUT_SECONDS = 5
+# A listing over the mesh takes radio time. docs/http-api.md allows it 60 s.
+MESH_LISTING_TIMEOUT = aiohttp.ClientTimeout(total=60)
 WRITERS_PER_NODE = 2
 READING_INTERVAL = timedelta(minutes=15)
 BURST_POST_COUNT = 400
@@ -81,9 +83,10 @@ class LoadClient:
             headers = {"Content-Type": "application/json", **self.write_headers.get(node, {})}
             padding = b" " * BURST_PADDING_BYTES if operation == "burst_post" else b""
             payload = msgspec.json.encode(body) + padding
+        timeout = MESH_LISTING_TIMEOUT if operation == "fleet_versions" else self._session.timeout
         try:
             async with self._session.request(
-                "POST" if body else "GET", url, data=payload, headers=headers
+                "POST" if body else "GET", url, data=payload, headers=headers, timeout=timeout
             ) as response:
                 data = await response.read()
             is_shed = "Retry-After" in response.headers
