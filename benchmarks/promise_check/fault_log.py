@@ -55,7 +55,7 @@ def prepare_node(log_directory, disk, config_path, root_directory):
         shutil.rmtree(data_directory, ignore_errors=True)
     if disk in sources:
         copy_durably(sources[disk], data_directory)
-    elif disk == "backup":
+    elif disk == "backup" and any(snapshot_directory.iterdir()):
         options = ["--data-dir", snapshot_directory, "--output", data_directory]
         subprocess.check_call([sys.executable, "-m", "meshfl", "backup", config_path, *options])
     data_directory.mkdir(parents=True, exist_ok=True)
