@@ -6,7 +6,7 @@ author wrote none of the protocol or runtime.
 
 ## Design
 
-The documented promises are the 19 checks in `benchmarks/promise_check/results.py`.
+The documented promises are the checks in `benchmarks/promise_check/results.py`: 19 up to run 15, then 23.
 A run passes only if each was exercised.
 
 | Way to tell that a reading survived | Verdict |
@@ -230,6 +230,74 @@ Followed from the manual alone, at 185e646. `meshfl verify` passed after each ro
 | The lost head also loses its copies in flight; a rejected candidate commits the head again | Sound |
 | The dead-neighbor test used only a link without losses | Narrower; the original case is restored |
 | Window means are compared within 2^-15 instead of exactly | Follows from storing 3 bytes per load |
+
+## After markers, the member table, sampling and load shedding
+
+Checked by someone who wrote none of that code, on local processes only: 32 cores at a load average
+of 14 to 109. Run 15, the unchanged default run at 85a493a, passed the 19 checks on 33,215 requests.
+
+| New promise | Check |
+|---|---|
+| A 503 with `Retry-After` had no effect | `reading_shed`: each stored reading is from a post without that response. A burst of 400 padded posts gets about 365 refused |
+| A ready witness has restored its versions | `model_restored` |
+| Any node lists saved versions | `fleet_versions` |
+| A member count may be too high, never too low | `member_count` |
+| A restored backup forks nothing; a slow node or a training sample changes no promise | The former checks, under the new faults and settings |
+| Fork detection, copies of a node, conflicts of signed changes, fleets without a member table | Not checked from outside |
+
+| Schedule | `python -m benchmarks.promise_check.local_run OUTPUT --all-faults` with |
+|---|---|
+| A | `--devices 900 --faults 30 --seed 1 --cut-seconds 70 -- --set training_sample_size=12` |
+| B | `--devices 180 --faults 20 --seed 2 --round-interval 5 --settling-seconds 90 -- --transport dtls` |
+| C | `--devices 4500 --faults 30 --seed 3 --cut-seconds 60 -- --set training_sample_size=100` |
+| D | `--devices 900 --faults 30 --seed 4 --cut-seconds 70` |
+
+"Radio" is `python -m benchmarks.radio_testbed.faults --devices 30`. `meshfl verify` passed after every run.
+
+| Run | Schedule | Commit | Requests | Saved versions | Repartitions; movers | Failed checks |
+|---|---|---|---|---|---|---|
+| 16 | A | 1b99ea4 | 121,059 | 2,077 | 4; 22 | `member_count`, 4 of 2,309 |
+| 17 | B | 1b99ea4 | 322,439 | 1,189 | 6; 82 | `member_count`, 61 of 1,336 |
+| 18 | A | fe45812, first fix | 196,398 | 3,197 | 6; 45 | `member_count`, 7 of 3,527 |
+| 19 | Radio | fe45812, first fix | 181,881 | 112 | 4; 30 | `available`, 4 of 65,512 |
+| 20 | A | 9903317, both fixes | 171,945 | 2,938 | 8; 39 | None |
+| 21 | B | 9903317, both fixes | 369,839 | 1,268 | 7; 96 | None |
+| 22 | C | 30dc54d | 176,956 | 2,033 | 1; 18 | None |
+
+**Runs 16 to 18 failed `member_count`.** A mover serves its new cluster from the epoch that admits it,
+but `/v1/fleet` counted it there only from the next: 5 members where 8 served, for one round. The record
+holds such devices in `joining_count`, so only the count for clients was changed. The first fix moved
+labeled movers. Run 18 showed two more cases above 512 devices: the estimate in the epoch of a
+repartition, and movers without a label in the next. The second fix, dba07bd, always adds
+`joining_count`. That upper bound equaled the estimate in the first partition of 900 and of 20,000 regional
+devices; it was not measured on a continuum.
+
+**Three errors were in the new parts of the check.** Run 19 gave `/v1/fleet/versions` the client's
+timeout of 5 s, although the manual allows 60 s; the other 26 listings took 2.4 to 5.1 s over the radio.
+Only that request now has 60 s. Run 17's settling time did not reach the checker, which applied 15 s:
+its minority said `paused` after 13 to 26 s. The table has the same record, checked with the 90 s of
+all earlier `dtls` runs. A first attempt at schedule D ended when it tried to back up a blank disk.
+
+### Devices that stayed unconfirmed
+
+A run of `benchmarks/version_gaps.py` before a055165 (20,000 devices, 5 nodes, back-to-back rounds) had
+failed `no_version` for 143 devices. Its history shows the return of the proposer's node after a kill; a
+crash loop was a wrong guess. The late devices were mostly the node's highest indexes, and were confirmed
+under an epoch that they had committed seconds before. Both fit signatures that wait in
+index order behind training, which a055165 no longer waits for.
+
+| Restarts by epochs until confirmation: 1 / 2 / 3 or more | Parent of a055165 | After it |
+|---|---|---|
+| 5 crash loops | 38,188 / 5,969 / 0 | 29,081 / 5,225 / 0 (85a493a) |
+| 6 kills and returns of the proposer's node | 26,667 / 10,935 / 578 | 20,591 / 17,843 / 0 (4ea9cca) |
+
+These are one run each, and other commits lie in between. The old code showed the delay in one of
+6 returns, and never beyond 3 epochs, so the violation itself was not reproduced. A device without a label
+still needs its signature; a node that was killed right after the first partition was confirmed within 2 epochs.
+
+In the crash loops at 85a493a, 10 devices that restarted on other nodes served only after 4 epochs: 76% of
+their cluster was on the crashing node. One gap between versions was 16.7 s, 5.4 times the normal one. A collect
+wave timed out at a load average of about 70 while the returned node was unconfirmed, and two clusters skipped a version.
 
 ## Found by review instead
 
