@@ -1,15 +1,16 @@
 """Reads a node's versions for its witnesses, and adds new ones to its group commits."""
 
+import heapq
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice
+from itertools import islice, repeat
 
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from meshfl.host import archive
 from meshfl.host.store import Store
-from meshfl.host.witness_index import WitnessIndex, scan_groups
+from meshfl.host.witness_index import VersionSummary, WitnessIndex
 from meshfl.protocol.archive_messages import (
     MAX_VERSION,
     ArchivedVersion,
@@ -24,6 +25,8 @@ from meshfl.rounds.witnesses import merge_witnesses
 
 # A request ends with the version number at which it reaches this many groups, of 60 bytes each.
 MAX_HELD_GROUP_COUNT = 16
+# It also ends at this many versions, which bounds the size of its bitmaps.
+MAX_HELD_VERSION_COUNT = 2048
 
 
 class WitnessArchive:
@@ -74,39 +77,44 @@ class WitnessArchive:
 
     def describe_held_versions(self, request: RestoreRequest) -> RestoreRequest:
         own_groups = self.index.by_device.get(request.device_id, {})
-        groups, max_version = self._scan_shared_groups(request.device_id, request)
         cluster_count = len({group.cluster_id for group in own_groups})
+        max_group_count = max(MAX_HELD_GROUP_COUNT, 2 * cluster_count)
+        versions = _select_lacking(own_groups.items(), request.device_id, replace(request, held=()))
         numbers: dict[WitnessGroup, list[int]] = {}
-        for number, group in groups:
-            if number <= max_version and group in own_groups:
-                numbers.setdefault(group, []).append(number)
-                if len(numbers) >= max(MAX_HELD_GROUP_COUNT, 2 * cluster_count):
-                    max_version = number
+        max_version = request.max_version
+        for version_count, (number, group) in enumerate(versions, 1):
+            if number > max_version:
+                break
+            numbers.setdefault(group, []).append(number)
+            if len(numbers) >= max_group_count or version_count >= MAX_HELD_VERSION_COUNT:
+                max_version = number
         held = tuple(
             (group, BitMap64(values, optimize=True).serialize())
             for group, values in numbers.items()
         )
-        return replace(request, max_version=min(max_version, request.max_version), held=held)
+        return replace(request, max_version=max_version, held=held)
 
     def read_versions(self, device_id: str, request: RestoreRequest) -> RestoreReply:
         requester_id, is_custodian = request.device_id, device_id == self._custodian_id
-        is_peer = bool(self.index.list_shared_summaries(device_id, requester_id))
-        if device_id == requester_id or not (is_peer or is_custodian):
+        shared_groups = self.index.list_shared_groups(device_id, requester_id)
+        if device_id == requester_id or not (shared_groups or is_custodian):
             return RestoreReply(request.nonce, ())
-        # Every version that names the requester is one that it shares with itself.
-        widest_id = requester_id if is_custodian else device_id
-        groups, max_version = self._scan_shared_groups(widest_id, request)
-        supplier_id = widest_id if request.includes_copies else device_id
+        lacking, has_copies = _select_lacking(shared_groups, device_id, request), False
+        if is_custodian:
+            # Every version that names the requester is one that it shares with itself.
+            all_groups = self.index.list_shared_groups(requester_id, requester_id)
+            copies = _select_lacking(all_groups, requester_id, request)
+            if request.includes_copies:
+                lacking = copies
+            else:
+                has_copies = any(not group.get_rank(device_id, requester_id) for _, group in copies)
         versions = (
             archive.read_archived_version(self._store, number, group, includes_model=True)
-            for number, group in _select_lacking(groups, supplier_id, request)
+            for number, group in lacking
         )
         selected = tuple(islice(filter(None, versions), request.max_count))
-        has_copies = supplier_id != widest_id and any(
-            not group.get_rank(device_id, requester_id)
-            for _, group in _select_lacking(groups, widest_id, request)
-        )
-        return RestoreReply(request.nonce, selected, int(is_peer), max_version, has_copies)
+        holder_count = int(bool(shared_groups))
+        return RestoreReply(request.nonce, selected, holder_count, has_copies=has_copies)
 
     def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
         cluster_ids = {group.cluster_id for group in self.index.by_device.get(device_id, ())}
@@ -183,39 +191,28 @@ class WitnessArchive:
         )
         return WitnessGroup(cluster_id, *(archive.decode_witnesses(v) if v else () for v in values))
 
-    def _scan_shared_groups(
-        self, device_id: str, request: RestoreRequest
-    ) -> tuple[list[tuple[int, WitnessGroup]], int]:
-        """Call `scan_groups` on the part of the requested range that can name both devices."""
-        summaries = [
-            summary
-            for summary in self.index.list_shared_summaries(device_id, request.device_id)
-            if summary.last_version >= request.after_key[0]
-        ]
-        if not summaries:
-            return [], MAX_VERSION
-        first = max(request.after_key[0], min(summary.first_version for summary in summaries))
-        last = min(request.max_version, max(summary.last_version for summary in summaries))
-        groups, scanned_version = scan_groups(self._store, first, last)
-        return groups, MAX_VERSION if scanned_version == last else scanned_version
-
 
 def _select_lacking(
-    groups: Iterable[tuple[int, WitnessGroup]], peer_id: str, request: RestoreRequest
+    groups: Iterable[tuple[WitnessGroup, VersionSummary]], peer_id: str, request: RestoreRequest
 ) -> Iterator[tuple[int, WitnessGroup]]:
-    """Yield the requested versions that also name `peer_id`."""
+    """Yield the requested versions of `groups`, which all name `peer_id`, in key order."""
     pair = peer_id, request.device_id
     held = [
-        (group.cluster_id, group.get_rank(*pair), BitMap64.deserialize(numbers))
+        (group.cluster_id, rank, BitMap64.deserialize(numbers))
         for group, numbers in request.held
+        if (rank := group.get_rank(*pair))
     ]
-    return (
-        (number, group)
-        for number, group in groups
-        if (number, group.cluster_id) > request.after_key
-        and (rank := group.get_rank(*pair))
-        and not any(
-            cluster_id == group.cluster_id and held_rank >= rank and number in numbers
-            for cluster_id, held_rank, numbers in held
-        )
-    )
+    streams = []
+    for group, summary in groups:
+        min_version = request.after_key[0] + (group.cluster_id <= request.after_key[1])
+        if summary.last_version < min_version:
+            continue
+        lacking, rank = BitMap64.deserialize(summary.numbers), group.get_rank(*pair)
+        lacking.remove_range(0, min_version)
+        lacking.remove_range(min(request.max_version, MAX_VERSION) + 1, MAX_VERSION + 1)
+        for cluster_id, held_rank, numbers in held:
+            if lacking and cluster_id == group.cluster_id and held_rank >= rank:
+                lacking -= numbers
+        if lacking:
+            streams.append(zip(lacking, repeat(group)))
+    yield from heapq.merge(*streams, key=lambda item: (item[0], item[1].cluster_id))

@@ -9,10 +9,11 @@ host/index/<hash>    a WitnessGroup with its VersionSummary
 import zlib
 from collections import Counter
 from collections.abc import Iterator
-from functools import lru_cache, reduce
+from functools import reduce
 from operator import or_
 
 from msgspec import Struct, msgpack
+from pyroaring import BitMap64
 
 from meshfl.host import archive
 from meshfl.host.store import Store
@@ -27,15 +28,18 @@ from meshfl.protocol.witness_filter import (
 
 # A scan of this many rows takes about 10 ms. It exceeds the number of clusters.
 SCAN_ROW_COUNT = 2048
+# The value of the row that marks the index as complete. With another, the store is indexed again.
+_INDEX_FORMAT = b"1"
 
 
 class VersionSummary(Struct, array_like=True):
-    # Bounds of the version numbers. They stay when a version moves to another group.
-    first_version: int
+    # The highest version number. It stays when that version moves to another group.
     last_version: int
     has_last_version: bool = True
     count: int = 0
     checksum: int = 0
+    # The version numbers, as a serialized BitMap64.
+    numbers: bytes = BitMap64().serialize()
 
 
 class WitnessIndex:
@@ -44,8 +48,12 @@ class WitnessIndex:
         self._unwritten_rows = unwritten_rows
         self._summaries: dict[WitnessGroup, VersionSummary] = {}
         self.by_device: dict[str, dict[WitnessGroup, VersionSummary]] = {}
-        if store.read_value(archive.INDEX_PREFIX) is None:
+        self._group_filters: dict[WitnessGroup, int] = {}
+        # By witness, its highest version number, and its digests for any head above that number.
+        self._digest_cache: dict[str, tuple[int, list[PairDigest]]] = {}
+        if store.read_value(archive.INDEX_PREFIX) != _INDEX_FORMAT:
             self._index_store(store)
+            return
         for _, value in list(store.scan_prefix(archive.INDEX_PREFIX))[1:]:
             self._insert_group(*msgpack.decode(value, type=tuple[WitnessGroup, VersionSummary]))
 
@@ -54,9 +62,8 @@ class WitnessIndex:
 
     def add_version(self, group: WitnessGroup, number: int) -> None:
         if group not in self._summaries:
-            self._insert_group(group, VersionSummary(number, number))
+            self._insert_group(group, VersionSummary(number))
         summary = self._summaries[group]
-        summary.first_version = min(summary.first_version, number)
         summary.last_version = max(summary.last_version, number)
         self._count_version(group, number, 1)
 
@@ -64,9 +71,11 @@ class WitnessIndex:
         if group in self._summaries:
             self._count_version(group, number, -1)
 
-    def list_shared_summaries(self, device_id: str, peer_id: str) -> list[VersionSummary]:
-        groups = self.by_device.get(device_id, {})
-        return [summary for group, summary in groups.items() if group.get_rank(device_id, peer_id)]
+    def list_shared_groups(
+        self, device_id: str, peer_id: str
+    ) -> list[tuple[WitnessGroup, VersionSummary]]:
+        groups = min(self.by_device.get(device_id, {}), self.by_device.get(peer_id, {}), key=len)
+        return [item for item in groups.items() if item[0].get_rank(device_id, peer_id)]
 
     def build_witness_filter(self, device_id: str | None, head_epoch: int) -> int:
         """Cover the versions that name `device_id`, or all if it is None."""
@@ -74,7 +83,7 @@ class WitnessIndex:
         summaries = self._summaries if device_id is None else self.by_device[device_id]
         for group, summary in summaries.items():
             shift = 0 if summary.last_version >= first_recent_version else HALF_BIT_COUNT
-            witness_filter |= _build_group_filter(group) << shift
+            witness_filter |= self._group_filters[group] << shift
         return witness_filter
 
     def count_saved_versions(self) -> Counter[str]:
@@ -86,6 +95,17 @@ class WitnessIndex:
         return counts
 
     def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
+        if device_id not in self._digest_cache:
+            last_version = max(s.last_version for s in self.by_device[device_id].values())
+            if last_version < head_epoch:
+                digests = self._compute_digests(device_id, head_epoch)
+                self._digest_cache[device_id] = last_version, digests
+        cached = self._digest_cache.get(device_id)
+        if cached and cached[0] < head_epoch:
+            return cached[1].copy()
+        return self._compute_digests(device_id, head_epoch)
+
+    def _compute_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
         totals: dict[str, tuple[int, int]] = {}
         for group, summary in self.by_device[device_id].items():
             # The running wave may announce the head as saved, which disks record at different
@@ -113,13 +133,14 @@ class WitnessIndex:
     def _index_store(self, store: Store) -> None:
         last_version = -1
         while last_version < MAX_VERSION:
-            groups, last_version = scan_groups(store, last_version + 1, MAX_VERSION)
+            groups, last_version = _scan_groups(store, last_version + 1, MAX_VERSION)
             for number, group in groups:
                 self.add_version(group, number)
-        self._unwritten_rows[archive.INDEX_PREFIX] = b""
+        self._unwritten_rows[archive.INDEX_PREFIX] = _INDEX_FORMAT
 
     def _insert_group(self, group: WitnessGroup, summary: VersionSummary) -> None:
         self._summaries[group] = summary
+        self._group_filters[group] = reduce(or_, map(build_filter, _list_devices(group)), 0)
         for device_id in _list_devices(group):
             self.by_device.setdefault(device_id, {})[group] = summary
 
@@ -127,19 +148,25 @@ class WitnessIndex:
         summary = self._summaries[group]
         summary.count += sign
         summary.checksum += sign * _hash_version(group, number)
+        numbers = BitMap64.deserialize(summary.numbers)
+        (numbers.add if sign > 0 else numbers.discard)(number)
+        numbers.run_optimize()
+        summary.numbers = numbers.serialize()
+        for device_id in _list_devices(group):
+            self._digest_cache.pop(device_id, None)
         if number == summary.last_version:
             summary.has_last_version = sign > 0
         key = archive.INDEX_PREFIX + compute_hash(msgpack.encode(group))
         self._unwritten_rows[key] = msgpack.encode((group, summary)) if summary.count else None
         if not summary.count:
-            del self._summaries[group]
+            del self._summaries[group], self._group_filters[group]
             for device_id in _list_devices(group):
                 del self.by_device[device_id][group]
                 if not self.by_device[device_id]:
                     del self.by_device[device_id]
 
 
-def scan_groups(
+def _scan_groups(
     store: Store, first_version: int, last_version: int
 ) -> tuple[list[tuple[int, WitnessGroup]], int]:
     """Return the first versions with witnesses in a closed range, as numbers with their groups.
@@ -168,8 +195,3 @@ def _list_devices(group: WitnessGroup) -> Iterator[str]:
 
 def _hash_version(group: WitnessGroup, number: int) -> int:
     return zlib.crc32(archive.build_version_name(number, group.cluster_id))
-
-
-@lru_cache(maxsize=1024)
-def _build_group_filter(group: WitnessGroup) -> int:
-    return reduce(or_, map(build_filter, _list_devices(group)), 0)

@@ -85,15 +85,17 @@ def merge_digests(parts: Iterable[DigestSet], head_epoch: int, has_field_links: 
     for part in parts:
         interval_length = min(interval_length, part.interval_length)
         for digest in part.digests:
-            pair = compute_ring_offset(digest.witness_hash, head_epoch), digest.peer_hash
-            key = *pair, digest.is_offer
-            if digest.rank_sum >= digests.get(key, digest).rank_sum:
-                digests[key] = digest
-            offer, state = digests.get((*pair, True)), digests.get((*pair, False))
-            if offer and state and _is_satisfied(offer, state):
-                del digests[*pair, True]
-                if digest.peer_hash != digest.witness_hash:
-                    del digests[*pair, False]
+            offset = compute_ring_offset(digest.witness_hash, head_epoch)
+            peer_hash, is_offer = digest.peer_hash, digest.is_offer
+            key = offset, peer_hash, is_offer
+            if digest.rank_sum < digests.get(key, digest).rank_sum:
+                continue
+            digests[key] = digest
+            other = digests.get((offset, peer_hash, not is_offer))
+            if other and _is_satisfied(*((digest, other) if is_offer else (other, digest))):
+                del digests[offset, peer_hash, True]
+                if peer_hash != digest.witness_hash:
+                    del digests[offset, peer_hash, False]
     max_count = MAX_FIELD_DIGEST_COUNT if has_field_links else MAX_STREAM_DIGEST_COUNT
     kept: list[PairDigest] = []
     for offset, keys in groupby(sorted(digests), key=lambda key: key[0]):
