@@ -93,6 +93,29 @@ then 0.6 s, at 88 MB. A node without peers at first never wrote that index, sinc
 for a neighbor whose link was down probably explains one restoration of 65 s, a timeout plus 5 s; it now
 answers without that neighbor.
 
+## Growth under churn
+
+Under churn, an epoch's CPU time grew with the history. Witnesses change far more often than assumed: 82
+of 150 devices had been one after 130 epochs. So some are listed in many rounds, and for each of their
+requests, every peer and custodian scanned its stored witness lists, often to supply nothing.
+
+The index now stores a bitmap of version numbers per list. A holder subtracts the request's bitmaps and
+reads only the versions that it sends. A witness's digests are cached until its versions change, and each
+list's filter is kept, since an LRU cache of 1,024 filters missed once there were more lists.
+
+CPU seconds per 40 epochs of `LightFleet(1200, 6, 7, round_interval_seconds=0)` with `churn_per_hour=0.05`;
+one run each, without garbage collection, under contention:
+
+| Up to epoch | 40 | 80 | 120 | 160 | 200 | 240 | 280 | `read_versions` in a profile of the next 15 |
+|---|---|---|---|---|---|---|---|---|
+| Scans | 13.6 | 18.3 | 21.7 | 28.8 | 33.3 | 33.0 | 57.9 | 38.9 of 64.7 s |
+| Bitmaps and caches | 12.5 | 15.3 | 13.6 | 16.0 | 18.4 | 19.8 | 26.6 | 1.1 of 29.2 s |
+
+**Left.** `merge_digests` is 31% of the second profile, and grows with the pairs of witnesses. On the
+recorded calls of 8 epochs of 300 devices, fewer dictionary lookups took it from 0.27 to 0.18 s. Merging
+by sorting took 0.14 s, which did not justify its longer code. Preferring the previous witnesses would slow
+the growth at its source; that changes the validation, and was not tried.
+
 ## Listing through a gateway
 
 The same echo lists versions for `export`. The client cannot know which witnesses it missed, but a chain's

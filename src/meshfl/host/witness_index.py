@@ -1,6 +1,6 @@
 """Summarizes a store's versions with one entry for each distinct group of witnesses.
 
-Witnesses change only after faults, so a start reads few entries however long the history is.
+Witnesses change only after faults or churn, so the entries grow with those, not with the versions.
 
 host/index/          marks the index as complete; a store without it is indexed once
 host/index/<hash>    a WitnessGroup with its VersionSummary

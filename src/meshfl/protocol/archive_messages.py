@@ -85,7 +85,7 @@ class RestoreReply(WireStruct, frozen=True, tag=43):
     versions: tuple[ArchivedVersion, ...]
     # The devices that were reached and share any version with the requester.
     holder_count: Count = 0
-    # A holder stopped its scan after this version number, so the reply is complete only up to it.
+    # The reply is complete only up to this version number.
     max_version: Count = MAX_VERSION
     # A custodian withheld a requested version, since `includes_copies` was not set.
     has_copies: bool = False
