@@ -23,3 +23,56 @@ That run led to three changes, which were not measured by themselves on machines
 
 At 6929e5e, with new seeds and all other changes since, time to model was 3.2 s, and 10.5 s with 4,000 devices
 each. Rounds took 1.19 / 1.37 s, the freezes 3.8 and 4.2 s, and the cuts 4.3 and 3.6 s.
+
+The last rehearsal on 100 machines, after the [failover changes](failover.md) and with cuts in the kernel, met every target
+for 400 devices each: 2.1 and 2.4 s to a model, gaps of 0.74 / 1.28 s, 1.7 to 2.6 s after a fault began, and 0.9 to 2.1 s
+after it ended. With 4,000 devices each it took 8.8 s to a model, and gaps of 3.3 / 4.6 s.
+
+## 1,000 machines at fe45812
+
+The run was expected to confirm that rehearsal, and did so only for the time to model. The figures are in
+[the benchmarks](../docs/benchmarks.md#many-machines). No node failed, every fault began within 0.05 s everywhere,
+and no link timed out before the faults. All 203,310 forecasts and posts of the three runs without faults succeeded.
+
+| Figure | 3afdbbf, an earlier run | fe45812 |
+|---|---|---|
+| Runs that stopped training under churn alone | 3 of 5 | 0 of 4 |
+| Time to model | 4.7 to 6.7 s | 2.8 to 3.2 s |
+| Round, p50 / p99 | 2.1 / 4.3 s, without the stalls | 1.27 / 2.66 s |
+| After a freeze; after a cut | 10.9 to 13.3 s; 9.3 s or more | 4.4 to 8.9 s; 2.9 to 7.6 s |
+| After either ends | 5.3 to 7.6 s | 2.0 to 5.5 s, and once over 8.2 s |
+
+The causes below come from the histories alone. No experiment has confirmed them.
+
+**Rounds.** 115 s gave 87 rounds instead of the planned 100, with one root and no timeout. The median waves took 0.47 s to collect,
+0.20 s to validate and 0.23 s to propose. The longest gap held a validation wave of 1.4 s, one of five over 0.9 s.
+Why these are slow is still unknown.
+
+**Failover.** After a freeze, a new root finished its census in 2.4 to 2.6 s, but the elected trees were unstable. The root changed
+11 times in 109 s: 3 times by a freeze, once by churn, and 7 times while it still ran. In 4 of those 7, its last wave
+covered under a tenth of the fleet, as if the single path to the rest had failed.
+
+- The 8.9 s were 2.4 s of election, 2.3 s of collect wave, 0.7 s to propose the frozen root's record again, and then a round of 3.5 s.
+- No new version was saved for 17.9 s, from the middle of the first freeze into the first cut. The elected root lost its tree,
+  and its successor's propose wave took 7.4 s, although 384,559 devices had voted within 0.9 s. The wave had not
+  reached its timeout, which for a new root is 5 s plus 20 traversals. It closed 1.2 s after the cut began, which is about
+  the peer timeout. So a relay probably waited for a neighbor across the cut; the histories do not show which, or why.
+
+**Restarted devices.** `verify` reported `no_version` in the three runs of 400,000 devices, for 3 to 9 devices at the first
+epoch that it names. The device traced in each run voted unconfirmed in 4 or 5 consecutive epochs, so the alarm is not false.
+That fits the starved marker requests that 65c9ba6 fixed after this run.
+
+| Run | Restarts | Seconds from start to serving: p50 / p99 / maximum | Most saved versions behind, while serving |
+|---|---|---|---|
+| `churn` | 417,891 | 1.1 / 2.5 / 5.7 | 1 |
+| `cold` | 45,718 | 1.0 / 2.6 / 6.3 | 1 |
+| `faults`, with frozen and disconnected devices | 175,634 | 2.8 / 14.7 / 30.2 | 4 |
+| `large` | 197,836 | 4.8 / 8.4 / 11.1 | 1 |
+
+The table omits devices that stopped, or whose run ended, before they served: 8,230, 6,937, 2,730 and 89,516. None had
+waited longer than its run's maximum.
+
+**4,000,000 devices.** The bootstrap took 7.0 s, and the first version was saved at 9.2 s. By 10 s, 98.6% of all devices served it,
+and no other did before the next version. The report needs 99% of the connected devices, and found that only at the next wave's end,
+at 13.6 s. Collect waves took either 1.0 to 1.4 s or 4.3 to 4.7 s, and one validation wave timed out.
+Only the root's node logged an overload, so it is the first one to profile.
