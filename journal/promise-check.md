@@ -265,6 +265,7 @@ of 14 to 109. Run 15, the unchanged default run at 85a493a, passed the 19 checks
 | 22 | C | 30dc54d | 176,956 | 2,033 | 1; 18 | None |
 | 23 | Radio, `--faults cut blackout` | cf198a8 | 79,883 | 79 | 3; 20 | None |
 | 24 | D | cf198a8 | 163,995 | 2,632 | 6; 33 | None |
+| 25 | D with 16 faults and a cut of 18 s | c212f42 | 106,300 | 1,536 | 2; 17 | None |
 
 **Runs 16 to 18 failed `member_count`.** A mover serves its new cluster from the epoch that admits it,
 but `/v1/fleet` counted it there only from the next: 5 members where 8 served, for one round. The record
