@@ -85,3 +85,23 @@ the one radio bug found in the same period, an election that kept returning to a
 At b1ddfa4, radio seeds 0 to 499 pass. Seed 489, with 1,164 devices, takes about 8 minutes of CPU time, which
 is 3 times that of a larger fleet and is not explained.
 With message priority forced on for small hosts, 1,000 stream schedules pass.
+
+## With markers, the member table and the rules on stalls
+
+Simulated. Each cell gives the failed schedules.
+
+| Commit | Default, seeds 0 to 19,999 | `--radio`, 0 to 999 | `--no-member-table`, 0 to 999 |
+|---|---|---|---|
+| 85a493a | 13 `stalled_cluster`, 1 `no_version` | 5 `stuck` and 1 `stalled_cluster`, of 960 | 12 `stalled_cluster`, of 960 |
+| ee94e2c | 1 `no_version`; 744,788 saved versions | 1 `wrong_weight` and 2 `device_error`, of 999 | 15 `stalled_cluster` |
+
+Radio seed 489 was stopped unfinished at ee94e2c after 5 minutes. At 85a493a its batch, seeds 480 to 519, did not finish either,
+and the same batch of `--no-member-table` did not run. Between the rows, 4c29e41 corrected three false alarms of `stalled_cluster` and
+`no_version`, so the first column's improvement is not the protocol's alone.
+
+| Seeds at ee94e2c | Failure | Cause and fix |
+|---|---|---|
+| Radio 471 | A saved version held one update twice | A link remembered only its peer's previous incarnation. A packet that was delayed across two changes of it counted as a new incarnation, and its reply was delivered again. A link now remembers 32 |
+| Radio 71, 302 | A message failed to decode | The same, with the last fragment of a message. With the fix, these three and radio seeds 0 to 59 pass; the others were not repeated |
+| Default 5970 | One device had no version for over 3 rounds | Not diagnosed |
+| `--no-member-table` 105, 175, 214, 259, 317, 420, 469, 485, 502, 511, 543, 591, 761, 875, 984 | A cluster with a connected majority got no version for 4 to 8 epochs | In 12, the record's [member count was too high](../docs/consensus.md#without-a-member-table) for a majority. In 214, 591 and 761 a majority even of that count voted; not diagnosed |
