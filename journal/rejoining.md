@@ -24,3 +24,27 @@ valid for all later records of its root, whichever neighbor supplies them, and c
 | Confirmation waited for the signature. After a large node's restart, rounds for the first confirmed devices left CPU time for only 80 signatures each: 1,400 of 3,000 devices still waited after 10 epochs | A device with a label needs no signature to be confirmed | `test_restarted_members_serve_before_their_signatures_are_computed` |
 
 The last fault appeared only on real nodes, because the campaign's signatures cost no time.
+
+## Late markers at 400,000 devices
+
+The latency is right at 40,000 devices, but not at full size. On 1,000 machines it was 1 / 2 / 5 epochs in 417,891
+restarts, and on 32 local nodes 1 / 2 / 4 in 457,913. Both fail `verify`. A traced device voted as unconfirmed
+in five epochs in a row.
+
+`python benchmarks/long_run.py --devices 400000 --nodes 1000 --link-profile datacenter --seed 1`, one run each:
+
+| Relay | Rounds | p50 / p99 / maximum | Devices in the first violation |
+|---|---|---|---|
+| Forgets a request once it has repeated it | 25 | 1 / 3 / 6 | 4 |
+| Still accepts replies to the last 16 of those, and forwards at a new wave if it never finished the last | 20 | 1 / 2 / 4 | 28 |
+| **Also remembers 128, and exceeds the limit of 16 at the end of a wave** | 10 | 1 / 3 / 4 | 2 |
+
+Unit tests show each defect, but the runs are too few to rank the last two rows, and **all three still fail**.
+
+**Probable cause (computed, not confirmed).** A request and its reply need every relay of the path to survive. With
+350 hops and 1.25% churn per round, about 4 of them die in each round, and a request is outstanding for a fifth
+to a third of a back-to-back round. So the deepest devices lose about half of their attempts. At the
+default interval on stream links, the same wait is a thousandth of a round.
+
+**Next design, not built.** Relays of large subtrees add their request nonces to their votes, and the proposal
+lists them. The reply then needs no path, apart from the few hops inside a subtree.
