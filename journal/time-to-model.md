@@ -133,3 +133,26 @@ it, and none of 3 runs waits. The full-size runs were not repeated.
 
 Time to model is 16.6 s (16.3 to 18.5) against 24.8 s (23.7 to 30.3) for d512fb0, on a new seed: 0.67. The earlier
 ratio of 0.75 to 838f9b3, measured at 1727d59 shortly before d512fb0, makes that about 0.50 of 838f9b3 (computed).
+
+## With training samples
+
+All runs have 400,000 devices on 32 nodes and 32 vCPUs.
+
+| Commit, seed | Time to model | 3afdbbf, alternating |
+|---|---|---|
+| 87cc102, 91: sampling alone | 16.4, 14.6 and 12.7 s | 20.2, 18.5 and 19.0 s |
+| 5433b54, 91 | 12.0, 11.7 and 12.7 s | |
+| 85a493a, 137 | 11.4, 10.6 and 10.8 s | 20.7, 27.5 and 18.4 s |
+| The same, every device training | 15.6, 15.7 and 15.4 s | The same runs |
+| 85a493a, 139: the whole `meshfl up` | 17.5, 17.8 and 16.7 s | 26.0, 24.8 and 23.1 s |
+
+Sampling alone cut the CPU time per device-round from 436 to 461 µs to 255 to 301 µs. Over 30 rounds, 5433b54 had a
+p50 of 5.3 to 5.9 s and a p99 of 8.2 to 10.2 s. Its slowest rounds had a census of 5 to 6 s, or up to 26 failed
+validation samples before a wide one, so samples now grow fourfold.
+
+Two runs of 100 rounds with seed 149 reached their timeouts, which had assumed 6 s a round:
+
+- At 9d78f8b, the vCPUs waited 5,372 s for their host and ran for 12,494 s. In 95 rounds, the gap between a cluster's
+  versions had a p50 of 6.2 s and a maximum of 19.7 s. 17 devices violated P4.
+- At cf198a8, they waited only 22 s. The first seven of 93 rounds had a median of 5.3 s, and all of them 7.3 s. The
+  proposer changed twice near round 12 without a node fault, and that round took 17.0 s. Neither is diagnosed.
