@@ -3,6 +3,7 @@
 import ipaddress
 import random
 import ssl
+import threading
 import time
 from collections.abc import Iterable
 from contextlib import closing, suppress
@@ -37,6 +38,8 @@ CHANGES_PATH = "/v1/changes"
 CHANGE_LOG_PATH = "/v1/change-log"
 
 Body = TypeVar("Body")
+# msgspec prepares a type at its first use, and 0.19 can crash if another thread decodes meanwhile.
+_DECODE_LOCK = threading.Lock()
 
 
 class NodeError(MeshflError):
@@ -305,6 +308,9 @@ class NodeClient:
         self, method: str, path: str, response_type: type[Body], body: bytes | None = None
     ) -> Body:
         try:
-            return msgspec.json.decode(self.send_request(method, path, body), type=response_type)
+            with _DECODE_LOCK:
+                return msgspec.json.decode(
+                    self.send_request(method, path, body), type=response_type
+                )
         except msgspec.DecodeError as error:
             raise NodeError(self.url, f"invalid response to {method} {path}: {error}") from error
