@@ -307,10 +307,9 @@ class NodeClient:
     def _request_json(
         self, method: str, path: str, response_type: type[Body], body: bytes | None = None
     ) -> Body:
+        response = self.send_request(method, path, body)
         try:
             with _DECODE_LOCK:
-                return msgspec.json.decode(
-                    self.send_request(method, path, body), type=response_type
-                )
+                return msgspec.json.decode(response, type=response_type)
         except msgspec.DecodeError as error:
             raise NodeError(self.url, f"invalid response to {method} {path}: {error}") from error
