@@ -76,7 +76,7 @@ def parse_arguments():
     parser.add_argument("--nodes", type=int)
     parser.add_argument("--workers", type=int)
     parser.add_argument("--list-waves", action="store_true")
-    parser.add_argument("--list-messages", action="store_true", help="needs --workers 1")
+    parser.add_argument("--list-messages", action="store_true")
     return parser.parse_args()
 
 
@@ -139,7 +139,7 @@ def compute_floor(plan):
 
 
 class RadioRun:
-    def __init__(self, arguments, simulation):
+    def __init__(self, arguments, simulation, traffic=None):
         self.first_model_bytes = None
         self._arguments = arguments
         self._simulation = simulation
@@ -148,8 +148,7 @@ class RadioRun:
         self._fault_round_start = 0.0
         self._connected_counts = {}
         simulation.entry_listeners.append(self._count_connected_devices)
-        header_bytes = simulation.plan.options.profile.radio.header_bytes
-        self._traffic = TrafficCounter(header_bytes) if arguments.list_messages else None
+        self._traffic = traffic
 
     def run(self):
         arguments = self._arguments
@@ -265,8 +264,10 @@ class RadioRun:
 
 def run_benchmark(arguments, fleet):
     start_time = time.monotonic()
+    header_bytes = LINK_PROFILES[arguments.link_profile].radio.header_bytes
+    traffic = TrafficCounter(header_bytes) if arguments.list_messages else None
     simulation = create_simulation(arguments, fleet)
-    observer, run = simulation.observer, RadioRun(arguments, simulation)
+    observer, run = simulation.observer, RadioRun(arguments, simulation, traffic)
     print(f"Simulated: {observer.device_count:,} devices, {arguments.link_profile}", flush=True)
     try:
         with simulation:

@@ -1,6 +1,10 @@
 """Attributes the bytes that simulated devices send to message types and to the link layer."""
 
+import os
+import pickle
+import tempfile
 from collections import Counter, defaultdict
+from pathlib import Path
 
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import PacketExchange
@@ -8,9 +12,10 @@ from meshfl.host.port import DevicePort
 from meshfl.protocol.frames import MIN_DEFLATED_BYTES, deflate_message, encode_message
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.simulator.radio_changes import RadioChanges
+from meshfl.simulator.shard import Shard
 
-LISTED_CAUSE_COUNT = 16
-ANSWER_FIELDS = ("sums", "votes", "survey", "health", "witness_filter")
+LISTED_CAUSE_COUNT = 24
+ANSWER_FIELDS = ("sums", "votes", "survey", "health", "witness_filter", "witness_digests")
 
 
 def split_message(message):
@@ -32,11 +37,12 @@ def classify_packet(packet):
 
 
 class TrafficCounter:
-    """Counts in this process only, so the simulation must have one worker."""
+    """Create it before the simulation. It covers the time up to the last `record_traffic`."""
 
     def __init__(self, header_bytes):
-        self._sizes = sizes = defaultdict(Counter)
-        self._totals = totals = Counter()
+        # Each worker process appends its counts to a file here.
+        self._directory = directory = tempfile.TemporaryDirectory()
+        sizes, totals, record_traffic = defaultdict(Counter), Counter(), Shard.record_traffic
         add_wire_bytes, send_change_packet = Host.add_wire_bytes, RadioChanges._send_packet
         multicast, send_packet = DevicePort.multicast, PacketExchange._send_packet
 
@@ -60,6 +66,14 @@ class TrafficCounter:
             send_change_packet(changes, device, neighbor, data)
             sizes[device]["signed changes"] += totals[device] - previous_total
 
+        def write_counts(shard, time):
+            record_traffic(shard, time)
+            with Path(directory.name, str(os.getpid())).open("ab") as file:
+                pickle.dump((sizes, totals), file)
+            sizes.clear()
+            totals.clear()
+
+        Shard.record_traffic = write_counts
         RadioChanges._send_packet = count_change_packet
         Host.add_wire_bytes = count_wire_bytes
         DevicePort.multicast = count_multicast
@@ -67,24 +81,37 @@ class TrafficCounter:
         PacketExchange._send_packet = count_packet
 
     def clear_counts(self):
-        self._sizes.clear()
-        self._totals.clear()
+        for path in Path(self._directory.name).iterdir():
+            path.unlink()
 
     def format_report(self, interval_count=1):
         """Return the bytes per interval by cause: the mean, and those of the 3 busiest devices."""
-        groups = {"mean": list(self._totals)}
-        groups |= {f"device {index}": [index] for index, _ in self._totals.most_common(3)}
+        sizes, totals = self._read_counts()
+        groups = {"mean": list(totals)}
+        groups |= {f"device {index}": [index] for index, _ in totals.most_common(3)}
         return "\n".join(
-            f"  {name}: {self._format_causes(indexes, interval_count)}"
+            f"  {name}: {format_causes(sizes, totals, indexes, interval_count)}"
             for name, indexes in groups.items()
         )
 
-    def _format_causes(self, indexes, interval_count):
-        sizes = Counter()
-        for index in indexes:
-            sizes.update(self._sizes[index])
-        sizes["handshakes and retries"] = sum(map(self._totals.get, indexes)) - sizes.total()
-        return ", ".join(
-            f"{cause} {size / max(1, len(indexes)) / interval_count:,.0f}"
-            for cause, size in sizes.most_common(LISTED_CAUSE_COUNT)
-        )
+    def _read_counts(self):
+        sizes, totals = defaultdict(Counter), Counter()
+        for path in Path(self._directory.name).iterdir():
+            with path.open("rb") as file:
+                while file.peek(1):
+                    added_sizes, added_totals = pickle.load(file)
+                    totals.update(added_totals)
+                    for index, causes in added_sizes.items():
+                        sizes[index].update(causes)
+        return sizes, totals
+
+
+def format_causes(sizes, totals, indexes, interval_count):
+    causes = Counter()
+    for index in indexes:
+        causes.update(sizes[index])
+    causes["handshakes and retries"] = sum(map(totals.get, indexes)) - causes.total()
+    return ", ".join(
+        f"{cause} {size / max(1, len(indexes)) / interval_count:,.0f}"
+        for cause, size in causes.most_common(LISTED_CAUSE_COUNT)
+    )
