@@ -354,7 +354,7 @@ def test_a_long_history_is_indexed_once_and_searched_in_pages(first):
         assert sum(len(bitmap) for _, bitmap in request.held) < 100
         reply = holder.read_versions("a", request)
         supplied += reply.versions
-        last_version = min(request.max_version, reply.max_version)
+        last_version = request.max_version
     assert supplied == missing
 
 

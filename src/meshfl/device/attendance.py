@@ -13,18 +13,16 @@ def add_attendance(
     vote: Votes,
     membership: Membership,
     *,
-    index: int,
     head: Epoch,
     options: EpochOptions,
     wave_id: int,
     is_member: bool,
 ) -> Votes:
-    """Return the granted `vote` of device `index` with its join, leave and roll call entries.
+    """Return the granted `vote` with the device's join, leave and roll call entries.
 
     `is_member` means that the boot is confirmed and a cluster counts the device.
     """
-    if not membership.is_signature_known:
-        return vote
+    index = membership.index
     # A disk may be old, so an unconfirmed member could not report leaving its cluster.
     target = membership.choose_target(head) if is_member or not membership.is_counted else None
     former_index = membership.former_cluster_index
@@ -41,7 +39,8 @@ def add_attendance(
             leavers=None if former_index is None else {former_index: device},
             joiners=None if target is None else {head.cluster_indexes[target]: device},
         )
-    if not is_member or target or membership.surveyed_signature:
+    has_request = not is_member or target or membership.surveyed_signature
+    if has_request and membership.is_signature_known:
         membership.open_request(wave_id, head, target)
         return replace(vote, needs_version=True)
     return vote

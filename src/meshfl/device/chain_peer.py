@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from functools import partial
 
+from meshfl.device.commit_notices import CommitRelay
 from meshfl.device.forks import ForkMonitor
 from meshfl.device.proposer import EpochDriver
 from meshfl.device.replica import Replica
@@ -16,10 +17,9 @@ from meshfl.protocol.wire import NO_DEVICE
 
 
 class ChainPeer(ABC):
-    __slots__ = ("commit_notice", "forks", "port", "proposer", "replica", "tree", "waves")
+    __slots__ = ("_commit_relay", "forks", "port", "proposer", "replica", "tree", "waves")
 
-    # Sent to the children after the newest wave to all devices.
-    commit_notice: round_messages.CommitNotice | None
+    _commit_relay: CommitRelay
     forks: ForkMonitor | None
     port: Port
     proposer: EpochDriver | None
@@ -62,10 +62,10 @@ class ChainPeer(ABC):
             return
         if self.forks is not None:
             self.forks.handle_contact(source)
-        is_known_child, notice = source in self.waves.children, self.commit_notice
+        is_known_child = source in self.waves.children
         self.tree.handle_beacon(source, beacon)
-        if notice is not None and source in self.waves.children and not is_known_child:
-            self.port.send(source, notice)
+        if source in self.waves.children and not is_known_child:
+            self._commit_relay.repeat_notice(source)
         replica = self.replica
         if beacon.head_epoch > replica.head.number and replica.head_source == NO_DEVICE:
             replica.request_head(source)

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from meshfl.consensus.majority import count_required_members
+from meshfl.consensus.majority import count_required_members, lacks_majority
 from meshfl.protocol.health import (
     STATES,
     Cause,
@@ -27,8 +27,8 @@ def describe_cluster_pause(epoch: Epoch, cluster_id: str, stall_reason: str | No
     if epoch.record.policy.is_cluster_frozen(cluster_id):
         return describe_freeze(cluster_id)
     entry = epoch.record.clusters[epoch.cluster_indexes[cluster_id]]
-    required_count = count_required_members(entry.member_count)
-    if entry.answered_count is not None and entry.answered_count < required_count:
+    if lacks_majority(entry):
+        required_count = count_required_members(entry.member_count)
         return (
             f"too few members of cluster {cluster_id}: "
             f"{entry.answered_count} present, {required_count} required in the last round; "

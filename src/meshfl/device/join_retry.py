@@ -10,7 +10,9 @@ from collections.abc import Callable
 from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.clustering.membership import Membership
+from meshfl.consensus.majority import lacks_majority
 from meshfl.mesh.waves import Waves
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import JoinRetry
@@ -21,6 +23,13 @@ MAX_RETRIES_PER_WAVE = 256
 # On field links, a device that missed its fleet's first rounds requests a round after this many
 # commits: one to be confirmed, one to be counted, and one more if a link fails meanwhile.
 MAX_ROUND_REQUEST_COUNT = 3
+
+
+def request_missed_round(waves: Waves, state: DurableState) -> None:
+    """As a new member, ask to repeat a round in which the cluster lacked its majority."""
+    head, cluster_id = state.head, state.cluster_id
+    if cluster_id and lacks_majority(head.record.clusters[head.cluster_indexes[cluster_id]]):
+        waves.request_round(head.number)
 
 
 class JoinRelay:
@@ -61,6 +70,12 @@ class JoinRelay:
             and self._commit_count <= MAX_ROUND_REQUEST_COUNT
         ):
             self._waves.request_round(head.number)
+
+    def end_own_request(self) -> bool:
+        """Call when the device's cluster changes. Return whether it holds retries of others."""
+        self._commit_count, self._is_first_boot = 0, False
+        self._sent = [retry for retry in self._sent if retry.device_index != self._port.index]
+        return bool(self._sent)
 
     def forward_retry(self, retry: JoinRetry) -> None:
         waves = self._waves

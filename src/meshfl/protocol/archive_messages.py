@@ -85,8 +85,6 @@ class RestoreReply(WireStruct, frozen=True, tag=43):
     versions: tuple[ArchivedVersion, ...]
     # The devices that were reached and share any version with the requester.
     holder_count: Count = 0
-    # The reply is complete only up to this version number.
-    max_version: Count = MAX_VERSION
     # A custodian withheld a requested version, since `includes_copies` was not set.
     has_copies: bool = False
 

@@ -127,15 +127,14 @@ def _merge_replies(
             witnesses=merge_witnesses(known.witnesses, version.witnesses),
             named_witnesses=merge_witnesses(known.named_witnesses, version.named_witnesses),
         )
-    max_version = min(first.max_version, second.max_version)
-    versions = [by_key[key] for key in sorted(by_key) if key[0] <= max_version]
+    versions = [by_key[key] for key in sorted(by_key)]
     if isinstance(request, VersionQuery):
         versions = _select_newest(versions, request.max_count)
     else:
         versions = versions[: request.max_count]
     holder_count = first.holder_count + second.holder_count
     has_copies = first.has_copies or second.has_copies
-    return RestoreReply(request.nonce, tuple(versions), holder_count, max_version, has_copies)
+    return RestoreReply(request.nonce, tuple(versions), holder_count, has_copies)
 
 
 def _select_newest(versions: list[ArchivedVersion], max_count: int) -> list[ArchivedVersion]:

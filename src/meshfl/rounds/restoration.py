@@ -363,7 +363,7 @@ class _RestorePass:
         if self._port.has_field_links:
             self._credit_bytes -= sum(len(v.model) for v in reply.versions) or EMPTY_REQUEST_BYTES
         if len(reply.versions) < request.max_count:
-            self._after_key = min(request.max_version, reply.max_version) + 1, ""
+            self._after_key = request.max_version + 1, ""
         if reply.has_copies and self._first_copy_version is None and not self._includes_copies:
             self._first_copy_version = request.after_key[0]
         next_version = self._first_copy_version
