@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from meshfl.clustering.assignment import measure_edges
 from meshfl.clustering.membership import Membership
+from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Signature
@@ -73,7 +74,7 @@ class SimilarityEdges:
         self.is_measuring = needs_all_edges
         if membership.cluster_mask and not needs_all_edges:
             member_count = epoch.record.clusters[membership.cluster_index].member_count
-            draw = hash((self._port.index, 0)) >> 16
+            draw = draw_integer(self._port.index, 0)
             self.is_measuring = not draw % (member_count // EDGE_SAMPLE_SIZE or 1)
         if not self.is_measuring or self._informed_parent == self._tree.parent:
             return

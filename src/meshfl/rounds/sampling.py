@@ -5,6 +5,7 @@ is drawn anew for every cycle. The other members still vote, count towards the m
 """
 
 from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.draws import draw_integer
 
 # The size of a sample varies. With a smaller mean, over 1 in 2,000 would have under 3 members.
 MIN_SAMPLE_SIZE = 12
@@ -12,9 +13,7 @@ MIN_SAMPLE_SIZE = 12
 
 def is_sampled(index: int, epoch_number: int, stride: int) -> bool:
     """Return whether device `index` trains in the round after the epoch `epoch_number`."""
-    # A tuple's hash is nearly linear, so without the square, samples would recur in each cycle.
-    draw = hash((epoch_number // stride, index))
-    return not ((draw * draw >> 48) + epoch_number) % stride
+    return not (draw_integer(epoch_number // stride, index) + epoch_number) % stride
 
 
 def compute_training_stride(member_count: int, total: ClusterSum | None, sample_size: int) -> int:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from meshfl.protocol.answers import Comparison
+from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import Port, UpdateJob
 from meshfl.protocol.round_messages import Gossip
 from meshfl.protocol.wire import NO_DEVICE
@@ -170,7 +171,7 @@ class GossipSteps:
         offers, self._deferred_offers = self._deferred_offers, {}
         for source, offer in offers.items():
             self.handle_gossip(source, offer)
-        draw = hash((self._port.index, self._key.epoch, self._step)) >> 16
+        draw = draw_integer(self._port.index, self._key.epoch, self._step)
         if self._step == self._step_count:
             self._on_update(self._update)
         elif draw & 1 and (peers := self._list_peers()):

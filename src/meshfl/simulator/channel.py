@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.admin.placement import Coordinates, Integers, Placement, Topology
+from meshfl.protocol.draws import draw_integer
 from meshfl.simulator.profiles import RadioProfile
 
 Floats = NDArray[np.floating[Any]]
@@ -27,7 +28,7 @@ _HASH_RANGE = 1 << 24
 
 def hash_to_fraction(*values: int) -> float:
     """Return a number in [0, 1) that is the same in every process."""
-    return (hash(values) >> 16) % _HASH_RANGE / _HASH_RANGE
+    return draw_integer(*values) % _HASH_RANGE / _HASH_RANGE
 
 
 def is_link_down(first: int, second: int, seed: int, outage_share: float, time: float) -> bool:

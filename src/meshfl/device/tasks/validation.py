@@ -3,6 +3,7 @@
 from meshfl.clustering.membership import Membership
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
 from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult, Witness
+from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.round_messages import Validation
 from meshfl.protocol.workload import JobError
@@ -41,7 +42,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
         groups, models, replica = self.request.groups, self.models, self.replica
         if models.requests and any(models.requests.keys() & g.model_hashes for g in groups):
             return False
-        draw = hash((self.port.index, replica.head.number)) >> 16
+        draw = draw_integer(self.port.index, replica.head.number)
         for group in groups:
             models.pin_models(group.model_hashes)
             is_drawn = group.score_stride and draw % group.score_stride == 0
