@@ -9,7 +9,8 @@ Most nodes of several devices hold a copy of each version. So that they do not a
 scans the history for what witnesses supply, and only then, if needed, for the remaining copies.
 
 A boot counts as restoring until a comparison or the witness filter rules it out, or a pass has
-reached all holders that the comparison found.
+reached all holders that the comparison found. After a comparison has listed a blank witness, only
+another comparison ends its restoration.
 """
 
 import sys
@@ -174,7 +175,7 @@ class Restorer:
         self._unsupplied_count += not holder_count
         if not (holder_count and self.is_restoring()):
             self._replica.first_unrestored_version = 0
-        if self._is_blank and self._unsupplied_count and not cycle:
+        if self._is_blank and not cycle:
             # The peers of its newer versions cannot show that it has the older ones.
             holder_count = _UNKNOWN_HOLDER_COUNT
         elif position and not holder_count:
@@ -233,6 +234,7 @@ class Restorer:
             return
         if self._pass is not None:
             if self._pass.handle_durable():
+                self._has_requested_round &= not self._pass.model_bytes
                 self._pass, self._holder_count, self.has_reported = None, 0, False
                 self._is_pass_due = False
                 self._request_comparison()
@@ -251,7 +253,7 @@ class Restorer:
             self._handle_filter_request(self._port.index, FilterRequest(replica.head.number - 1))
 
     def _request_comparison(self) -> None:
-        """Start a round early, once per boot, if a witness's pass has missed a holder.
+        """Start a round early if a witness is still restoring after its first or a non-empty pass.
 
         Restarted relays have no routes to the holders until the next collect wave.
         """
@@ -308,7 +310,8 @@ class _RestorePass:
         # The start of the first request for which a custodian withheld a copy.
         self._first_copy_version: int | None = None
         self._holder_counts: set[int] = set()
-        self._model_bytes = 0
+        # The size of the newest fetched model; 0 if none was fetched.
+        self.model_bytes = 0
         self._credit_bytes = FIELD_BUDGET_BYTES
         self._schedule_request(0.0)
 
@@ -327,9 +330,9 @@ class _RestorePass:
         self._port.call_later(delay_seconds, partial(self._send_request, timeout_seconds))
 
     def _send_request(self, timeout_seconds: float) -> None:
-        if self._model_bytes:
+        if self.model_bytes:
             budget_bytes = self._credit_bytes if self._port.has_field_links else STREAM_BUDGET_BYTES
-            max_count = max(1, min(budget_bytes // self._model_bytes, MAX_RESTORE_COUNT))
+            max_count = max(1, min(budget_bytes // self.model_bytes, MAX_RESTORE_COUNT))
         else:
             max_count = FIRST_REQUEST_COUNT
         request = self._platform.archive.describe_held_versions(
@@ -359,7 +362,7 @@ class _RestorePass:
         for archived in reply.versions:
             if compute_hash(archived.model) != archived.version.model_hash:
                 raise ValueError(f"the restored model of {archived.version} has another hash")
-            self._after_key, self._model_bytes = archived.key, len(archived.model)
+            self._after_key, self.model_bytes = archived.key, len(archived.model)
         if self._port.has_field_links:
             self._credit_bytes -= sum(len(v.model) for v in reply.versions) or EMPTY_REQUEST_BYTES
         if len(reply.versions) < request.max_count:
