@@ -13,7 +13,7 @@ from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
 
-NODE_COUNT = 5
+HOST_COUNT = 5
 ROUND_SECONDS = 20
 CUT_SECONDS = 90
 TIMEOUT_SECONDS = 600
@@ -23,11 +23,11 @@ REACHED_SHARE = 0.9
 
 def measure_election(device_count, profile, seed):
     """Return the size of the side without the proposer, and the seconds until it has a root."""
-    fleet = LightFleet(device_count, NODE_COUNT, 1, round_interval_seconds=ROUND_SECONDS)
+    fleet = LightFleet(device_count, HOST_COUNT, 1, round_interval_seconds=ROUND_SECONDS)
     with Simulation(plan_light_fleet(fleet, SimulationOptions(seed, profile))) as simulation:
         simulation.run_for(CUT_SECONDS + seed)
         hosts = simulation.get_hosts()
-        sides = [range(2 + seed % 2), range(2 + seed % 2, NODE_COUNT)]
+        sides = [range(2 + seed % 2), range(2 + seed % 2, HOST_COUNT)]
         side = next(s for s in sides if not any(hosts[node].get_proposers() for node in s))
         devices = {index for node in side for index in hosts[node].specs}
         elections = []

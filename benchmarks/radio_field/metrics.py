@@ -50,6 +50,7 @@ class FieldMetrics:
         self._current_indexes = np.arange(case.devices)
         self._is_running = np.zeros(case.devices, bool)
         self._connect_times = np.full(case.devices, math.inf)
+        self._first_serve_times = np.full(case.devices, math.inf)
         self._member_clusters, self._served_clusters = np.zeros((2, case.devices), int)
         self._served_versions, self._max_lags = np.zeros((2, case.devices), int)
         self._byte_counts = np.zeros(case.devices, int)
@@ -91,10 +92,12 @@ class FieldMetrics:
                 sites = self._get_sites(entry.devices)
                 self._is_running[sites] = isinstance(event, history.Start)
                 self._connect_times[sites], self._served_versions[sites] = math.inf, 0
+                self._first_serve_times[sites] = math.inf
             case history.Serve():
                 sites = self._get_sites(entry.devices)
                 self._served_clusters[sites] = numbers[event.cluster_id]
                 self._served_versions[sites] = event.version
+                np.minimum.at(self._first_serve_times, sites, entry.time)
                 self._serve_counts[event.version].append((entry.time, len(sites)))
             case history.Commit() if event.cluster_id:
                 self._member_clusters[self._get_sites(entry.devices)] = numbers[event.cluster_id]
@@ -138,9 +141,11 @@ class FieldMetrics:
         if now >= case.boot_seconds and self._model_seconds == math.inf:
             # A device that has restarted since the boot counts only after one interval.
             limit = max(case.boot_seconds + SAMPLE_SECONDS, now - INTERVAL_SECONDS)
-            has_model = self._served_versions[self._connect_times <= limit] > 0
-            if len(has_model) and has_model.mean() >= 0.99:
-                self._model_seconds = now - case.boot_seconds
+            times = np.sort(self._first_serve_times[self._connect_times <= limit])
+            if len(times) and (time := times[math.ceil(0.99 * len(times)) - 1]) <= now:
+                # A site without a model may have counted until this sample.
+                self._model_seconds = max(time, now - SAMPLE_SECONDS, case.boot_seconds)
+                self._model_seconds = float(self._model_seconds - case.boot_seconds)
         for version, save_time in list(self._save_times[NO_CLUSTER].items()):
             if version not in self._checked_versions and now >= save_time + SERVE_TIMEOUT_SECONDS:
                 self._checked_versions.add(version)
