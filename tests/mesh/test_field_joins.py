@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from meshfl.admin.placement import Placement
+from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.checker.verify import verify_entries
+from meshfl.device.join_retry import JoinRelay
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
@@ -164,3 +166,63 @@ def test_devices_do_not_stay_paused_after_one_census_has_lost_its_votes(monkeypa
         wait_until(simulation, lambda: list_states() == {"paused"}, 100)
         monkeypatch.undo()
         wait_until(simulation, lambda: list_states() == {"training"}, 30)
+
+
+def plan_line(device_count):
+    """Return a plan in which each device reaches the next two."""
+    links = [(row, row + step) for step in (1, 2) for row in range(device_count - step)]
+    return plan_fleet(device_count, links=links)
+
+
+def list_ancestors(plan, index):
+    """Return the planned path from the parent of `index` to the root."""
+    parent = int(plan.placement.uplinks[index, 0])
+    return [] if parent == NO_UPLINK else [parent, *list_ancestors(plan, parent)]
+
+
+def list_longest_path(plan):
+    return max((list_ancestors(plan, leaf) for leaf in list_leaves(plan)), key=len)
+
+
+def test_a_subtree_whose_uplink_dies_before_the_first_beacon_serves_the_first_rounds():
+    plan = plan_line(160)
+    with Simulation(plan) as simulation:
+        # The sessions are open by then, and the root's beacon has not come this far.
+        simulation.run_for(2)
+        set_running(simulation, list_longest_path(plan)[3], False)
+        wait_until_served(simulation, 1, 120)
+
+
+def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
+    plan, add_answer, forward_retry = (
+        plan_line(160),
+        CollectTask.add_answer,
+        JoinRelay.forward_retry,
+    )
+    path, received = list_longest_path(plan), []
+    joiners = [index for index in range(160) if path[14] in list_ancestors(plan, index)]
+
+    def add_other_answer(task, child, answer):
+        if child not in joiners:
+            add_answer(task, child, answer)
+
+    def record_retry(relay, retry):
+        received.append(retry)
+        forward_retry(relay, retry)
+
+    monkeypatch.setattr(JoinRelay, "forward_retry", record_retry)
+    with Simulation(plan) as simulation:
+        for index in joiners:
+            set_running(simulation, index, False)
+        wait_until_served(simulation, 3, 500)
+        monkeypatch.setattr(CollectTask, "add_answer", add_other_answer)
+        for index in joiners:
+            set_running(simulation, index, True)
+        simulation.run_for(1)
+        wait_until_served(simulation, 4, 3 * 900)
+        assert 0 < len(received) < len(joiners) * len(path) / 2
+        simulation.run_for(2 * 900)
+        received.clear()
+        set_running(simulation, path[-5], False)
+        simulation.run_for(900)
+    assert not received

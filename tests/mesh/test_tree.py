@@ -166,14 +166,19 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         assert list_sent_bytes(simulation)[root] - sent_bytes < 20 * 150
 
 
-def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted():
+def measure_shortest_proposal():
     links = [(row, row + 1) for row in range(199)]
     with Simulation(plan_fleet(200, 40, links=links)) as simulation:
         run_to_round(simulation, 3)
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
-    # The first proposal needs three quarters of the votes, and so has no sweep.
-    first_seconds, *later_seconds = [w.duration_seconds for w in waves if w.kind == "propose"]
-    assert min(later_seconds) < 0.6 * first_seconds
+    return min(wave.duration_seconds for wave in waves if wave.kind == "propose")
+
+
+def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted(monkeypatch):
+    swept_seconds = measure_shortest_proposal()
+    monkeypatch.setattr("meshfl.device.tasks.sweep.MIN_SWEEP_HEIGHT", 200)
+    # The sweep covers 62% of the line.
+    assert swept_seconds < 0.7 * measure_shortest_proposal()
 
 
 def test_relays_that_died_between_rounds_do_not_delay_the_next_round():
