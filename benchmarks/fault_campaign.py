@@ -20,6 +20,7 @@ import numpy as np
 from msgspec import json
 from threadpoolctl import threadpool_limits
 
+from meshfl.clustering import table_updates
 from meshfl.device import epoch_builder
 from meshfl.faults.schedule import Outage, get_target_groups
 from meshfl.protocol.settings import AggregationMode
@@ -27,6 +28,17 @@ from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.light_fleet import compute_signature_pool
 
 PROGRESS_INTERVAL = 1000
+
+
+def limit_roll_calls(label_count, set_attribute=setattr):
+    """Make a small fleet fill its member table as a large one on field links does."""
+
+    def choose_range(head, _):
+        return table_updates.choose_roll_call_range(head, True) if label_count else None
+
+    set_attribute(table_updates, "FIELD_ROLL_CALL_COUNT", label_count)
+    set_attribute(epoch_builder, "choose_roll_call_range", choose_range)
+    set_attribute(epoch_builder, "identify_members", lambda *_: {})
 
 
 def get_case_options(arguments):
@@ -134,14 +146,16 @@ def main():
         "--aggregation-mode", choices=get_args(AggregationMode), default="shared-tree"
     )
     parser.add_argument(
-        "--no-member-table", action="store_true", help="as in a large fleet on field links"
+        "--roll-call-count",
+        type=int,
+        help="fill this many labels of the member table per epoch, as in a large fleet; 0 for none",
     )
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")
     arguments = parser.parse_args()
     threadpool_limits(1)
-    if arguments.no_member_table:
-        epoch_builder.MAX_DEVICE_COUNT = epoch_builder.MAX_FIELD_TABLE_LENGTH = 0
+    if arguments.roll_call_count is not None:
+        limit_roll_calls(arguments.roll_call_count)
     passed = run_campaign(arguments) if arguments.seed is None else explain_seed(arguments)
     sys.exit(0 if passed else 1)
 

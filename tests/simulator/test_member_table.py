@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
+from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.clustering.member_entries import count_serving_members
-from meshfl.device import epoch_builder
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.protocol.history import Decide, Serve
 from meshfl.protocol.member_table import UNKNOWN
@@ -102,9 +102,28 @@ def test_silent_devices_do_not_block_the_roll_call_of_higher_indexes(monkeypatch
 
 
 @pytest.mark.parametrize("seed", range(1, 25))
-def test_fault_schedules_pass_without_a_table_as_on_large_radio_fleets(seed, monkeypatch):
-    monkeypatch.setattr(epoch_builder, "MAX_DEVICE_COUNT", 0)
+def test_fault_schedules_pass_before_the_roll_call_reaches_any_device(seed, monkeypatch):
+    limit_roll_calls(0, monkeypatch.setattr)
     assert run_seed(seed).failures == []
+
+
+def test_a_fleet_on_field_links_fills_its_table_in_steps_and_then_counts_exactly(monkeypatch):
+    limit_roll_calls(10, monkeypatch.setattr)
+    fleet = LightFleet(60, 6, 2, round_interval_seconds=300)
+    with start_simulation(fleet, "wisun-150") as simulation:
+        unknown_counts = {}
+        for _ in range(400):
+            simulation.run_for(5)
+            epoch = get_newest_epoch(simulation)
+            unknown_counts[epoch.number] = epoch.member_table.count(UNKNOWN)
+        assert {60, 50, 40, 30, 20, 10, 0} == set(unknown_counts.values())
+        expected = count_running_members(simulation)
+        set_running(simulation, list(range(50, 60)), False)
+        for first_index in (0, 10, 20):
+            replace_disks(simulation, list(range(first_index, first_index + 10)))
+            simulation.run_for(900)
+            assert get_member_counts(simulation) == expected
+    check_promises(simulation)
 
 
 def test_a_new_device_serves_the_version_of_its_first_epoch():

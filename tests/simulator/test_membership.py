@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.clustering.member_counts import MemberCounter
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
@@ -25,9 +26,9 @@ HOUR = 3600
 
 @pytest.fixture(autouse=True, params=[True, False])
 def has_member_table(request, monkeypatch):
-    """A large fleet on field links has no member table."""
+    """A large fleet on field links takes many epochs to fill its member table."""
     if not request.param:
-        monkeypatch.setattr(epoch_builder, "MAX_DEVICE_COUNT", 0)
+        limit_roll_calls(0, monkeypatch.setattr)
     return request.param
 
 

@@ -12,45 +12,34 @@ from meshfl.protocol.records import ClusterEntry, Epoch, decode_indexes, encode_
 
 
 def plan_members(
-    head: Epoch, attendance: Attendance, counter: MemberCounter, has_table: bool
+    head: Epoch, attendance: Attendance, counter: MemberCounter
 ) -> tuple[tuple[ClusterEntry, ...], bytes]:
     """Return the cluster entries and the member table of the epoch after `head`."""
     roster, clusters = attendance.devices, range(len(head.record.clusters))
     listed = [decode_indexes(entry.joiners) for entry in head.record.clusters]
-    table = b""
-    if has_table:
-        heard = {
-            i: listed[i] & attendance.heard | _get_set(attendance.roll_calls, i) for i in clusters
-        }
-        table = update_table(head, roster, heard)
+    heard = {i: listed[i] & attendance.heard | _get_set(attendance.roll_calls, i) for i in clusters}
+    table = update_table(head, roster, heard)
     old_groups, groups = group_by_label(head.member_table), group_by_label(table)
     leavers = {}
     for index in clusters:
-        leavers[index] = _get_set(attendance.leavers, index) | (listed[index] - roster)
-        if has_table:
-            # A labeled device leaves with its label, which may change later than its report.
-            labeled = _get_set(old_groups, index)
-            leavers[index] = (leavers[index] | labeled) - _get_set(groups, index)
+        reported = _get_set(attendance.leavers, index) | (listed[index] - roster)
+        # A labeled device leaves with its label, which may change later than its report.
+        leavers[index] = (reported | _get_set(old_groups, index)) - _get_set(groups, index)
     member_counts = counter.count_members(head, attendance._replace(leavers=leavers))
     # A device is a joiner of one cluster only, until it has voted as a confirmed member.
     waiting = [(joiners - attendance.heard) & roster for joiners in listed]
     all_joiners = BitMap().union(*waiting)
     entries = []
     for index, entry in enumerate(head.record.clusters):
-        member_count, answered_count = (
-            member_counts[index],
-            attendance.answered_counts.get(index, 0),
-        )
-        if has_table:
-            known_count = len(_get_set(groups, index) | waiting[index])
-            upper_bound = min(member_count, known_count + len(_get_set(groups, UNKNOWN)))
-            member_count = max(known_count, answered_count, upper_bound)
+        answered_count = attendance.answered_counts.get(index, 0)
+        known_count = len(_get_set(groups, index) | waiting[index])
+        upper_bound = min(member_counts[index], known_count + len(_get_set(groups, UNKNOWN)))
         asking = (_get_set(attendance.joiners, index) & roster) - all_joiners
         all_joiners |= asking
         entries.append(
             replace(
                 entry,
-                member_count=member_count,
+                member_count=max(known_count, answered_count, upper_bound),
                 answered_count=answered_count,
                 joining_count=len(asking),
                 joiners=encode_indexes(waiting[index] | asking),

@@ -4,23 +4,27 @@ A label changes only after its device has voted as a confirmed member of the new
 device that is cut off during a move stays counted in the cluster that it still holds.
 """
 
-from array import array
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 from pyroaring import AbstractBitMap, FrozenBitMap
 
-from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN, resize_table
+from meshfl.protocol.member_table import (
+    UNCOUNTED,
+    UNKNOWN,
+    find_indexes,
+    list_indexes,
+    resize_table,
+)
 from meshfl.protocol.records import Epoch
 
-# A table takes up to 3 bits per device on the wire, so field links carry none for a larger fleet.
-MAX_FIELD_TABLE_LENGTH = 8192
 # One epoch's roll call fills this many labels, or more if that would take over 16 epochs. A
 # proposal then grows by about 12 kB.
 MIN_ROLL_CALL_COUNT = 32_768
 MAX_ROLL_CALL_EPOCH_COUNT = 16
+# On field links, it fills this many. Every device forwards them, in about 0.4 kB.
+FIELD_ROLL_CALL_COUNT = 1024
 
 
 @lru_cache(maxsize=2)
@@ -28,16 +32,17 @@ def group_by_label(table: bytes) -> Mapping[int, FrozenBitMap]:
     """Return the devices with each label that occurs in `table`."""
     labels = np.frombuffer(table, np.uint8)
     return {
-        label: FrozenBitMap(array("I", np.flatnonzero(labels == label).astype("u4").tobytes()))
+        label: FrozenBitMap(find_indexes(labels == label))
         for label in np.flatnonzero(np.bincount(labels)).tolist()
     }
 
 
-def choose_roll_call_range(head: Epoch) -> tuple[int, int] | None:
+def choose_roll_call_range(head: Epoch, has_field_links: bool) -> tuple[int, int] | None:
     """Return EpochOptions.roll_call_range. It rotates, so that silent devices block no others."""
     if not (unknown := group_by_label(head.member_table).get(UNKNOWN)):
         return None
     count = max(MIN_ROLL_CALL_COUNT, len(head.member_table) // MAX_ROLL_CALL_EPOCH_COUNT)
+    count = FIELD_ROLL_CALL_COUNT if has_field_links else count
     first_ranks = range(0, len(unknown), count)
     first_rank = first_ranks[head.number % len(first_ranks)]
     return unknown[first_rank], unknown[min(first_rank + count, len(unknown)) - 1] + 1
@@ -50,10 +55,10 @@ def update_table(
     length = max(len(head.member_table), head.roster.max() + 1, roster.max() + 1)
     labels = resize_table(head.member_table, length)
     if not head.member_table:
-        labels[_to_indexes(head.roster)] = UNKNOWN
+        labels[list_indexes(head.roster)] = UNKNOWN
     for cluster_index, members in heard_members.items():
-        labels[_to_indexes(members & roster)] = cluster_index
-    labels[_to_indexes(head.roster - roster)] = UNCOUNTED
+        labels[list_indexes(members & roster)] = cluster_index
+    labels[list_indexes(head.roster - roster)] = UNCOUNTED
     return head.member_table if (table := labels.tobytes()) == head.member_table else table
 
 
@@ -74,11 +79,7 @@ def repartition_table(
         if cluster_id in new_ids:
             new_labels[cluster_index] = new_ids.index(cluster_id)
     labels = new_labels[np.frombuffer(table, np.uint8)]
-    labels[_to_indexes(surveyed)] = UNKNOWN
+    labels[list_indexes(surveyed)] = UNKNOWN
     for cluster_index, members in identified.items():
-        labels[_to_indexes(members & surveyed)] = cluster_index
+        labels[list_indexes(members & surveyed)] = cluster_index
     return labels.tobytes()
-
-
-def _to_indexes(devices: AbstractBitMap) -> NDArray[np.uint32]:
-    return np.asarray(devices.to_array(), np.uint32)
