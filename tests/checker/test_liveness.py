@@ -67,6 +67,16 @@ def test_only_the_round_of_a_reconnection_is_exempt(last_epoch, expected):
     assert get_rules(verify_entries(entries)) == expected
 
 
+@pytest.mark.parametrize(("vote_count", "expected"), [(4, set()), (5, {"no_version"})])
+def test_a_device_that_votes_in_alternate_rounds_needs_a_version_too(vote_count, expected):
+    entries = build_history() + build_boot(4, -1, time=3.0) + build_rounds_without_device_4([4])
+    for number in range(5, 5 + 2 * vote_count, 2):
+        entries += build_epoch(number, range(4))
+        entries += build_entries(events.Commit(number, f"e{number}", None), [4], number + 0.5)
+        entries += build_rounds_without_device_4([number + 1])
+    assert get_rules(verify_entries(entries)) == expected
+
+
 def test_restart_disconnection_and_millisecond_rounds_are_no_lag():
     start = build_history() + build_boot(4, -1, time=3.0) + build_rounds_without_device_4([4, 5, 6])
     restarted = start + build_boot(4, 6, time=6.0) + build_rounds_without_device_4([7, 8, 9])

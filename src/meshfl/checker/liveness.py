@@ -49,19 +49,21 @@ def check_unserved_devices(evidence: Evidence, log: EpochLog, findings: Findings
     A round counts if the device voted for its first proposal, which shows that it was connected.
     Until the device is a member, that may be a round of any cluster. After a round that it
     missed while running, its next vote shows only that it has reconnected, possibly too late for
-    that round's collect wave.
+    that round's collect wave. That exempts one round per wait, so a device cannot hide a lag by
+    voting only in alternate rounds.
     """
     # At index n, the devices that have waited for at least n rounds.
     waiting = [BitMap() for _ in range(MAX_LAG_ROUNDS + 2)]
     commits, voters, previous = evidence.commits, evidence.unserved_voters, None
-    disconnected = BitMap()
+    disconnected, exempted = BitMap(), BitMap()
     for number, record in log.records.items():
         unserved, continuing = evidence.unserved_commits[record.epoch_hash], BitMap()
         if previous is not None and record.parent_hash == previous.epoch_hash:
             continuing = unserved - evidence.restarts[previous.epoch]
             continuing -= evidence.first_commits[record.epoch_hash]
-        advancing = (continuing & voters[record.epoch_hash]) - disconnected
-        disconnected = continuing - voters[record.epoch_hash]
+        voting = continuing & voters[record.epoch_hash]
+        advancing, exempted = voting - disconnected, (exempted | voting & disconnected) & continuing
+        disconnected = continuing - voting - exempted
         has_version = any(head.version == number for head in record.heads)
         if not has_version or record.epoch_hash in evidence.recovered_hashes:
             advancing = BitMap()
