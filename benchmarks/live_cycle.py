@@ -32,6 +32,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from benchmarks.forecast_load import ForecastLoad
 from benchmarks.node_probes import ResourceSampler
 from benchmarks.node_storage import write_readings
+from meshfl.admin.settings import parse_assignments
 from meshfl.checker.verify import verify_histories
 from meshfl.client.node import NodeClient
 from meshfl.client.schema import DeviceReading, Serving
@@ -231,6 +232,7 @@ def run_benchmark(arguments, directory):
     fleet = generate_fleet(directory / "fleet", arguments.devices, scenario=arguments.scenario)
     state = directory / "state"
     settings = {"round_interval_seconds": arguments.round_interval}
+    settings |= parse_assignments(arguments.set)
     plan_state(fleet, state, arguments.nodes, settings).create_state()
     entries = read_node_list(state)
     # The label, and the rate and connection count of each of its cycles.
@@ -289,6 +291,7 @@ def main():
     parser.add_argument("--round-interval", type=float, default=20, help="seconds")
     parser.add_argument("--churn", type=float, default=0.05, help="fraction per hour")
     parser.add_argument("--stored-days", type=int, default=0, help="of earlier posted readings")
+    parser.add_argument("--set", action="append", metavar="NAME=VALUE", help="a fleet setting")
     with tempfile.TemporaryDirectory(prefix="meshfl-benchmark-") as directory:
         sys.exit(run_benchmark(parser.parse_args(), Path(directory)))
 
