@@ -146,7 +146,7 @@ def run_fleet(
                 run.seed,
             )
             processes = stack.enter_context(supervisor.preload_nodes(plan, options))
-            plan.create_state()
+            supervisor.provision_nodes(plan, processes)
         _print_plan(run, plan)
         nodes = supervisor.run_fleet(
             run.fleet, state_directory, options, console=run.console, preloaded_processes=processes

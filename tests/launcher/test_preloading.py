@@ -3,7 +3,13 @@ from pathlib import Path
 import pytest
 
 from meshfl.launcher.state import plan_state
-from meshfl.launcher.supervisor import RunOptions, check_outcome, preload_nodes, run_fleet
+from meshfl.launcher.supervisor import (
+    RunOptions,
+    check_outcome,
+    preload_nodes,
+    provision_nodes,
+    run_fleet,
+)
 from meshfl.readings.fleet import open_fleet
 
 OPTIONS = RunOptions(rounds=1, capture_directory=Path("capture"))
@@ -19,36 +25,38 @@ def plan(uniform_fleet, tmp_path, monkeypatch):
 
 def test_run_uses_a_preloaded_process_and_replaces_one_that_ended(plan):
     process_ids = set()
-    with preload_nodes(plan, OPTIONS) as processes:
-        running, ended = processes.values()
+    with preload_nodes(plan, OPTIONS) as preloaded:
+        running, ended = preloaded.processes.values()
         ended.kill()
         ended.wait()
-        plan.create_state()
+        provision_nodes(plan, preloaded)
         local_fleet = run_fleet(
             plan.fleet,
             plan.state_directory,
             OPTIONS,
             lambda local_fleet: process_ids.add(local_fleet.nodes[0].pid),
-            preloaded_processes=processes,
+            preloaded_processes=preloaded,
         )
     check_outcome(local_fleet)
     node = local_fleet.nodes[0]
     assert process_ids == {running.pid}
     assert running.args[-len(node.arguments) :] == node.arguments
     assert "node-0 hosts" in node.log_path.read_text()
+    assert "using prepared readings" in node.log_path.read_text()
+    assert "using prepared readings" not in local_fleet.nodes[1].log_path.read_text()
 
 
 def test_failed_provisioning_leaves_no_process(plan):
-    with pytest.raises(OSError), preload_nodes(plan, OPTIONS) as processes:
+    with pytest.raises(OSError), preload_nodes(plan, OPTIONS) as preloaded:
         plan.state_directory.write_text("not a directory")
         plan.create_state()
-    assert [process.poll() is None for process in processes.values()] == [False, False]
+    assert [process.poll() is None for process in preloaded.processes.values()] == [False, False]
 
 
 def test_preloaded_process_exits_without_writing_when_the_launcher_ends(plan):
-    with preload_nodes(plan, OPTIONS) as processes:
+    with preload_nodes(plan, OPTIONS) as preloaded:
         plan.create_state()
         expected_paths = set(plan.state_directory.rglob("*"))
-        processes["node-0"].stdin.close()
-        assert processes["node-0"].wait() == 0
+        preloaded.processes["node-0"].stdin.close()
+        assert preloaded.processes["node-0"].wait() == 0
     assert set(plan.state_directory.rglob("*")) == expected_paths

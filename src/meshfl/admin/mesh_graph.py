@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from meshfl.admin.placement import Integers
 from meshfl.admin.registry import Registry
 from meshfl.protocol.settings import DeviceSpec
-from meshfl.synthetic.geometry import label_components
+from meshfl.readings.components import label_components
 
 Mask = NDArray[np.bool_]
 

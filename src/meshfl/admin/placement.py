@@ -1,6 +1,6 @@
 """Provisioning plan from a topology: indexes, each node's region, election ranks and uplinks."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -18,6 +18,8 @@ from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
 Integers = NDArray[np.integer[Any]]
 Coordinates = NDArray[np.floating[Any]]
+# Receives the identifiers by device index, and each node's indexes.
+RegionListener = Callable[[list[str], list[range]], None]
 
 EMBEDDING_LANDMARK_COUNT = 6
 MAX_CENTER_SWEEPS = 12
@@ -98,11 +100,13 @@ def plan_placement(
     *,
     has_cluster_trees: bool = False,
     has_stream_links: bool = False,
+    on_regions: RegionListener | None = None,
 ) -> Placement:
     """Divide the mesh into one compact region of equal size per entry of `failure_domains`.
 
     With one device per node, the nodes are the sensors themselves, so node i hosts row i.
     With `has_stream_links`, the uplinks minimize the hops between nodes before those inside them.
+    `on_regions` is called before the tree is planned, which takes most of the time.
     """
     device_count, node_count = len(fleet.device_ids), len(failure_domains)
     if device_count > MAX_DEVICE_COUNT:
@@ -119,10 +123,13 @@ def plan_placement(
     boundaries = [device_count * node // node_count for node in range(node_count + 1)]
     cuts = [0, device_count] if node_count == device_count else boundaries
     rows = _order_regions(coordinates, np.arange(device_count), cuts)
-    graph = _build_graph(np.argsort(rows).astype(np.int32)[links], device_count)
-    device_ids = fleet.device_ids
+    device_ids = list(map(fleet.device_ids.__getitem__, rows.tolist()))
     region_nodes = rows if node_count == device_count else np.arange(node_count)
     regions = [range(start, stop) for start, stop in pairwise(boundaries)]
+    node_ranges = [regions[region] for region in np.argsort(region_nodes)]
+    if on_regions:
+        on_regions(device_ids, node_ranges)
+    graph = _build_graph(np.argsort(rows).astype(np.int32)[links], device_count)
     device_nodes = np.repeat(region_nodes, np.diff(boundaries))
     election_ranks = _rank_candidates(graph, np.take(failure_domains, device_nodes))
     center = int(election_ranks.argmin())
@@ -136,9 +143,9 @@ def plan_placement(
         cluster_uplinks = plan_cluster_uplinks(graph.indptr, graph.indices, uplinks[:, 0])
     return Placement(
         rows=rows,
-        device_ids=[device_ids[row] for row in rows.tolist()],
+        device_ids=device_ids,
         device_nodes=device_nodes,
-        node_ranges=[regions[region] for region in np.argsort(region_nodes)],
+        node_ranges=node_ranges,
         failure_domains=tuple(failure_domains),
         election_ranks=election_ranks,
         neighbor_offsets=graph.indptr,
@@ -162,7 +169,8 @@ def _build_graph(links: Integers, device_count: int) -> Graph:
     is_kept[1:] &= keys[1:] != keys[:-1]
     offsets = keys.searchsorted(np.arange(device_count + 1, dtype=np.int64) << 32)
     offsets -= np.flatnonzero(~is_kept).searchsorted(offsets)
-    arrays = np.ones(offsets[-1]), targets[is_kept], offsets.astype(np.int32)
+    # SciPy's searches copy weights of any other type, but never read these.
+    arrays = np.broadcast_to(1.0, offsets[-1]), targets[is_kept], offsets.astype(np.int32)
     return csr_array(arrays, shape=(device_count, device_count))
 
 

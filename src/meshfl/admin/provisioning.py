@@ -14,7 +14,14 @@ from msgspec import Raw, msgpack
 
 from meshfl.admin.authority import create_authority, encode_private_key
 from meshfl.admin.node_directories import write_node_directories
-from meshfl.admin.placement import Integers, Placement, Topology, format_node_name, plan_placement
+from meshfl.admin.placement import (
+    Integers,
+    Placement,
+    RegionListener,
+    Topology,
+    format_node_name,
+    plan_placement,
+)
 from meshfl.admin.registry import AUTHORITY_KEY_FILE, NodeRecord, OperatorState, Registry
 from meshfl.admin.settings import CHANGED_SETTINGS_FILE, RUN_FILE
 from meshfl.admin.sites import Site, plan_sites
@@ -49,6 +56,7 @@ def provision_fleet(
     transport: TransportName | None = None,
     first_rows: Integers | None = None,
     report_progress: Callable[[int, int], None] = lambda written_count, node_count: None,
+    on_regions: RegionListener | None = None,
 ) -> list[NodeEntry]:
     """Write the node directories, the operator's files and, last, nodes.json.
 
@@ -70,6 +78,7 @@ def provision_fleet(
         domains,
         has_cluster_trees=settings.has_cluster_trees,
         has_stream_links=transport == TransportName.STREAM,
+        on_regions=on_regions,
     )
     state_directory.mkdir(parents=True, exist_ok=True)
     # Of two concurrent calls, only one passes this line.

@@ -87,8 +87,8 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
         history_path=arguments.history,
         capture_directory=arguments.capture,
         setting_overrides=convert_values(settings),
+        prepared_readings=wait_for_start_request(),
     )
-    wait_for_start_request()
     exit_code = process.run_node(options, prepare_node=prepare_node)
     for stream in filter(None, (sys.stdout, sys.stderr)):
         with suppress(OSError):

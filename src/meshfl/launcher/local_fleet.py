@@ -66,7 +66,7 @@ class LocalFleet:
         self.entry_listeners: list[Callable[[Entry], None]] = [self.observer.add_entry]
         # One message for each node that exited with an error.
         self.failures: list[str] = []
-        self._preloaded_processes = preloaded_processes or {}
+        self._preloaded_processes = preloaded_processes
         self._tails: list[HistoryTail] = []
         self._log_tails = [LogTail(node.log_path) for node in self.nodes]
         self._started_nodes: set[str] = set()
@@ -88,7 +88,7 @@ class LocalFleet:
             decoded_path = cleanup.enter_context(self._startup_cleanup).enter_context(decoding)
             variables = {DECODED_PATH_VARIABLE: str(decoded_path or "")}
             for node in self.nodes:
-                node.start_process(variables, self._preloaded_processes.pop(node.name, None))
+                node.start_process(variables, self._preloaded_processes)
             self._cleanup = cleanup.pop_all()
         return self
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from meshfl.launcher.fault_commands import FaultCommand, encode_command
-from meshfl.launcher.preloading import StartRequest, send_start_request
+from meshfl.launcher.preloading import PreloadedProcesses, StartRequest
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry
 
 # In the node directory, and outside the data directory so that they outlast a replaced disk.
@@ -58,17 +58,16 @@ class NodeProcess:
     def start_process(
         self,
         variables: Mapping[str, str] | None = None,
-        preloaded_process: subprocess.Popen[bytes] | None = None,
+        preloaded: PreloadedProcesses | None = None,
     ) -> None:
-        """Take over `preloaded_process` if it still runs. Otherwise create a process."""
+        """Take over the node's process of `preloaded` if it runs. Otherwise create a process."""
         assert self._process is None
         self._is_powered_off = False
         request = StartRequest(str(self.log_path), variables or {})
         with self.log_path.open("ab") as log:
             self._log_offset = log.tell()
-            if preloaded_process and send_start_request(preloaded_process, request):
-                self._process = preloaded_process
-            else:
+            self._process = preloaded.take_process(self.name, request) if preloaded else None
+            if self._process is None:
                 self._process = subprocess.Popen(
                     build_command(self.arguments, self._fault_control),
                     stdin=subprocess.PIPE if self._fault_control else subprocess.DEVNULL,

@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
+from meshfl.admin.placement import RegionListener
 from meshfl.admin.provisioning import provision_fleet
 from meshfl.admin.settings import (
     build_settings,
@@ -60,11 +61,15 @@ class StatePlan:
     node_count: int
     is_new: bool
 
-    def create_state(self) -> None:
+    def create_state(self, on_regions: RegionListener | None = None) -> None:
         """Provision the nodes on loopback addresses, unless they exist, and record the run."""
         if self.is_new:
             provision_fleet(
-                self.fleet, self.stored_settings, self.state_directory, node_count=self.node_count
+                self.fleet,
+                self.stored_settings,
+                self.state_directory,
+                node_count=self.node_count,
+                on_regions=on_regions,
             )
         with lock_directory(self.state_directory):
             write_run_record(self.state_directory, self.settings)

@@ -20,6 +20,7 @@ from meshfl.launcher.preloading import PreloadedProcesses, preload_processes
 from meshfl.launcher.stalls import StallReporter
 from meshfl.launcher.state import StatePlan, count_available_cores
 from meshfl.node.config import CONFIG_FILE
+from meshfl.node.preparation import ReadingRequest
 from meshfl.readings.fleet import Fleet
 from meshfl.report.progress import ProgressDisplay
 
@@ -63,6 +64,19 @@ def preload_nodes(
         arguments = build_arguments(config_path, node_options)
         commands[name] = build_command(arguments, fault_control=options.faults is not None)
     return preload_processes(commands)
+
+
+def provision_nodes(plan: StatePlan, preloaded: PreloadedProcesses) -> None:
+    """Create the state. Meanwhile the `preloaded` nodes prepare the readings of their devices."""
+    fleet_directory = str(plan.fleet.path.resolve())
+
+    def request_preparations(device_ids: list[str], node_ranges: list[range]) -> None:
+        for node, indexes in enumerate(node_ranges[: len(preloaded.processes)]):
+            devices = dict(zip(indexes, device_ids[indexes.start : indexes.stop], strict=True))
+            request = ReadingRequest(fleet_directory, plan.settings, devices)
+            preloaded.request_preparation(format_node_name(node), request)
+
+    plan.create_state(request_preparations)
 
 
 def run_fleet(

@@ -7,8 +7,8 @@ import numpy as np
 from meshfl.admin.placement import Integers
 from meshfl.errors import InputError
 from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.readings.components import label_components
 from meshfl.readings.fleet import Fleet
-from meshfl.synthetic.geometry import label_components
 
 
 def check_topology(fleet: Fleet, *, requires_quorum: bool = True) -> None:

@@ -296,6 +296,7 @@ class Node:
             stores.readings,
             self.readings_writer,
             self.request_stop,
+            options.prepared_readings,
         )
 
     def _create_host(

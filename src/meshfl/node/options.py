@@ -6,6 +6,7 @@ from enum import IntEnum
 from pathlib import Path
 
 from meshfl.errors import MeshflError
+from meshfl.node.preparation import PreparedReadings
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.protocol.workload import Workload
 
@@ -23,6 +24,8 @@ class NodeOptions:
     capture_directory: Path | None = None
     # Fields of FleetSettings that replace those of node.toml for this process.
     setting_overrides: Mapping[str, object] = field(default_factory=dict)
+    # The node takes their content.
+    prepared_readings: PreparedReadings | None = None
 
 
 class ExitCode(IntEnum):

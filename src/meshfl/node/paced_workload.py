@@ -28,9 +28,23 @@ class PacedWorkload(ForecastWorkload):
         super().__init__(settings, buffer, fit_store)
         self._full_batch_size = self.batch_size
         self._pacing_end_time = 0.0
+        # By device, the signature of its readings at the node's start. Each is used once.
+        self.prepared_signatures: dict[int, bytes | None] = {}
 
     def is_pacing(self) -> bool:
         return time.monotonic() < self._pacing_end_time
+
+    def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
+        prepared = self.prepared_signatures
+        missing = [device for device in devices if device not in prepared]
+        computed = iter(super().compute_signatures(missing))
+        return [prepared.pop(d) if d in prepared else next(computed) for d in devices]
+
+    def take_changed_devices(self) -> Sequence[int]:
+        devices = super().take_changed_devices()
+        for device in devices:
+            self.prepared_signatures.pop(device, None)
+        return devices
 
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
         self._pacing_end_time = time.monotonic() + PACING_SECONDS

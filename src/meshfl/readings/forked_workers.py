@@ -1,5 +1,6 @@
 """Runs a function in forked processes, which inherit its input without a copy."""
 
+import gc
 import multiprocessing
 import os
 import signal
@@ -31,6 +32,8 @@ def map_in_forks(
 def _initialize_worker(function: Callable[..., Any]) -> None:
     global _worker_function
     _worker_function = function
+    # A collection would copy the parent's pages, and a worker is too short-lived to need one.
+    gc.disable()
     # On Ctrl-C, the parent cancels the remaining calls.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_exit_with_parent, daemon=True).start()

@@ -14,7 +14,12 @@ from meshfl.readings.fleet import Fleet
 from meshfl.report import charts
 from meshfl.report.evaluation import evaluate_models
 from meshfl.report.observer import RunObserver
-from meshfl.report.served import ModelReader, collect_served_models, get_row_clusters, pair_labels
+from meshfl.report.served import (
+    ModelReader,
+    collect_served_models,
+    count_label_pairs,
+    get_row_clusters,
+)
 
 # Each point of the error curve costs one evaluation, so both dimensions are sampled.
 CURVE_DEVICE_COUNT = 100
@@ -112,11 +117,11 @@ def compute_error_curve(
 
 def describe_main_labels(observer: RunObserver, fleet: Fleet) -> dict[str, str]:
     """Return each cluster's most common label, with its share of the labeled members."""
-    pairs = pair_labels(observer, fleet)
-    member_counts = Counter(cluster_id for _, cluster_id in pairs)
+    counts = count_label_pairs(observer, fleet)
+    member_counts = Counter(cluster_id for _, cluster_id in counts.elements())
     return {
         cluster_id: f"{label} ({count / member_counts[cluster_id]:.0%})"
-        for (label, cluster_id), count in reversed(Counter(pairs).most_common())
+        for (label, cluster_id), count in reversed(counts.most_common())
     }
 
 

@@ -1,5 +1,6 @@
 """Relates what an observer saw to the rows of the fleet directory, for evaluation."""
 
+from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
@@ -49,13 +50,16 @@ def get_row_clusters(observer: RunObserver) -> list[str | None]:
     return [cluster_ids[position] for position in positions.tolist()]
 
 
-def pair_labels(observer: RunObserver, fleet: Fleet) -> list[tuple[str, str]]:
-    """Return the label and the cluster of each labeled device that served a model."""
+def count_label_pairs(observer: RunObserver, fleet: Fleet) -> Counter[tuple[str, str]]:
+    """Count the labeled devices that served a model, by their label and their cluster."""
     labels = fleet.load_labels()
     if labels is None:
-        return []
-    return [
-        (label, cluster_id)
-        for label, cluster_id in zip(labels, get_row_clusters(observer), strict=True)
-        if label is not None and cluster_id is not None
-    ]
+        return Counter()
+    counts = Counter(zip(labels, get_row_clusters(observer), strict=True))
+    return Counter(
+        {
+            (label, cluster_id): count
+            for (label, cluster_id), count in counts.items()
+            if label is not None and cluster_id is not None
+        }
+    )

@@ -13,8 +13,8 @@ from meshfl.errors import MeshflError
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
-from meshfl.report.scoring import compute_adjusted_rand_index
-from meshfl.report.served import ModelReader, collect_served_models, pair_labels
+from meshfl.report.scoring import score_contingency_table
+from meshfl.report.served import ModelReader, collect_served_models, count_label_pairs
 
 REPORT_FORMAT_VERSION = 1
 ERROR_NAMES = ("served", "cluster", "local", "global", "persistence")
@@ -174,8 +174,8 @@ def evaluate_run(
 
 def score_clusters(observer: RunObserver, fleet: Fleet) -> float | None:
     """Return the adjusted Rand index over the labeled devices that served a model, if any."""
-    pairs = pair_labels(observer, fleet)
-    return compute_adjusted_rand_index(*zip(*pairs, strict=True)) if pairs else None
+    counts = count_label_pairs(observer, fleet)
+    return score_contingency_table(counts) if counts else None
 
 
 def compute_percentiles(values: Sequence[float]) -> dict[str, float | None]:

@@ -6,13 +6,12 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.readings.components import label_components
+
 Indexes = NDArray[np.integer]
 Mask = NDArray[np.bool_]
 # Takes the device indexes at the two ends of each link, and returns which links are cut.
 CutPredicate = Callable[[Indexes, Indexes], Mask]
-
-# At a mean degree of 20, every third link already connects almost all devices.
-SAMPLED_LINK_STRIDE = 3
 
 
 class ObservedTopology:
@@ -44,7 +43,7 @@ class ObservedTopology:
         is_up = is_row_running[sources] & is_row_running[targets]
         if self.is_link_cut is not None:
             is_up &= ~self.is_link_cut(self.row_indexes[sources], self.row_indexes[targets])
-        components = _label_components_in_two_passes(sources, targets, is_up, len(is_named))
+        components = label_components(len(is_named), self._links, is_up)
         largest = np.bincount(components[is_row_running], minlength=1).argmax()
         is_isolated = np.zeros_like(is_running)
         is_isolated[self.row_indexes[is_named & is_row_running & (components != largest)]] = True
@@ -55,20 +54,3 @@ class ObservedTopology:
             others = running[~is_enrolled[running]]
             is_isolated[running[is_enrolled[running]]] = 2 * is_isolated[others].sum() > len(others)
         return is_isolated
-
-
-def _label_components_in_two_passes(
-    sources: Indexes, targets: Indexes, is_up: Mask, row_count: int
-) -> Indexes:
-    """Connect a sample of the links first, then only the links between the resulting components."""
-    from scipy.sparse import coo_array, csgraph
-
-    def connect_links(first_ends: Indexes, second_ends: Indexes) -> Indexes:
-        weights = np.ones(len(first_ends))
-        graph = coo_array((weights, (first_ends, second_ends)), shape=(row_count, row_count))
-        return np.asarray(csgraph.connected_components(graph, directed=False)[1])
-
-    sampled = SAMPLED_LINK_STRIDE * np.flatnonzero(is_up[::SAMPLED_LINK_STRIDE])
-    labels = connect_links(sources[sampled], targets[sampled])
-    remaining = np.flatnonzero(is_up & (labels[sources] != labels[targets]))
-    return connect_links(labels[sources[remaining]], labels[targets[remaining]])[labels]

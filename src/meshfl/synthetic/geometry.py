@@ -2,10 +2,9 @@
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
+from meshfl.readings.components import label_components
 from meshfl.synthetic.scenarios import Territory
 
 Positions = NDArray[np.float64]
@@ -69,11 +68,6 @@ def _link_neighbors(positions: Positions, mean_degree: float) -> Links:
     distances = tree.query(sample, neighbor_count + 1)[0][:, 1:]
     radius = np.quantile(distances, min(1, mean_degree / neighbor_count))
     return np.asarray(tree.query_pairs(radius * (1 + 1e-9), output_type="ndarray"), np.int64)
-
-
-def label_components(device_count: int, links: Links) -> NDArray[np.int32]:
-    graph = coo_array((np.ones(len(links), np.bool_), links.T), shape=(device_count, device_count))
-    return np.asarray(connected_components(graph, directed=False)[1])
 
 
 def _join_components(positions: Positions, links: Links) -> Links:

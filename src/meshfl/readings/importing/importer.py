@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from meshfl.errors import InputError
+from meshfl.readings.components import label_components
 from meshfl.readings.files import write_fleet_file
 from meshfl.readings.fleet import FLEET_FILE_NAMES, create_fleet_directory
 from meshfl.readings.importing.cleaning import Cleaner
@@ -28,7 +29,7 @@ from meshfl.readings.topology import (
     refuse_summary_row,
     write_topology,
 )
-from meshfl.synthetic.geometry import build_mesh, generate_mesh, label_components
+from meshfl.synthetic.geometry import build_mesh, generate_mesh
 
 
 def import_fleet(
