@@ -3,6 +3,7 @@
 The drivers are imported on first use, so that a program that only queries nodes starts quickly.
 """
 
+import importlib
 import secrets
 import shlex
 from collections.abc import Collection, Mapping, Sequence
@@ -129,6 +130,7 @@ def run_fleet(
                 from meshfl.launcher.state import plan_state
                 from meshfl.launcher.topology_check import check_topology
 
+                importlib.import_module("scipy.sparse.csgraph")
             plan = plan_state(
                 run.fleet, state_directory, run.node_count, run.setting_values, run.default_values
             )

@@ -80,10 +80,14 @@ class SealExchange:
                 port.send(seal.holder, SealMessage(SealStep.DEPOSIT, seal.nonce, self._boot_nonce))
         self.deadline = self._queues.now + DEPOSIT_INTERVAL_SECONDS if self._unsent else math.inf
 
+    def skip_lost_holders(self) -> None:
+        """If no holder can answer any more, try the next ones without waiting for `deadline`."""
+        while self._unsent and not self._is_waiting():
+            self.send_deposits()
+
     def is_sealing(self) -> bool:
-        links = ((self._ports.get(seal.depositor), seal.holder) for seal in self._sent.values())
-        is_waiting = any(port is not None and port.has_route(holder) for port, holder in links)
-        return is_waiting or bool(self._unsent) or self._queues.storage.unwritten_seal is not None
+        is_writing = self._queues.storage.unwritten_seal is not None
+        return self._is_waiting() or bool(self._unsent) or is_writing
 
     def handle_message(self, source: int, target: int, message: SealMessage) -> None:
         if (port := self._ports.get(target)) is None:
@@ -104,6 +108,10 @@ class SealExchange:
             seal, self._unanswered = self._unanswered, None
             if message.step is SealStep.VOUCHED:
                 self._apply_seal(seal)
+
+    def _is_waiting(self) -> bool:
+        links = ((self._ports.get(seal.depositor), seal.holder) for seal in self._sent.values())
+        return any(port is not None and port.has_route(holder) for port, holder in links)
 
     def _build_contents(self) -> Seal | None:
         """Return a seal without its nonce and link."""
@@ -147,6 +155,7 @@ class SealExchange:
             self._queues.storage.queue_seal(seal)
         else:
             self.send_deposits()
+            self.skip_lost_holders()
 
     def _rejoin_fleet(self, port: DevicePort, indexes: list[int], retry_hop_count: int) -> None:
         """Ask for the voucher, and for the round that confirms the sealed devices `indexes`."""
