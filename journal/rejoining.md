@@ -41,10 +41,29 @@ in five epochs in a row.
 
 Unit tests show each defect, but the runs are too few to rank the last two rows, and **all three still fail**.
 
-**Probable cause (computed, not confirmed).** A request and its reply need every relay of the path to survive. With
-350 hops and 1.25% churn per round, about 4 of them die in each round, and a request is outstanding for a fifth
-to a third of a back-to-back round. So the deepest devices lose about half of their attempts. At the
-default interval on stream links, the same wait is a thousandth of a round.
+**Cause.** A request and its reply need every relay of the path to survive. With 350 hops and 1.25% churn per
+round, about 4 of them die in each round, and each death restarts the round trip. At the default interval on
+stream links, the same wait is a thousandth of a round.
 
-**Next design, not built.** Relays of large subtrees add their request nonces to their votes, and the proposal
-lists them. The reply then needs no path, apart from the few hops inside a subtree.
+Four times the churn on a square of 20,000 devices did not reproduce it: 0 of 33,000 restarts took 3 epochs. A
+100:1 strip of 20,000 does, in 50 s of wall time (`python -m experiments.deep_rejoin 1 15 0.05`). In its traces, late
+devices got their marker after the proposal, up to three times in a row.
+
+## Listing overdue nonces in the proposal
+
+| Option | Why not |
+|---|---|
+| Large relays list their nonces, and answer their subtrees hop by hop | Computed: with 32 hops below such a relay, a seventh of the attempts still fail |
+| Every restarted device lists its nonce | Computed: 45 kB in each proposal at any interval, and 3.6 MB after a blackout |
+| Only requests that were repeated after a death are listed | Each further death below that relay costs another epoch |
+| **A device lists its nonce once an epoch has passed without a marker** | Built. The list is empty where replies arrive, and a full list only leaves devices to their replies |
+
+The nonces travel with the ordinary requests, so they need no message and are repeated after a parent change.
+Simulated on the strip:
+
+| Relay | Churn | Restarts | With 3 epochs | With 4 |
+|---|---|---|---|---|
+| Replies only | 5% | 17,013 | 126 | 3 |
+| **With the list** | 5% | 38,730 | 0 | 0 |
+| **With the list** | 15% | 55,274 | 5 | 0 |
+| With the list, but ignoring replies to repeated requests | 15% | 55,548 | 56 | 0 |

@@ -147,6 +147,8 @@ class WaveParticipant(ChainPeer):
     def _handle_propose(self, source: int, request: Propose) -> None:
         if self.tree.admit_wave(source, request.header):
             self.stall_reasons = request.stall_reasons
+            if request.marker_list is not None and not self.replica.is_confirmed:
+                self.replica.freshness.handle_marker_list(request.marker_list)
             if request.health is not None:
                 self.port.record_health(request.health, request.header.head_epoch)
             self.restorer.handle_proposal(
@@ -188,8 +190,6 @@ class WaveParticipant(ChainPeer):
         self, source: int, task: WaveTask[Any], routes: Iterable[tuple[int, Request]] | None = None
     ) -> None:
         request, models = task.request, self.models
-        # A boot's first wave has usually ended above the device, so no relay would merge a request.
-        may_request = type(request) is Collect or (self._task is not None and request.header.term)
         self._task = task
         models.pushed_mask = 0
         if type(request) is not Certification:
@@ -201,8 +201,8 @@ class WaveParticipant(ChainPeer):
         if request.header.head_epoch < self.replica.head.number:
             self.tree.announce_head()
         self.replica.freshness.set_deferring(isinstance(task, VotingTask))
-        if may_request and not self.replica.is_confirmed:
-            self.replica.request_marker(request.header.tree_id)
+        if not self.replica.is_confirmed:
+            self.replica.request_marker(request.header, type(request) is Collect)
         self.waves.own_cluster_mask = self.membership.cluster_mask
         if type(request) is Validation:
             for group in request.groups:
