@@ -314,10 +314,8 @@ def test_bounded_comparisons_list_every_lacking_witness_in_turn():
     states = tuple(digests.PairDigest(value, 1, False, 4, 7) for value in hashes[500:])
     listed = set()
     for epoch in range(50):
-        parts = [
-            digests.merge_digests([digests.DigestSet(d)], epoch, True) for d in (offers, states)
-        ]
-        merged = digests.merge_digests(parts, epoch, True)
+        parts = [digests.merge_digests([], d, epoch, True) for d in (offers, states)]
+        merged = digests.merge_digests(parts, (), epoch, True)
         lacking = digests.find_lacking_witnesses(merged, epoch, True)
         assert max(len(p.digests) for p in (*parts, merged)) <= digests.MAX_FIELD_DIGEST_COUNT
         assert len(lacking.holder_counts) <= digests.MAX_FIELD_LACKING_COUNT

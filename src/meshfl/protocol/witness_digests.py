@@ -13,8 +13,10 @@ moves with each epoch, and a relay shortens that interval until the digests fit.
 """
 
 import zlib
-from collections.abc import Iterable
-from itertools import groupby
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
+from itertools import chain, groupby
+from operator import attrgetter
 
 from msgspec import field
 
@@ -32,6 +34,7 @@ MAX_FIELD_LACKING_COUNT = 32
 MAX_STREAM_LACKING_COUNT = 128
 # About this many devices report their node's expected totals in a wave, beside the root.
 AUDITOR_COUNT = 4
+_get_key = attrgetter("witness_hash", "peer_hash", "is_offer")
 
 
 class PairDigest(WireStruct, frozen=True):
@@ -79,30 +82,41 @@ def build_total(device_id: str, version_count: int, *, is_offer: bool) -> PairDi
     return PairDigest(witness_hash, witness_hash, is_offer, version_count, 0)
 
 
-def merge_digests(parts: Iterable[DigestSet], head_epoch: int, has_field_links: bool) -> DigestSet:
-    interval_length = RING_SIZE
-    digests: dict[tuple[int, int, bool], PairDigest] = {}
-    for part in parts:
-        interval_length = min(interval_length, part.interval_length)
-        for digest in part.digests:
-            offset = compute_ring_offset(digest.witness_hash, head_epoch)
-            peer_hash, is_offer = digest.peer_hash, digest.is_offer
-            key = offset, peer_hash, is_offer
-            if digest.rank_sum < digests.get(key, digest).rank_sum:
-                continue
-            digests[key] = digest
-            other = digests.get((offset, peer_hash, not is_offer))
-            if other and _is_satisfied(*((digest, other) if is_offer else (other, digest))):
-                del digests[offset, peer_hash, True]
-                if peer_hash != digest.witness_hash:
-                    del digests[offset, peer_hash, False]
+def merge_digests(
+    parts: Sequence[DigestSet], own: Sequence[PairDigest], head_epoch: int, has_field_links: bool
+) -> DigestSet:
+    """Merge `own` with `parts`, which are results of this function, in the order of the ring.
+
+    Only compiled loops visit the largest part, which a relay on a long path hardly changes.
+    """
+    *smaller, largest = sorted(parts, key=lambda part: len(part.digests)) or [DigestSet()]
+    if not (smaller or own):
+        return largest
+    digests = dict(zip(map(_get_key, largest.digests), largest.digests, strict=True))
+    for digest in chain(own, *(part.digests for part in smaller)):
+        witness_hash, peer_hash, is_offer = key = _get_key(digest)
+        if digest.rank_sum < digests.get(key, digest).rank_sum:
+            continue
+        digests[key] = digest
+        other = digests.get((witness_hash, peer_hash, not is_offer))
+        if other and _is_satisfied(*((digest, other) if is_offer else (other, digest))):
+            del digests[witness_hash, peer_hash, True]
+            if peer_hash != witness_hash:
+                del digests[witness_hash, peer_hash, False]
+    interval_length = min(part.interval_length for part in (largest, *smaller))
     max_count = MAX_FIELD_DIGEST_COUNT if has_field_links else MAX_STREAM_DIGEST_COUNT
-    kept: list[PairDigest] = []
-    for offset, keys in groupby(sorted(digests), key=lambda key: key[0]):
-        if len(kept) >= max_count or offset >= interval_length:
-            return DigestSet(tuple(kept), min(offset, interval_length))
-        kept += map(digests.__getitem__, keys)
-    return DigestSet(tuple(kept), interval_length)
+    keys = sorted(digests)
+    start = bisect_left(keys, (head_epoch * RING_STEP % RING_SIZE,))
+    keys = keys[start:] + keys[:start]
+
+    def get_offset(key: tuple[int, int, bool]) -> int:
+        return compute_ring_offset(key[0], head_epoch)
+
+    if len(keys) > max_count:
+        stop = bisect_right(keys, get_offset(keys[max_count - 1]), key=get_offset)
+        interval_length = min(interval_length, *map(get_offset, keys[stop : stop + 1]), RING_SIZE)
+    stop = bisect_left(keys, interval_length, key=get_offset)
+    return DigestSet(tuple(map(digests.__getitem__, keys[:stop])), interval_length)
 
 
 def find_lacking_witnesses(
