@@ -3,9 +3,11 @@
 python benchmarks/command_times.py run --devices 20000
 python benchmarks/command_times.py offline --devices 20000
 python benchmarks/command_times.py operator --devices 400000
+python benchmarks/command_times.py up --devices 400000 --nodes 32
 
 `run` uses real nodes on this machine. `offline` generates, imports and simulates. `operator`
-provisions one node per device, which takes 45 kB of disk each, and starts none.
+provisions one node per device, which takes 45 kB of disk each, and starts none; `init` ends after
+that step. `up` times a new fleet's first round, and verifies its history.
 """
 
 import argparse
@@ -21,6 +23,7 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from meshfl.api import connect_fleet, open_fleet
+from meshfl.checker.verify import verify_histories
 from meshfl.launcher.local_fleet import LocalFleet
 from meshfl.node.addresses import allocate_ports
 
@@ -82,11 +85,18 @@ def format_address(number: int) -> str:
     return f"[2001:db8::{number >> 16:x}:{number & 0xFFFF:x}]:7600"
 
 
-def time_operator_commands(device_count: int) -> None:
+def time_first_round(device_count: int, node_count: int) -> None:
+    time_command(f"generate fleet --devices {device_count} --seed 139")
+    time_command(f"up fleet --state state --nodes {node_count} --rounds 1 --churn 0.05")
+    verdict = verify_histories(sorted(Path("state").glob("node-*/history.jsonl")))
+    if not verdict.passed:
+        sys.exit(verdict.format_text())
+
+
+def time_init(device_count: int) -> None:
     time_command(f"generate fleet --devices {device_count}")
     Path("hosts").write_text("\n".join(map(format_address, range(device_count))))
     time_command("init fleet --state state --hosts @hosts --api-port 7700 --remote-api")
-    time_changes(device_count)
 
 
 def time_changes(device_count: int) -> None:
@@ -107,7 +117,7 @@ def time_changes(device_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("commands", choices=["run", "offline", "operator"])
+    parser.add_argument("commands", choices=["run", "offline", "operator", "init", "up"])
     parser.add_argument("--devices", type=int, default=20_000)
     parser.add_argument("--nodes", type=int, default=3)
     arguments = parser.parse_args()
@@ -116,8 +126,12 @@ def main() -> None:
             time_run_commands(arguments.devices, arguments.nodes)
         elif arguments.commands == "offline":
             time_offline_commands(arguments.devices)
+        elif arguments.commands == "up":
+            time_first_round(arguments.devices, arguments.nodes)
         else:
-            time_operator_commands(arguments.devices)
+            time_init(arguments.devices)
+            if arguments.commands == "operator":
+                time_changes(arguments.devices)
 
 
 if __name__ == "__main__":

@@ -129,6 +129,9 @@ def main():
         errors = compute_errors(model.layers, workload.create_samples(DEVICE_COUNT)[0])[2]
         rate = DEVICE_COUNT * ROUND_COUNT / (timer.end_times[-1] - timer.end_times[~ROUND_COUNT])
         print(f"pfl: loss {np.square(errors).mean():.4f}, {rate:.0f} device-rounds/s")
+    # End the process group in step, and not while the interpreter exits.
+    torch.distributed.barrier()
+    torch.distributed.destroy_process_group()
 
 
 if __name__ == "__main__":
