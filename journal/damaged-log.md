@@ -22,4 +22,11 @@ many nodes at once. That commit is dropped with a warning, as on an old disk.
 a store aside moved its log before the replacement was in place, so a crash between the two lost the log's
 commits. A backup that a writer overtakes inside a reused log looks damaged, and is repeated.
 
-**Left.** A log that is truncated, or whose last frame header is overwritten, cannot be told from a shorter one.
+**A log that is truncated between frames, emptied or deleted** leaves a valid, older store, so acknowledged
+readings still vanished silently. The counter above had been rejected for its fsync, but it needs none: written
+after the commit, it is a lower bound, and a power loss can only make it lower. Each commit of readings now
+stores its number in a row and then in a 12-byte file. That costs one more page in the log and one `pwrite`.
+Recording the log's size instead was rejected on paper: a reused log keeps its size, and SQLite shrinks it too.
+
+**Left.** `state.sqlite` has no counter: its commits are on a round's critical path, and consensus tolerates an
+older state. A power loss together with a truncation can hide the commits of the last seconds.

@@ -13,6 +13,7 @@ from meshfl.protocol.records import build_epoch, compute_hash
 
 IDENTITY = Identity("fleet", "node-0")
 LOG_NAME = "readings.sqlite-wal"
+COUNT_NAME = "readings.sqlite-commits"
 
 
 def write_killed_directory(tmp_path, commit_count):
@@ -99,6 +100,9 @@ def test_an_overwritten_header_of_the_last_commit_is_reported(
 @pytest.mark.parametrize("removed_byte_count", [0, 1, FRAME_BYTES, FRAME_BYTES + 1])
 def test_an_interrupted_append_is_no_damage(tmp_path, removed_byte_count):
     directory, rows = write_killed_directory(tmp_path, 8)
+    # An interrupted commit was not counted.
+    previous_directory, _ = write_killed_directory(tmp_path / "previous", 7)
+    shutil.copy(previous_directory / COUNT_NAME, directory)
     content = (directory / LOG_NAME).read_bytes()
     (directory / LOG_NAME).write_bytes(content[: len(content) - removed_byte_count])
     assert len(read_rows(directory)) == len(rows) - bool(removed_byte_count)
@@ -112,6 +116,33 @@ def test_a_truncated_log_is_reported(tmp_path, caplog, commit_count, size_bytes)
     (directory / LOG_NAME).write_bytes((directory / LOG_NAME).read_bytes()[:size_bytes])
     assert (read_rows(directory) != rows) == bool(size_bytes)
     assert (f"{LOG_NAME} ends inside a frame" in caplog.text) == bool(size_bytes)
+
+
+@pytest.mark.parametrize("commit_count", [24, 55])
+def test_a_log_truncated_between_frames_is_reported_once(tmp_path, caplog, commit_count):
+    killed, rows = write_killed_directory(tmp_path, commit_count)
+    content = (killed / LOG_NAME).read_bytes()
+    for size_bytes in [None, 0, *list_frame_offsets(content)]:
+        directory = shutil.copytree(killed, tmp_path / str(size_bytes))
+        (directory / LOG_NAME).write_bytes(content[:size_bytes])
+        if size_bytes is None:
+            (directory / LOG_NAME).unlink()
+        caplog.clear()
+        assert read_rows(directory) != rows
+        assert "acknowledged commits" in caplog.text, size_bytes
+        kept_logs = [path.read_bytes() for path in directory.glob(f"corrupt-*/{LOG_NAME}")]
+        assert kept_logs == ([content[:size_bytes]] if size_bytes else [])
+        caplog.clear()
+        read_rows(directory)
+        assert not caplog.text
+
+
+@pytest.mark.parametrize("content", [b"", bytes(12), b"\xff" * 12, b"\x01" * 5])
+def test_a_damaged_commit_count_reports_no_loss(tmp_path, caplog, content):
+    directory, rows = write_killed_directory(tmp_path, 8)
+    (directory / COUNT_NAME).write_bytes(content)
+    assert read_rows(directory) == rows
+    assert not caplog.text
 
 
 @pytest.mark.parametrize(("frame_index", "expected_epoch"), [(1, -1), (-1, 0)])

@@ -42,7 +42,7 @@ MAX_VERIFIED_STATE_BYTES = 16 << 20
 SCRUB_ROW_COUNT = 256
 # Of a complete replacement for a corrupt store, until it is renamed.
 SALVAGED_SUFFIX = ".salvaged"
-# A one-device node posts about 150 kB of readings a year. A checkpoint follows every tenth post.
+# A one-device node posts about 150 kB of readings a year. A checkpoint follows every eighth post.
 READINGS_LOG_BYTES = 128 << 10
 IDENTITY_KEY = b"node/identity"
 # JSON list of the fleet's identifiers before each recovery. Readings stay valid across them.
@@ -118,6 +118,7 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
         ) as readings:
             suspect_path.unlink(missing_ok=True)
             readings.limit_log_size(READINGS_LOG_BYTES)
+            _report_lost_commits(readings)
             for store in (state, readings):
                 if read_identity(store) != identity:
                     store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
@@ -127,6 +128,25 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
                 with suppress(OSError):
                     suspect_path.touch()
                 raise
+
+
+def _report_lost_commits(readings: SqliteStore) -> None:
+    """Call this before the first write, which overwrites the log after its last valid commit."""
+    if lost_commit_count := readings.start_counting_commits():
+        log_path = get_log_path(readings.path)
+        logger.error(
+            "%s lacks its last %d acknowledged commits: it was replaced, or %s was truncated or "
+            "deleted; post the recent readings again",
+            readings.path,
+            lost_commit_count,
+            log_path.name,
+        )
+        # A full disk must not prevent the start.
+        with suppress(OSError):
+            if log_path.stat().st_size:
+                _quarantine_files(readings.path.parent, [log_path])
+        # This commit resets the count, so that the loss is reported once.
+        readings.write_or_defer_batch({})
 
 
 def scrub_archive(store: Store) -> Iterator[None]:

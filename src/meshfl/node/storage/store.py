@@ -14,6 +14,7 @@ from typing import Self
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import WriteBatch
 from meshfl.node.files import sync_directory, sync_path
+from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter
 from meshfl.node.storage.write_ahead_log import PAGE_BYTES, find_log_damage, get_log_path
 
 # Inserting into the view `changes` writes or deletes rows, so that a batch is one statement.
@@ -77,6 +78,7 @@ class SqliteStore:
         self.are_checkpoints_paused = False
         self._checkpoint_page_count = self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
         self._deferred_rows: dict[bytes, bytes | None] = {}
+        self._commit_counter: CommitCounter | None = None
         # After a crash, the log can hold a commit that is readable but was never synced.
         with suppress(FileNotFoundError):
             sync_path(get_log_path(path))
@@ -108,6 +110,8 @@ class SqliteStore:
         self.close()
 
     def close(self) -> None:
+        if self._commit_counter:
+            self._commit_counter.close()
         while self._connections:
             self._connections.pop().close()
 
@@ -138,6 +142,8 @@ class SqliteStore:
         if not self._has_schema:
             self._initialize_file()
         batch = {**self._deferred_rows, **batch}
+        if self._commit_counter:
+            batch |= self._commit_counter.build_next_row()
         with self._translate_errors(), self._writer:
             page_count = 0 if self.are_checkpoints_paused else self._checkpoint_page_count
             if page_count != self._applied_page_count:
@@ -147,6 +153,13 @@ class SqliteStore:
                 self._writer.execute("BEGIN")
             _insert_rows(self._writer, batch)
         self._deferred_rows.clear()
+        if self._commit_counter:
+            self._commit_counter.record_commit()
+
+    def start_counting_commits(self) -> int:
+        """Return how many counted commits the store has lost. Counting adds a page to a commit."""
+        self._commit_counter = CommitCounter(self.path, self.read_value(COMMIT_COUNT_KEY))
+        return self._commit_counter.lost_commit_count
 
     def write_or_defer_batch(self, batch: WriteBatch) -> None:
         """If the disk refuses `batch`, make it part of the next successful write."""
