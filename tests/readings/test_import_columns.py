@@ -113,6 +113,16 @@ def test_equivalent_spellings_are_one_meter(tmp_path, spelling):
     assert "Café Sud,shop" in (tmp_path / "fleet/labels.csv").read_text("utf-8")
 
 
+def test_a_non_breaking_hyphen_does_not_split_a_meter(tmp_path):
+    text = "meter,time,kW\nA\u20111,2024-02-20 00:00,1\nA-1,2024-02-20 00:30,2\n"
+    assert import_csv(tmp_path, text, UTC) == build_rows("A-1", START, 30, [1, 2])
+
+
+def test_a_refusal_lists_more_than_one_column_to_choose_from(tmp_path):
+    with pytest.raises(InputError, match=r"\['kVA Hall', 'Amp Road', 'Depot'\].*--meter-columns"):
+        import_csv(tmp_path, build_table("kVA Hall;Amp Road;Depot", "1;2;3"), UTC)
+
+
 @pytest.mark.parametrize("empty_minute", [1, 6, 15, 18])
 @pytest.mark.parametrize("row_count", [3, 4, 6])
 def test_empty_row_between_steps_keeps_the_interval(tmp_path, empty_minute, row_count):

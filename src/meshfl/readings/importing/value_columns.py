@@ -69,7 +69,8 @@ def take_value_columns(
     if not subtracted and (exports := _find_export_columns(loads)):
         return ValueColumns(candidates, exports)
     meter_flag = "" if has_device_column else ", or --meter-columns if each is a meter"
-    raise columns.build_choice_error(candidates or list(numeric), _VALUE_FLAGS + meter_flag)
+    choices = candidates if len(candidates) > 1 else list(numeric)
+    raise columns.build_choice_error(choices, _VALUE_FLAGS + meter_flag)
 
 
 def _find_numeric_columns(columns: Columns) -> dict[int, str]:
