@@ -84,3 +84,22 @@ def test_a_young_sensor_has_the_same_forecast_in_a_batch_with_older_ones():
     workload = create_workload(create_buffer(loads))
     expected = [workload.compute_forecast(device, None) for device in range(2)]
     assert workload.compute_forecasts(range(2), None) == expected
+
+
+def test_a_new_sensor_does_not_follow_a_regression_that_loses_to_its_last_reading():
+    walks = 900 + np.random.default_rng(0).normal(0, 10, (8, 192)).cumsum(axis=1)
+    cases = [(loads, stop) for loads in walks for stop in range(24, 191, 2)]
+    medians = forecast_histories([loads[:stop] for loads, stop in cases])[:, 1, 0]
+    newest, actual = np.array([loads[stop - 1 : stop + 1] for loads, stop in cases]).T
+    assert np.abs(medians - actual).mean() < 1.005 * np.abs(newest - actual).mean()
+
+
+def test_a_young_sensor_does_not_keep_the_skew_of_its_first_days():
+    cases = []
+    for seed in range(4):
+        loads = generate_smooth_load(4, 96, seed)
+        loads[:160] *= 1 + np.random.default_rng(seed).exponential(0.2, 160) ** 2 * 3
+        cases += [(loads, stop) for stop in range(193, 380, 5)]
+    means = forecast_histories([loads[:stop] for loads, stop in cases])[:, 0, 0]
+    newest, actual = np.array([loads[stop - 1 : stop + 1] for loads, stop in cases]).T
+    assert np.abs(means - actual).mean() < 1.05 * np.abs(newest - actual).mean()

@@ -4,6 +4,7 @@ With a short history a device mostly serves its cluster's forecast, which may no
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, stack_shifts
 from meshfl.learning.window import LoadWindow
@@ -16,16 +17,25 @@ _EQUAL_WEIGHT_RATIO = 1.1
 _WEIGHT_EXPONENT = 6
 # In units of the device's scale.
 _MIN_ERROR = 1e-6
+# Prevents an overflow.
+_MAX_RATIO = 1000
 
 
-def compute_persistence_weights(window: LoadWindow, medians: Floats) -> Floats:
-    """Return the newest reading's weight at all but the first BACKTEST_STEPS origins of `medians`.
+def convert_error_ratios(ratios: NDArray[np.float64], exponent: int) -> NDArray[np.float64]:
+    """Return the newest reading's weight, given a forecast's error over that of repeating it."""
+    return np.asarray(1 - 1 / (1 + np.minimum(ratios, _MAX_RATIO) ** exponent))
 
-    `medians` is the first lead from the last origins of `window`. Both are [device, origin].
+
+def compute_persistence_weights(window: LoadWindow, forecasts: Floats, power: int) -> Floats:
+    """Return the newest reading's weight at all but the first BACKTEST_STEPS origins.
+
+    `forecasts` is the first lead from the last origins of `window`. Both are [device, origin].
+    Errors are compared by their norm of order `power`: 1 for a median, and 2 for a mean.
     """
-    loads, observed = (array[:, -medians.shape[1] :] for array in (window.loads, window.observed))
+    loads, observed = (array[:, -forecasts.shape[1] :] for array in (window.loads, window.observed))
     is_scored = observed[:, 1:] * observed[:, :-1]
-    errors = np.abs(np.array([medians, loads])[..., :-1] - loads[:, 1:]) * is_scored
-    model_errors, own_errors = stack_shifts(errors, BACKTEST_STEPS).sum(axis=2, dtype=np.float64)
+    errors = np.abs(np.array([forecasts, loads])[..., :-1] - loads[:, 1:]) ** power * is_scored
+    sums = stack_shifts(errors, BACKTEST_STEPS).sum(axis=2, dtype=np.float64)
+    model_errors, own_errors = sums ** (1 / power)
     ratios = model_errors / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
-    return np.asarray(1 - 1 / (1 + ratios**_WEIGHT_EXPONENT), np.float32)
+    return np.asarray(convert_error_ratios(ratios, _WEIGHT_EXPONENT), np.float32)

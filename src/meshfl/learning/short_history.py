@@ -2,7 +2,7 @@
 
 It is the newest reading plus a predicted change. A ridge regression per lead predicts that change
 from the recent trend and from yesterday's change at the same time. Without evidence, the forecast
-repeats the newest reading.
+repeats the newest reading, and likewise if the regression's leave-one-out error is the larger one.
 """
 
 import numpy as np
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from meshfl.learning.anomalies import MAX_FORECAST_PEAKS
 from meshfl.learning.arrays import Floats, stack_shifts
+from meshfl.learning.backtest import convert_error_ratios
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.correction import LoadDistribution
 from meshfl.protocol.settings import FleetSettings
@@ -27,6 +28,9 @@ _MIN_EXAMPLE_COUNT = 12
 # The prior of the features of _build_features, and its weight as a number of examples.
 _PRIOR_COEFFICIENTS = np.array([0, 0, 0.4, 0.15, 0.45])
 _PRIOR_EXAMPLE_COUNT = 2
+# The predicted change has half its weight if the regression's leave-one-out error equals that of
+# repeating readings. Its weight is 0.96 at 0.9 times that error, and 0.05 at 1.1 times.
+_WEIGHT_EXPONENT = 30
 # The prior of the steady trend falls to 0 over this range of roughness: the mean second difference
 # over the mean change. A random walk has 1.41, and white noise 1.73.
 _ROUGHNESS_RANGE = (0.9, 1.2)
@@ -112,9 +116,16 @@ def _predict_changes(series: _Doubles, slot_count: int, horizon: int) -> _Double
     weighted = features * weights[:, None]
     example_weights = np.vecdot(weights, errors**2 + sizes**2)[:, None] / counts + _EPSILON
     penalties = _PRIOR_EXAMPLE_COUNT * example_weights[:, None] * np.eye(len(_PRIOR_COEFFICIENTS))
-    offsets = np.linalg.solve(weighted @ features.mT + penalties, weighted @ errors[:, :, None])
+    gains = np.linalg.inv(weighted @ features.mT + penalties) @ weighted
+    corrections = ((gains @ errors[:, :, None]).mT @ features)[:, 0]
     shares = ((counts / _MIN_EXAMPLE_COUNT - 1) / 2).clip(0, 1)
-    return np.asarray(np.vecdot(prior + shares * offsets[..., 0], features[..., -1]))
+    leverages = (gains * features).sum(axis=1)
+    held_out_corrections = (corrections - leverages * errors) / np.maximum(1 - leverages, _EPSILON)
+    held_out_errors = np.abs(errors - shares * held_out_corrections).sum(axis=1, where=is_known)
+    repetition_errors = np.abs(changes).sum(axis=1, where=is_known)
+    ratios = (held_out_errors + _EPSILON) / (repetition_errors + _EPSILON)
+    predicted = features[..., -1] @ prior + shares[:, 0] * corrections[:, -1]
+    return np.asarray(predicted * (1 - convert_error_ratios(ratios, _WEIGHT_EXPONENT)))
 
 
 def _compute_prior(series: _Doubles) -> _Doubles:
