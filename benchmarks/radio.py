@@ -10,7 +10,7 @@ import gc
 import sys
 import tempfile
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from pathlib import Path
 from random import Random
 
@@ -43,6 +43,7 @@ MAX_GENERATED_DEGREE = 100
 WARM_UP_TIMEOUT_SECONDS = 20_000
 # A measured interval begins this long before its round, so that it includes the check-in.
 INTERVAL_LEAD_SECONDS = 60
+MAX_EARLY_ROUND_COUNT = 3
 # A first model needs two epochs of two waves each, and then the commit. For each traversal: the
 # share of the devices that it must span, and the payload of its first packet in bytes.
 TRAVERSALS = {
@@ -162,14 +163,22 @@ class RadioRun:
         if not arguments.intervals:
             return
         self._finish_round(WARM_UP_ROUND_COUNT)
-        start_time = self._list_round_starts(0)[-1] + INTERVAL_SECONDS - INTERVAL_LEAD_SECONDS
-        self._run_until(start_time)
+        self._run_until_next_round()
         self._take_byte_counts()
         for interval in range(1, arguments.intervals + 1):
             round_seconds = self._report_interval(interval)
             if interval == 1 and arguments.fault and arguments.fault not in LINK_FAULTS:
                 start_time = self._simulation.time + INTERVAL_LEAD_SECONDS
                 self._schedule_fault(start_time, round_seconds[0], duration_seconds)
+
+    def _run_until_next_round(self):
+        """Stop before a round that is due. An early round, as after a rollout, moves that time."""
+        for _ in range(MAX_EARLY_ROUND_COUNT + 1):
+            round_start = self._list_round_starts(0)[-1]
+            self._run_until(round_start + INTERVAL_SECONDS - INTERVAL_LEAD_SECONDS)
+            if self._list_round_starts(0)[-1] == round_start:
+                break
+        print(f"Rounds before the first interval: {self._observer.completed_round}", flush=True)
 
     def _schedule_fault(self, start_time, round_seconds, duration_seconds):
         plan_fault, random = FAULTS[self._arguments.fault], Random(self._arguments.seed)
@@ -262,6 +271,27 @@ class RadioRun:
         return [seconds for seconds, _ in rounds]
 
 
+def describe_unserved_devices(entries):
+    """Explain the devices that never served a version."""
+    served, boot_epochs, epoch = set(), {}, 0
+    for entry in entries:
+        match entry.event:
+            case history.Decide():
+                epoch = entry.event.epoch
+            case history.Serve():
+                served.update(entry.devices)
+            case history.Start():
+                boot_epochs |= dict.fromkeys(entry.devices, epoch)
+            case history.Stop():
+                boot_epochs |= dict.fromkeys(entry.devices)
+    counts = Counter(
+        "stopped" if boot_epoch is None else f"running for {epoch - boot_epoch} epochs"
+        for index, boot_epoch in boot_epochs.items()
+        if index not in served
+    )
+    return "Never served: " + (", ".join(f"{n} {text}" for text, n in counts.items()) or "none")
+
+
 def run_benchmark(arguments, fleet):
     start_time = time.monotonic()
     header_bytes = LINK_PROFILES[arguments.link_profile].radio.header_bytes
@@ -272,6 +302,7 @@ def run_benchmark(arguments, fleet):
     try:
         with simulation:
             run.run()
+            print(describe_unserved_devices(simulation.entries), flush=True)
     finally:
         for seconds, wave in observer.waves if arguments.list_waves else ():
             print(
