@@ -1,0 +1,40 @@
+"""Cuts a collect answer into replies of about one packet each.
+
+Each hop stores a whole reply before it forwards it, so the longest reply sets the time per hop.
+Each further packet costs about 280 bytes with its acknowledgment, so short sums travel together.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from meshfl.protocol.answers import ClusterSum, CollectAnswer
+from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, encode_message
+
+# Leaves room for the headers of the packet and of the reply.
+MAX_ANSWER_BYTES = MAX_DATAGRAM_BYTES - 90
+
+
+def is_worth_sending(cluster_parts: Iterable[Sequence[ClusterSum]]) -> bool:
+    """Return whether the sums of these parts, one sum per cluster, fill half of a packet."""
+    size_bytes = sum(max(len(part.update or b"") for part in parts) for parts in cluster_parts)
+    return size_bytes >= MAX_ANSWER_BYTES / 2
+
+
+def split_answer(answer: CollectAnswer) -> Sequence[CollectAnswer]:
+    """Return parts with the sums in order. The last part has the other fields of `answer`."""
+    rest = replace(answer, sums=())
+    rest_bytes = len(encode_message(rest))
+    batches: list[tuple[ClusterSum, ...]] = [()]
+    batch_bytes = 0
+    for total in answer.sums:
+        size_bytes = len(encode_message(total))
+        if batches[-1] and batch_bytes + size_bytes > MAX_ANSWER_BYTES and total.update:
+            batches.append(())
+            batch_bytes = 0
+        batches[-1] += (total,)
+        batch_bytes += size_bytes
+    fits = batch_bytes + rest_bytes <= MAX_ANSWER_BYTES or batch_bytes < MAX_ANSWER_BYTES / 2
+    if fits or rest == CollectAnswer():
+        rest = replace(rest, sums=batches.pop())
+    return *map(CollectAnswer, batches), rest
