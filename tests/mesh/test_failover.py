@@ -8,12 +8,13 @@ import pytest
 
 from benchmarks.many_machines import gaps, schedule
 from benchmarks.many_machines.simulate import SimulatedRun, measure_tree
-from meshfl.protocol.history import Entry, HeadSummary, Propose, Save
+from meshfl.faults.actions import SetPaused
+from meshfl.protocol.history import Entry, HeadSummary, Propose, Save, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
-from tests.mesh.support import list_roots
+from tests.mesh.support import list_roots, set_running
 
 
 @pytest.mark.parametrize(("kind", "nodes"), [("freeze", [3, 20]), ("cut", range(12))])
@@ -71,3 +72,72 @@ def test_a_root_at_the_edge_hands_its_role_to_the_center():
         assert measure_tree(simulation)[0] > 1.3 * planned_height
         simulation.run_for(8)
         assert measure_tree(simulation)[0] < 1.3 * planned_height
+
+
+def start_fleet(device_count, node_count):
+    fleet = LightFleet(device_count, node_count, round_interval_seconds=0.2)
+    return Simulation(
+        plan_light_fleet(fleet, SimulationOptions(profile=LINK_PROFILES["datacenter"]))
+    )
+
+
+def get_devices(simulation):
+    hosts = simulation.get_hosts().values()
+    return {index: device for host in hosts for index, device in host._devices.items()}
+
+
+def list_waves(simulation, root, start_time=0.0):
+    entries = (e for e in simulation.entries if e.devices == [root] and e.time > start_time)
+    return [entry.event for entry in entries if isinstance(entry.event, WaveEnd)]
+
+
+def test_a_fleet_without_faults_keeps_its_first_tree():
+    with start_fleet(900, 4) as simulation:
+        simulation.run_for(0.5)
+        root = get_devices(simulation)[list_roots(simulation)[0]]
+        tree_id = root.waves.position.tree_id
+        assert simulation.run_until(lambda: root.get_head().number > 12, 10)
+        assert root.waves.position.tree_id == tree_id
+
+
+def test_the_standby_replaces_a_frozen_root():
+    with start_fleet(1600, 16) as simulation:
+        simulation.run_for(1.5)
+        devices, nodes = get_devices(simulation), simulation.plan.placement.device_nodes
+        [root] = list_roots(simulation)
+        [standby] = [index for index, device in devices.items() if device.tree.is_standby()]
+        assert nodes[standby] != nodes[root]
+        simulation.apply_action(SetPaused(int(nodes[root]), True))
+        simulation.run_for(2.5)
+        assert set(list_roots(simulation)) == {root, standby}
+        kinds = [wave.kind for wave in list_waves(simulation, standby)]
+        assert kinds[0] == "collect" and "propose" in kinds
+
+
+def test_the_successor_of_a_dead_root_takes_no_census():
+    with start_fleet(900, 4) as simulation:
+        simulation.run_for(1.5)
+        set_running(simulation, list_roots(simulation)[0], False)
+        simulation.run_for(1)
+        [successor] = list_roots(simulation)
+        kinds = [wave.kind for wave in list_waves(simulation, successor)]
+        assert "census" not in kinds[: kinds.index("propose")]
+
+
+def test_a_death_on_a_reversed_path_causes_no_election():
+    with start_fleet(900, 1) as simulation:
+        simulation.run_for(1)
+        devices = get_devices(simulation)
+        [planned_root] = list_roots(simulation)
+        root = max(devices, key=lambda index: devices[index].waves.position.level)
+        devices[root].tree.take_over_root()
+        simulation.run_for(1)
+        path = [planned_root]
+        while path[-1] != root:
+            path.append(devices[path[-1]].waves.position.parent)
+        start_time = simulation.time
+        for index in path[1:-1:2]:
+            set_running(simulation, index, False)
+            simulation.run_for(0.5)
+        entries = (entry for entry in simulation.entries if entry.time > start_time)
+        assert {e.devices[0] for e in entries if isinstance(e.event, WaveEnd)} == {root}

@@ -63,6 +63,6 @@ def test_a_candidate_refuses_a_move_that_would_raise_the_path_cost(margin, is_ac
     port, waves, neighbors = attach_device(UPLINK, {UPLINK: HOP_COST})
     path_cost = PARENT_PATH_COST + HOP_COST
     request = PathRequest(TREE_ID, level_limit=30.0, load=3, max_path_cost=path_cost + margin)
-    Repair(port, waves, neighbors, TREE_ID, on_finished=Mock()).handle_request(OTHER, request)
+    Repair(port, waves, neighbors, TREE_ID, Mock(), Mock()).handle_request(OTHER, request)
     _, reply = port.send.call_args.args
     assert (reply.level < reply.level_limit, reply.path_cost) == (is_accepted, path_cost)

@@ -15,7 +15,7 @@ def test_round_trips_of_an_orphan_whose_neighbors_all_refuse(has_field_links, ex
     waves = Waves(port, hop_seconds=0.02)
     waves.position.enter_tree(tree_id=1, parent=99, level=5.0)
     waves.position.drop_parent()
-    repair = Repair(port, waves, Mock(), tree_id=1, on_finished=Mock())
+    repair = Repair(port, waves, Mock(), tree_id=1, on_finished=Mock(), may_detour=Mock())
     repair.search_parent(list(range(20)))
     asked, round_trip_count = [], 0
     while requests := [call.args for call in port.send.call_args_list[len(asked) :]]:

@@ -6,6 +6,9 @@ request up its own path. If that reaches a device below the requester's level, t
 path lower theirs to fit in between, which no child needs to know. If it reaches the requester, the
 neighbor was a descendant.
 
+On stream links, an orphan whose neighbors are all descendants asks them for a *detour*. Each asks
+its own neighbors for a path below the orphan's level, takes the first, and offers it to the orphan.
+
 An orphan defers only requests from lower levels than its own, so orphans never wait for each other
 in a cycle.
 """
@@ -22,7 +25,7 @@ from meshfl.mesh.neighbors import Neighbors
 from meshfl.mesh.position import ORPHANED
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
-from meshfl.protocol.mesh_messages import PathReply, PathRequest
+from meshfl.protocol.mesh_messages import DetourRequest, PathReply, PathRequest
 from meshfl.protocol.wire import NO_DEVICE
 
 # A candidate that is silent for this many repair times is overtaken by the next one. Less opens
@@ -49,6 +52,8 @@ class _Search:
     needs_gain: bool
     # It has begun to wait for REPLY_REPAIR_COUNT.
     is_extended: bool = False
+    # No candidate had a path, so the descendants among the neighbors are searching.
+    is_detour: bool = False
     # Increases whenever the search's timer becomes obsolete.
     step: int = 0
     # The level and index of a candidate whose path is broken. It is the last resort, or orphans
@@ -60,6 +65,8 @@ class _Search:
 class Repair:
     __slots__ = (
         "_deferred",
+        "_detour",
+        "_may_detour",
         "_neighbors",
         "_on_finished",
         "_port",
@@ -75,16 +82,20 @@ class Repair:
         neighbors: Neighbors,
         tree_id: int,
         on_finished: Callable[[int | None], None],
+        may_detour: Callable[[], bool],
     ) -> None:
-        """`on_finished` receives the parent, if any."""
+        """`on_finished` receives the parent, if any. `may_detour` is asked if a search fails."""
         self._port = port
         self._waves = waves
         self._neighbors = neighbors
         self._tree_id = tree_id
         self._on_finished = on_finished
+        self._may_detour = may_detour
         self._search: _Search | None = None
         # By level limit, the neighbors whose requests wait for the parent's reply.
         self._deferred: dict[float, list[int]] = {}
+        # The level limit and the index of the orphan for which this device seeks a path.
+        self._detour: tuple[float, int] | None = None
 
     def search_parent(
         self,
@@ -102,6 +113,13 @@ class Repair:
             self._answer_deferred(limit, is_broken=not load)
         for _ in range(parallel_count):
             self._ask_next_candidate(self._search)
+
+    def search_detour(self, orphan: int, limit: float) -> None:
+        position = self._waves.position
+        if position.level > limit and not self.is_replacing_parent():
+            self._detour = limit, orphan
+            candidates = self._neighbors.list_candidates((position.parent, orphan))
+            self._port.multicast(candidates, PathRequest(self._tree_id, limit))
 
     def is_replacing_parent(self) -> bool:
         return self._search is not None and not self._search.request.load
@@ -137,6 +155,8 @@ class Repair:
             if reply.level < level:
                 waves.position.lower_level(level)
             self._answer_deferred(limit, reply.is_broken)
+        if self._detour and self._detour[0] == limit and not reply.is_broken:
+            self._take_detour(source, reply.level, *self._detour)
         search = self._search
         if search is None or source not in search.awaited or limit != search.request.level_limit:
             return
@@ -175,6 +195,16 @@ class Repair:
             is_cheap = not (self._waves.has_field_links or search.request.load)
             for _ in range(STREAM_FAN_OUT if is_cheap else 1):
                 self._ask_next_candidate(search)
+
+    def _take_detour(self, parent: int, parent_level: float, limit: float, orphan: int) -> None:
+        position = self._waves.position
+        level = min(position.level, parent_level + GAP_SHARE * (limit - parent_level))
+        if parent_level < level < limit:
+            self._detour = None
+            position.lower_level(level)
+            if parent != position.parent:
+                self._finish_search(parent)
+            self._port.send(orphan, self._build_reply(limit, level, is_broken=False))
 
     def _ask_next_candidate(self, search: _Search) -> None:
         # Even without a candidate, a field link that just went down may come back within this time.
@@ -215,9 +245,15 @@ class Repair:
         elif not search.is_extended and self._has_live_candidate(search):
             search.is_extended = True
             self._start_timer(search, REPLY_REPAIR_COUNT * self._waves.get_repair_seconds())
+        elif search.fallback[0] < self._waves.position.level:
+            self._finish_search(search.fallback[1])
+        elif not search.is_detour and self._may_detour():
+            search.is_detour = search.is_extended = True
+            search.awaited = set(links := self._neighbors.links)
+            self._port.multicast(links, DetourRequest(self._tree_id, search.request.level_limit))
+            self._start_timer(search, self._waves.get_repair_seconds())
         else:
-            level, fallback = search.fallback
-            self._finish_search(fallback if level < self._waves.position.level else None)
+            self._finish_search(None)
 
     def _finish_search(self, parent: int | None) -> None:
         self._search, former_parent = None, self._waves.position.parent

@@ -4,13 +4,14 @@ A timeout never abandons a wave. It sends a Flush, which follows the request dow
 limits the time that each device spends on its own answer, whatever its depth.
 """
 
+import math
 from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
 
 from meshfl.mesh.monitor import MAX_POLL_SECONDS
 from meshfl.mesh.tree import Tree
-from meshfl.mesh.waves import Waves
+from meshfl.mesh.waves import FORWARDED_LATE_RATIO, Waves
 from meshfl.protocol.answers import Answer, SavedHeads
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import WaveEnd
@@ -79,6 +80,8 @@ class WaveRunner:
         self._start_wave = start_wave
         self._hop_seconds = self._min_hop_seconds = min_hop_seconds
         self._timeouts: dict[WaveKind, float] = {}
+        # From the newest collect wave alone.
+        self._collect_timeout_seconds = math.inf
         # Increases whenever the pending timer becomes obsolete.
         self._step = 0
         self._kind = WaveKind.CENSUS
@@ -154,7 +157,8 @@ class WaveRunner:
 
     def _compute_min_awaited_count(self) -> int:
         if not self._waves.has_field_links:
-            return 2
+            # The root would not reopen a wave for a smaller subtree either.
+            return max(2, self._waves.measure_subtree()[0] // FORWARDED_LATE_RATIO)
         head, device_count = self.get_head(), self._waves.measure_subtree()[0]
         if not head.partition and 2 * device_count < len(head.roster):
             # Until its first reply, a child with any subtree counts as one device.
@@ -163,7 +167,12 @@ class WaveRunner:
         return max(2, int(share * device_count))
 
     def _get_timeout(self) -> float:
-        return self._timeouts.get(self._kind) or self._compute_initial_timeout()
+        if self._kind in self._timeouts:
+            return self._timeouts[self._kind]
+        if self._kind in (WaveKind.COLLECT, WaveKind.WIDE_VALIDATION):
+            return self._compute_initial_timeout()
+        # These have less work than a collect wave.
+        return min(self._compute_initial_timeout(), self._collect_timeout_seconds)
 
     def _compute_initial_timeout(self) -> float:
         traversal_seconds = self._waves.measure_subtree()[1] * self._hop_seconds
@@ -185,7 +194,9 @@ class WaveRunner:
             # Rise to a slow wave at once, and fall by at most half after a quick one.
             measured_seconds = MIN_TIMEOUT_SECONDS + TIMEOUT_MARGIN * duration_seconds
             self._timeouts[kind] = max(measured_seconds, timeout_seconds / 2)
-            if kind is WaveKind.CENSUS and height:
+            if kind is WaveKind.COLLECT:
+                self._collect_timeout_seconds = measured_seconds
+            elif kind is WaveKind.CENSUS and height:
                 self._add_census_time(duration_seconds, height)
         on_answer(self._waves.content.take_answer())
 

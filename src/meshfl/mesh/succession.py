@@ -1,0 +1,113 @@
+"""Passes the root's role on, and joins the trees that a failure leaves. See journal/failover.md.
+
+- After each epoch, the root names a *standby* on another machine. If that device becomes a root,
+  its tree has the best rank, and its first wave is a collect wave.
+- An orphan that becomes a root has its nearest descendants contact other nodes. Trees thus merge
+  next to the failure, and keep their paths elsewhere.
+- A root that is far from the center of its tree hands its role to the center.
+- A root whose disk fails hands it to another machine.
+
+Only the last applies on field links, where the others would cost handshakes or bytes in each round.
+"""
+
+from msgspec.structs import replace
+
+from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.effects import Port
+from meshfl.protocol.mesh_messages import BorderSearch, RootCentering, RootTransfer
+
+# The center is the last device whose subtree has this share of the fleet.
+CENTER_SHARE = 2 / 3
+# With fewer hops, or inside one node, churn moves the root back and forth.
+MIN_HOP_COUNT = 8
+# The center accepts only after this long in the tree, which a node in a crash loop does not reach.
+MIN_TREE_SECONDS = 5.0
+
+
+class Succession:
+    """Holds no state of its own, so a device creates one for each use."""
+
+    def __init__(self, port: Port, waves: Waves, tree: Tree) -> None:
+        self._port = port
+        self._waves = waves
+        self._tree = tree
+
+    def plan_succession(self, failure_domain: int, head_epoch: int) -> None:
+        """Call at the root after each epoch."""
+        if not self._waves.has_field_links:
+            self._forward_transfer(RootTransfer(failure_domain, head_epoch))
+            device_count = max(self._tree.get_roster_size(), self._waves.measure_subtree()[0])
+            centering = RootCentering(int(CENTER_SHARE * device_count), 0, failure_domain)
+            self._forward_centering(centering)
+
+    def transfer_root(self, failure_domain: int) -> None:
+        """Make a device outside `failure_domain` the root, if the subtree has one."""
+        self._forward_transfer(RootTransfer(failure_domain))
+
+    def start_tree(self) -> None:
+        """Call at a device that has just become a root, before its first wave."""
+        tree = self._tree
+        if self._waves.has_field_links or not tree.has_former_tree():
+            return
+        has_majority = 2 * self._waves.measure_subtree()[0] > tree.get_roster_size()
+        tree.is_successor = has_majority or tree.term > 0 or tree.root_rank == 0
+        if not tree.term:
+            self._search_border(BorderSearch(node_hop_count=1))
+
+    def handle_message(
+        self, source: int, message: BorderSearch | RootCentering | RootTransfer
+    ) -> None:
+        if source != self._waves.position.parent:
+            return
+        if isinstance(message, RootTransfer):
+            self._handle_transfer(message)
+        elif isinstance(message, RootCentering):
+            self._handle_centering(message)
+        elif not self._port.is_remote(source):
+            self._search_border(message)
+        elif message.node_hop_count:
+            self._search_border(BorderSearch(message.node_hop_count - 1))
+
+    def _search_border(self, search: BorderSearch) -> None:
+        port, tree = self._port, self._tree
+        port.multicast(self._waves.children, search)
+        candidates = tree.neighbors.list_candidates((self._waves.position.parent,))
+        if (neighbor := next(filter(port.is_remote, candidates), None)) is not None:
+            tree.send_beacon(neighbor)
+
+    def _is_outside(self, failure_domain: int) -> bool:
+        return bool(set(self._waves.own_domains) - {failure_domain})
+
+    def _handle_transfer(self, transfer: RootTransfer) -> None:
+        if not self._is_outside(transfer.failure_domain):
+            self._forward_transfer(transfer)
+        elif transfer.standby_epoch is not None:
+            self._tree.standby_epoch = transfer.standby_epoch
+        else:
+            self._tree.take_over_root()
+
+    def _forward_transfer(self, transfer: RootTransfer) -> None:
+        targets = [
+            (subtree.device_count, child)
+            for child, subtree in self._waves.children.items()
+            if set(subtree.subtree_domains) - {transfer.failure_domain}
+        ]
+        if targets:
+            self._port.send(max(targets)[1], transfer)
+
+    def _handle_centering(self, centering: RootCentering) -> None:
+        if (
+            not self._forward_centering(centering)
+            and centering.hop_count >= MIN_HOP_COUNT
+            and self._is_outside(centering.failure_domain)
+            and self._port.get_time() - self._waves.entry_time >= MIN_TREE_SECONDS
+        ):
+            self._tree.take_over_root()
+
+    def _forward_centering(self, centering: RootCentering) -> bool:
+        for child, subtree in self._waves.children.items():
+            if subtree.device_count > centering.device_count:
+                self._port.send(child, replace(centering, hop_count=centering.hop_count + 1))
+                return True
+        return False
