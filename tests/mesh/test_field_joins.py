@@ -155,6 +155,24 @@ def test_a_fragment_soon_finds_a_bridge_that_starts_an_hour_late():
         wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 200)
 
 
+def test_a_fragment_searches_although_a_device_joins_it_in_each_pause():
+    links = [(row, row + 1) for row in range(8)] + [(0, row) for row in range(9, 15)]
+    links += [(8 if row == 15 else row - 1, row) for row in range(15, 120)]
+    plan = plan_fleet(120, links=links)
+    indexes = plan.placement.rows.argsort()
+    bridge, late_indexes = indexes[4], indexes[9:15]
+    with Simulation(plan) as simulation:
+        for index in (bridge, *late_indexes):
+            set_running(simulation, index, False)
+        for index in late_indexes:
+            simulation.run_for(700)
+            set_running(simulation, index, True)
+        simulation.run_for(10)
+        assert len(list_roots(simulation)) == 2
+        set_running(simulation, bridge, True)
+        wait_until(simulation, lambda: len(list_roots(simulation)) == 1, 200)
+
+
 def test_devices_do_not_stay_paused_after_one_census_has_lost_its_votes(monkeypatch):
     with Simulation(plan_fleet(40)) as simulation:
         run_to_round(simulation, 1)
