@@ -83,9 +83,14 @@ class Timeline:
             for cluster_id in cluster_ids
         }
 
-    def measure_fault(self, fault, majority_ids):
+    def count_root_changes(self, start_time, end_time):
+        proposals = (entry for entry in self._proposals if start_time < entry.time <= end_time)
+        roots = [entry.devices for entry in (self.get_proposal(start_time), *proposals)]
+        return sum(first != second for first, second in pairwise(roots))
+
+    def measure_fault(self, fault, majority_ids, recovery_seconds=RECOVERY_SECONDS):
         result = {"fault": fault.kind}
-        end_time = fault.end_time + RECOVERY_SECONDS
+        end_time = fault.end_time + recovery_seconds
         times = fault.start_time, fault.end_time, end_time
         result["proposers"] = [self.get_proposal(time).node for time in times]
         for name, period in zip(("start", "end"), pairwise(times), strict=True):
@@ -96,6 +101,10 @@ class Timeline:
                 "seconds": round(max(seconds, default=math.inf), 2),
                 "cluster_count": len(seconds),
                 "unsaved_count": seconds.count(math.inf),
+                "epoch_count": sum(
+                    period[0] < t <= period[1] for t in self._proposal_times.values()
+                ),
+                "root_change_count": self.count_root_changes(*period),
             }
         return result
 
@@ -113,6 +122,7 @@ class Timeline:
         return {
             "round_count": min(map(len, gaps)),
             "skipped_version_count": skipped_count,
+            "root_change_count": self.count_root_changes(0, end_time),
             **{
                 f"p{percent}_seconds": round(max(get_percentile(row, percent) for row in gaps), 2)
                 for percent in (50, 99, 100)

@@ -22,7 +22,14 @@ class Fault(NamedTuple):
     nodes: frozenset[int]
 
 
-def plan_faults(node_count, first_time, trial_count, seed, fault_seconds=FAULT_SECONDS):
+def plan_faults(
+    node_count,
+    first_time,
+    trial_count,
+    seed,
+    fault_seconds=FAULT_SECONDS,
+    recovery_seconds=RECOVERY_SECONDS,
+):
     """Alternate freezes and cuts. Node indexes follow the mesh, so a range of them is a region."""
     random, nodes = Random(seed), range(node_count)
     minority_count = int(MINORITY_SHARE * node_count)
@@ -33,5 +40,5 @@ def plan_faults(node_count, first_time, trial_count, seed, fault_seconds=FAULT_S
         for kind, targets in (("freeze", frozen), ("cut", minority)):
             start_time += random.uniform(0, MAX_PHASE_SECONDS)
             faults.append(Fault(kind, start_time, start_time + fault_seconds, frozenset(targets)))
-            start_time += fault_seconds + RECOVERY_SECONDS
+            start_time += fault_seconds + recovery_seconds
     return faults

@@ -65,7 +65,7 @@ class SimulatedRun:
         placement = self._simulation.plan.placement
         return [(node, peer) for node in self._nodes for peer in placement.get_peer_nodes(node)]
 
-    def run_fault(self, fault):
+    def run_fault(self, fault, recovery_seconds=schedule.RECOVERY_SECONDS):
         self.run_until(fault.start_time)
         nodes = fault.nodes
         if fault.kind == "freeze":
@@ -74,28 +74,29 @@ class SimulatedRun:
         self._set_fault(fault.kind, nodes, True)
         self.run_until(fault.end_time)
         self._set_fault(fault.kind, nodes, False)
-        self.run_until(fault.end_time + schedule.RECOVERY_SECONDS)
+        self.run_until(fault.end_time + recovery_seconds)
         member_counts = [
             gaps.count_members(self._commits[f"node-{node}"], [fault.start_time])[0]
             for node in self._nodes
         ]
         node_links = np.array(self._list_node_links())
         majority_ids = gaps.list_majority_clusters(member_counts, node_links, nodes)
-        return gaps.Timeline(self.milestones).measure_fault(fault, majority_ids)
+        return gaps.Timeline(self.milestones).measure_fault(fault, majority_ids, recovery_seconds)
 
 
-def main():
+def main(argv=None):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", type=int, default=100)
     parser.add_argument("--devices-per-machine", type=int, default=400)
     parser.add_argument("--seconds", type=float, default=10, help="before the first fault")
     parser.add_argument("--trials", type=int, default=1, help="of each kind of fault")
     parser.add_argument("--fault-seconds", type=float, default=schedule.FAULT_SECONDS)
+    parser.add_argument("--recovery-seconds", type=float, default=schedule.RECOVERY_SECONDS)
     parser.add_argument("--churn", type=float, default=schedule.CHURN_PER_HOUR)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=1, help="with 1, print the tree's height")
     parser.add_argument("--verbose", action="store_true", help="print the waves of large trees")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(argv)
     node_count = arguments.machines
     device_count = node_count * arguments.devices_per_machine
     fleet = LightFleet(device_count, node_count, group_count=6, round_interval_seconds=0)
@@ -111,10 +112,11 @@ def main():
         result = gaps.Timeline(run.milestones).measure_rounds(arguments.seconds)
         save_times = (entry.time for entry in run.milestones if isinstance(entry.event, Save))
         print(json.dumps({"first_save_seconds": next(save_times, None)} | result), flush=True)
+        durations = arguments.fault_seconds, arguments.recovery_seconds
         for fault in schedule.plan_faults(
-            node_count, arguments.seconds, arguments.trials, arguments.seed, arguments.fault_seconds
+            node_count, arguments.seconds, arguments.trials, arguments.seed, *durations
         ):
-            print(json.dumps(run.run_fault(fault)), flush=True)
+            print(json.dumps(run.run_fault(fault, arguments.recovery_seconds)), flush=True)
 
 
 if __name__ == "__main__":
