@@ -26,3 +26,15 @@ def test_paced_batches_stay_short_when_few_devices_are_expensive(monkeypatch):
         start_index, stop_index = stop_index, stop_index + workload.batch_size
         workload.compute_updates(range(start_index, stop_index), None, 4)
     assert np.percentile(batch_seconds, 95) < 0.05
+
+
+def test_a_signature_is_computed_again_only_after_its_readings_change(monkeypatch):
+    buffer = create_buffer(generate_loads(2))
+    workload = paced_workload.PacedWorkload(FleetSettings(fleet_id="test"), buffer)
+    expected = workload.compute_signatures([0, 1])
+    monkeypatch.setattr(
+        ForecastWorkload, "compute_signatures", lambda self, devices: [b"new"] * len(devices)
+    )
+    assert workload.compute_signatures([1, 0]) == expected[::-1]
+    buffer.add_readings(0, [(buffer.get_window(0).end_step - 10) * buffer.step_seconds], [50.0])
+    assert workload.compute_signatures([0, 1]) == [b"new", expected[1]]

@@ -126,6 +126,11 @@ class LocalFleet:
             if exit_code is not None:
                 self._handle_exit(node, exit_code)
 
+    def request_stop(self) -> None:
+        """Ask all nodes to stop. The exit of the context waits for them."""
+        for node in self.nodes:
+            node.request_stop()
+
     def wait_for_exit(self, node: NodeProcess) -> None:
         """Wait for a node that the caller has told to end."""
         self._record_failure(node, node.wait_for_exit(STOP_TIMEOUT_SECONDS))
@@ -160,8 +165,7 @@ class LocalFleet:
         self.add_annotation(f"{description}; to restart it: meshfl {shlex.join(node.arguments)}")
 
     def _stop_nodes(self) -> None:
-        for node in self.nodes:
-            node.request_stop()
+        self.request_stop()
         deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
         for node in self.nodes:
             self._record_failure(node, node.wait_for_exit(deadline - time.monotonic()))

@@ -106,9 +106,6 @@ def run_fleet(
         stop_signals = stack.enter_context(catch_stop_signals())
         display = stack.enter_context(ProgressDisplay(observer, options.rounds, console))
         stack.enter_context(local_fleet)
-        # While the nodes start, cache the labels for the summary, which reports an invalid file.
-        with suppress(MeshflError, OSError):
-            fleet.load_labels()
         stall_reporter = StallReporter(
             local_fleet, display, awaits_readings=not options.rounds or options.replay_steps > 0
         )
@@ -125,6 +122,10 @@ def run_fleet(
             display.refresh(local_fleet.elapsed_seconds)
             stall_reporter.report_stall()
             time.sleep(FAULT_POLL_INTERVAL_SECONDS if has_pending_faults else POLL_INTERVAL_SECONDS)
+        local_fleet.request_stop()
+        # While the nodes stop, cache the labels for the summary, which reports an invalid file.
+        with suppress(MeshflError, OSError):
+            fleet.load_labels()
     return local_fleet
 
 

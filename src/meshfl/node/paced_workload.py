@@ -1,8 +1,8 @@
-"""Shortens training batches while clients wait for forecasts."""
+"""A node's workload: short training batches while clients wait, and reused signatures."""
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from meshfl.learning.fits import FitStore
 from meshfl.learning.serving import Forecast
@@ -28,22 +28,35 @@ class PacedWorkload(ForecastWorkload):
         super().__init__(settings, buffer, fit_store)
         self._full_batch_size = self.batch_size
         self._pacing_end_time = 0.0
-        # By device, the signature of its readings at the node's start. Each is used once.
-        self.prepared_signatures: dict[int, bytes | None] = {}
+        # By device, the revision of its readings and their signature. A device that restarts needs
+        # it again, and computing it alone takes ten times as long as in a batch.
+        self._signatures: dict[int, tuple[int, bytes]] = {}
 
     def is_pacing(self) -> bool:
         return time.monotonic() < self._pacing_end_time
 
+    def add_signatures(self, signatures: Mapping[int, bytes | None]) -> None:
+        """Reuse `signatures` until a device's refresh is due or its earlier readings change."""
+        for device, signature in signatures.items():
+            if signature is not None:
+                self._signatures[device] = self._buffer.get_revision(device), signature
+
     def compute_signatures(self, devices: Sequence[int]) -> list[bytes | None]:
-        prepared = self.prepared_signatures
-        missing = [device for device in devices if device not in prepared]
-        computed = iter(super().compute_signatures(missing))
-        return [prepared.pop(d) if d in prepared else next(computed) for d in devices]
+        signatures: dict[int, bytes | None] = {
+            device: cached[1]
+            for device in devices
+            if (cached := self._signatures.pop(device, None))
+            and cached[0] == self._buffer.get_revision(device)
+        }
+        if missing := [device for device in devices if device not in signatures]:
+            signatures.update(zip(missing, super().compute_signatures(missing), strict=True))
+        self.add_signatures(signatures)
+        return [signatures[device] for device in devices]
 
     def take_changed_devices(self) -> Sequence[int]:
         devices = super().take_changed_devices()
         for device in devices:
-            self.prepared_signatures.pop(device, None)
+            self._signatures.pop(device, None)
         return devices
 
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:

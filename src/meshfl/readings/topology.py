@@ -153,9 +153,23 @@ def read_labels(
     """Return each device's label. In a table of two columns, the second may have any name."""
     table, columns = open_named_columns(path, "device_id")
     columns.append(1 - columns[0] if len(table.names) == 2 else table.require_column(column))
-    identifiers, labels = (parse_ids(array).to_pylist() for array in table.read_columns(columns))
-    label_by_id = dict(zip(identifiers, labels, strict=True))
-    return [label_by_id.get(device_id) or None for device_id in device_ids]
+    # In reverse order, a device's last row is the one that is found.
+    identifiers, labels = (parse_ids(array)[::-1] for array in table.read_columns(columns))
+    encoded = labels.dictionary_encode()
+    # The last element absorbs the -1 of a device without a row.
+    names = np.array([name or None for name in encoded.dictionary.to_pylist()] + [None], object)
+    codes = np.append(encoded.indices.to_numpy(), -1)
+    rows = find_identifiers(device_ids, identifiers)
+    found_labels: list[str | None] = names[codes[rows]].tolist()
+    return found_labels
+
+
+def find_identifiers(
+    device_ids: Sequence[str], known_ids: Sequence[str] | pa.Array
+) -> NDArray[np.int32]:
+    """Return the first index of each of `device_ids` in `known_ids`, or -1."""
+    arrays = (pa.array(identifiers, pa.string()) for identifiers in (device_ids, known_ids))
+    return np.asarray(compute.index_in(*arrays).fill_null(-1))
 
 
 def write_topology(

@@ -190,7 +190,7 @@ class RunObserver:
             case history.Train():
                 self._training_start_seconds.setdefault(event.epoch, seconds)
             case history.Commit():
-                if self._recovery_deadlines and event.cluster_id is not None:
+                if event.cluster_id is not None and self.restarts.has_waiting(entry.devices):
                     self._update_devices(entry.devices, cleared=_RECOVERING)
             case history.Serve():
                 self._record_serve(entry.devices, event, seconds)

@@ -22,8 +22,13 @@ class RestartTracker:
     def record_start(self, devices: Indexes) -> None:
         self._start_counts.update(dict.fromkeys(devices.tolist(), self.round_count))
 
+    def has_waiting(self, devices: list[int]) -> bool:
+        """Return whether any of `devices` has served nothing since its restart."""
+        return not self._start_counts.keys().isdisjoint(devices)
+
     def record_serve(self, devices: list[int]) -> None:
-        self._served_counts.update(self._take_waits(devices))
+        if self.has_waiting(devices):
+            self._served_counts.update(self._take_waits(devices))
 
     def record_stop(self, devices: Indexes | list[int]) -> None:
         self._interrupted_counts.update(self._take_waits(np.asarray(devices).tolist()))

@@ -1,7 +1,6 @@
 """The mesh as an observer sees it: device names, links and known cuts."""
 
 from collections.abc import Callable, Iterable, Sequence
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,17 +18,27 @@ class ObservedTopology:
 
     def __init__(self, device_ids: Sequence[str], links: Indexes) -> None:
         self._device_ids, self._links = device_ids, links
-        # Device index of each row; -1 until a history names the device.
-        self.row_indexes = np.full(len(device_ids), -1, np.int32)
+        self._row_indexes = np.full(len(device_ids), -1, np.int32)
+        # The devices that were named since the last use of `row_indexes`. One lookup of all nodes'
+        # identifiers takes a quarter of the time of a dictionary.
+        self._new_indexes: list[int] = []
+        self._new_ids: list[str] = []
         self.is_link_cut: CutPredicate | None = None
 
-    @cached_property
-    def _rows_by_id(self) -> dict[str, int]:
-        return {device_id: row for row, device_id in enumerate(self._device_ids)}
+    @property
+    def row_indexes(self) -> NDArray[np.int32]:
+        """The device index of each row; -1 until a history names the device."""
+        if self._new_ids:
+            from meshfl.readings.topology import find_identifiers
+
+            rows = find_identifiers(self._new_ids, self._device_ids)
+            self._row_indexes[rows[rows >= 0]] = np.array(self._new_indexes)[rows >= 0]
+            self._new_indexes, self._new_ids = [], []
+        return self._row_indexes
 
     def name_devices(self, indexes: Sequence[int], device_ids: Sequence[str]) -> None:
-        rows = np.array([self._rows_by_id.get(device_id, -1) for device_id in device_ids], int)
-        self.row_indexes[rows[rows >= 0]] = np.array(indexes, int)[rows >= 0]
+        self._new_indexes += indexes
+        self._new_ids += device_ids
 
     def find_isolated_devices(self, is_running: Mask, node_devices: Iterable[Indexes]) -> Mask:
         """Return the running devices outside the largest component of the mesh.
