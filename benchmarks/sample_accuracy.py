@@ -2,8 +2,10 @@
 
 The cluster holds residential devices and, with --subgroup-fraction, a few of another kind. Samples,
 updates and evaluation are the product's; every candidate is committed, without the protocol.
+The comparison is paired: both runs train the residual layer on the same contributors, which are a
+uniform draw from all members in either. Independent draws vary a small subgroup's error by 4%.
 
-Exits 1 if sampling raises the cluster's error by more than 0.3% for any seed.
+Exits 1 if sampling raises the cluster's error by over 0.3% for a seed, or a group's on average.
 """
 
 import argparse
@@ -11,6 +13,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 from joblib import parallel_config
@@ -19,6 +22,7 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import load_workload, train_round
+from meshfl.learning import refined
 from meshfl.report.evaluation import evaluate_models, sample_devices
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.synthetic.generator import generate_fleet
@@ -47,21 +51,38 @@ def train_with_gossip(workload, rows, model, round_number):
         offer, answer = estimates[source], estimates[peer]
         estimates[source] = aggregation.mix_updates(offer, offer, answer)
         estimates[peer] = aggregation.mix_updates(answer, answer, offer)
-    refined = workload.refine_updates(rows, model, round_number, 1, estimates)
-    updates = list(map(aggregation.add_local_steps, updates, estimates, refined))
+    results = workload.refine_updates(rows, model, round_number, 1, estimates)
+    updates = list(map(aggregation.add_local_steps, updates, estimates, results))
     return aggregation.build_candidate(model, aggregation.merge_updates(updates))
 
 
-def train_cluster(workload, rows, sample_size, round_count):
+def round_member_count(member_count):
+    """The trainer passes the expected number of updates, rounded down to a power of two."""
+    return 2 ** (member_count.bit_length() - 1)
+
+
+def train_all_paired(workload, rows, sample, model, round_number, sample_count):
+    """Train all `rows`, with the layer contributors that `sample` alone would have."""
+    member_count, updates = round_member_count(len(rows)), []
+    scaled_count = refined._count_contributors(sample_count) * member_count / sample_count
+    for part, count in ((sample, scaled_count), (sorted(set(rows) - set(sample)), 0)):
+        with patch.object(refined, "_count_contributors", return_value=count):
+            updates += workload.compute_updates(part, model, round_number, member_count)
+    aggregation = workload.aggregation
+    return aggregation.build_candidate(model, aggregation.merge_updates([*filter(None, updates)]))
+
+
+def train_cluster(workload, rows, sample_size, round_count, trains_all):
     """Return the model, and the CPU microseconds of training per member and round."""
     stride = compute_training_stride(len(rows), None, sample_size)
-    # The trainer passes the expected size of the sample, rounded down to a power of two.
-    member_count = 2 ** ((len(rows) // stride).bit_length() - 1)
+    member_count = round_member_count(len(rows) // stride)
     model, start_time = None, time.process_time()
     for round_number in range(1, round_count + 1):
         sample = [row for row in rows if is_sampled(row, round_number, stride)]
         if workload.aggregation.has_local_steps:
-            model = train_with_gossip(workload, sample, model, round_number)
+            model = train_with_gossip(workload, rows if trains_all else sample, model, round_number)
+        elif trains_all:
+            model = train_all_paired(workload, rows, sample, model, round_number, member_count)
         else:
             model = train_round(workload, sample, model, round_number, member_count)
     return model, (time.process_time() - start_time) / len(rows) / round_count * 1e6
@@ -81,18 +102,20 @@ def measure_errors(fleet, settings, groups, model):
 
 
 def compare_training(arguments, seed, directory):
-    """Print the errors, and return the relative increase of the cluster's."""
+    """Print the errors, and return their relative increases by label."""
     device_count = round(FLEET_SIZE_FACTOR * arguments.members)
     fleet = generate_fleet(Path(directory, "fleet"), device_count, seed=seed, scenario="skewed")
     settings, workload = load_workload(fleet, model=arguments.model, seed=seed)
     groups = select_groups(fleet, arguments)
     rows = sorted(row for members in groups.values() for row in members)
     errors = []
-    for sample_size in (settings.training_sample_size, 0):
-        model, microseconds = train_cluster(workload, rows, sample_size, arguments.rounds)
+    for trains_all in (False, True):
+        model, microseconds = train_cluster(
+            workload, rows, settings.training_sample_size, arguments.rounds, trains_all
+        )
         errors.append(measure_errors(fleet, settings, groups, model))
         print(
-            f"seed {seed}, training_sample_size {sample_size}: "
+            f"seed {seed}, {'all' if trains_all else 'sample'}: "
             f"{microseconds:.0f} us of training per device-round",
             flush=True,
         )
@@ -103,7 +126,7 @@ def compare_training(arguments, seed, directory):
             f"{error / complete[label] - 1:+.3%}",
             flush=True,
         )
-    return sampled["cluster"] / complete["cluster"] - 1
+    return {label: error / complete[label] - 1 for label, error in sampled.items()}
 
 
 def main():
@@ -123,8 +146,11 @@ def main():
         parallel_config("sequential"),
     ):
         increases = [compare_training(arguments, seed, directory) for seed in arguments.seeds]
-    if not all(increase <= MAX_ERROR_INCREASE for increase in increases):
-        sys.exit(f"error: sampling raises the served error by {max(increases):.2%}")
+    means = {label: np.mean([item[label] for item in increases]) for label in increases[0]}
+    print(", ".join(f"mean for {label}: {mean:+.3%}" for label, mean in means.items()))
+    worst = np.max([*means.values(), *(item["cluster"] for item in increases)])
+    if not worst <= MAX_ERROR_INCREASE:
+        sys.exit(f"error: sampling raises the served error by {worst:.2%}")
 
 
 if __name__ == "__main__":
