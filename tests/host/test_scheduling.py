@@ -1,7 +1,9 @@
+import gc
 from itertools import pairwise
 
 import pytest
 
+from meshfl.consensus.replica import ReplicaCore
 from meshfl.device.device import Device
 from meshfl.protocol.effects import SignatureJob
 from meshfl.protocol.round_messages import ModelRequest
@@ -69,3 +71,18 @@ def test_an_internal_error_is_reported_and_restarts_the_device_with_a_backoff(
     assert "internal error while handling a timer: ValueError" in status.reason
     assert status.reason in caplog.text
     assert simulation.run_until(lambda: host.get_status(0).state == "training", 60)
+
+
+def test_a_stopped_device_is_freed_without_the_cycle_collector(simulation):
+    def count_replicas():
+        return sum(type(value) is ReplicaCore for value in gc.get_objects())
+
+    gc.disable()
+    try:
+        replica_count = count_replicas()
+        host = simulation.get_hosts()[0]
+        index = next(index for index in host.specs if index not in host.get_proposers())
+        host.stop_device(index, host._ports[index].get_time())
+        assert count_replicas() == replica_count - 1
+    finally:
+        gc.enable()

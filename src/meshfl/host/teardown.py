@@ -1,0 +1,21 @@
+"""Breaks the reference cycles of a stopped device, so that its memory is freed at once.
+
+Otherwise its timers retain it for up to 15 minutes, and churn grows the heap until a full garbage
+collection pauses the node for most of a round.
+"""
+
+from contextlib import suppress
+
+from meshfl.device.device import Device
+
+
+def release_device(device: Device) -> None:
+    """Delete the attributes of `device` and of the components that have callbacks.
+
+    No method of `device` may be running, or be called afterwards.
+    """
+    for component in (device.tree, device.waves, device.replica, device):
+        for base in type(component).__mro__:
+            for name in vars(base).get("__slots__", ()):
+                with suppress(AttributeError):
+                    delattr(component, name)
