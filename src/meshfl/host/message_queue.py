@@ -1,9 +1,12 @@
 """The messages that wait for the devices of one host. Each device gets its own in order."""
 
 from collections import deque
-from collections.abc import Container, Iterator, Set
+from collections.abc import Iterator, Set
+from operator import itemgetter
 
 from meshfl.protocol.frames import Envelope
+
+_get_target = itemgetter(1)
 
 
 class MessageQueue:
@@ -45,8 +48,10 @@ class MessageQueue:
                 return
             yield deferred.popleft()
 
-    def discard_messages(self, targets: Container[int]) -> None:
+    def discard_messages(self, targets: Set[int]) -> None:
         for queue in (self.inbox, self._deferred):
+            if targets.isdisjoint(map(_get_target, queue)):
+                continue
             kept = [envelope for envelope in queue if envelope[1] not in targets]
             queue.clear()
             queue.extend(kept)

@@ -1,7 +1,7 @@
 """Reads a node's versions for its witnesses, and adds new ones to its group commits."""
 
 import heapq
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice, repeat
 
@@ -20,6 +20,7 @@ from meshfl.protocol.archive_messages import (
     WitnessGroup,
 )
 from meshfl.protocol.durable import DurableState
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
 
@@ -37,6 +38,8 @@ class WitnessArchive:
         # Every batch repeats these until one succeeds. The index already counts them.
         self._unwritten_rows: dict[bytes, bytes | None] = {}
         self._rows_in_flight: dict[bytes, bytes | None] = {}
+        # The newest rows of witnesses that `extend_batch` has merged. Most batches repeat them.
+        self._merged_rows: deque[tuple[bytes, bytes]] = deque(maxlen=2 * MAX_CLUSTER_COUNT)
         self.index = WitnessIndex(store, self._unwritten_rows)
         # The custodian, and the head of the last collect wave that it answered.
         self._custodian_id: str | None = None
@@ -157,8 +160,10 @@ class WitnessArchive:
         )
         for key, value in dict.fromkeys(announced):
             batch.pop(key, None)
-            witnesses = archive.decode_witnesses(value)
-            self._add_witnesses(*archive.parse_version_key(prefix, key), witnesses, ())
+            if (key, value) not in self._merged_rows:
+                self._merged_rows.append((key, value))
+                witnesses = archive.decode_witnesses(value)
+                self._add_witnesses(*archive.parse_version_key(prefix, key), witnesses, ())
         self._rows_in_flight = self._unwritten_rows.copy()
         batch |= self._rows_in_flight
 

@@ -11,7 +11,11 @@ from meshfl.node.event_loop import IO_BUDGET_SECONDS, yield_until_idle
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.store_writer import StoreWriter
 
-PACED_EVENT_COUNT = 100
+# A forecast request waits for about one such slice, 6 ms. Fewer events add system calls and frames.
+PACED_EVENT_COUNT = 300
+# Messages go before completions, so while some are queued, an early commit gains little and costs
+# about 1 ms of CPU time. A write then waits up to this long for further rows.
+MAX_WRITE_DELAY_SECONDS = 0.05
 LONG_SLICE_SECONDS = 0.002
 # About the time of one fsync.
 SEAL_POLL_SECONDS = 0.005
@@ -53,6 +57,7 @@ class HostDriver:
         self._wakeup = asyncio.Event()
         self.request_gate = RequestGate(self._has_work, len(host.specs))
         self._write_result: asyncio.Future[bool] | None = None
+        self._write_deadline = 0.0
         self._epoch_number: int | None = None
 
     def get_time(self) -> float:
@@ -105,7 +110,10 @@ class HostDriver:
             flush_records()
         for peer, frame in host.take_frames():
             send_frame(peer, frame)
+        if host.has_queued_messages and time.monotonic() < self._write_deadline:
+            return
         if (batch := host.take_write_batch()) is not None:
+            self._write_deadline = time.monotonic() + MAX_WRITE_DELAY_SECONDS
             self._write_result = self._writer.submit_batch(batch)
             self._write_result.add_done_callback(lambda _: self.schedule_slice())
 
