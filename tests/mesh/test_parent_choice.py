@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.mesh.field_neighbors import FieldNeighbors
-from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, STALL_COST, LinkQuality
+from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, RETRY_COST, LinkQuality
 from meshfl.mesh.repair import Repair
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.mesh_messages import PathRequest
@@ -34,7 +34,7 @@ def test_retries_and_stalls_raise_the_link_cost_until_they_decay():
     quality.retry_count = 50
     lossy_cost = quality.compute_cost(0.0)
     quality.stall_count = 1
-    assert 3 * HOP_COST < lossy_cost == quality.compute_cost(0.0) - STALL_COST
+    assert 3 * HOP_COST < lossy_cost == quality.compute_cost(0.0) - RETRY_COST
     assert quality.compute_cost(12 * HALF_LIFE_SECONDS) == HOP_COST
 
 
@@ -42,9 +42,9 @@ def test_retries_and_stalls_raise_the_link_cost_until_they_decay():
     ("parent", "link_costs", "expected"),
     [
         (UPLINK, {UPLINK: HOP_COST}, []),
-        (UPLINK, {UPLINK: STALL_COST}, [BACKUP, OTHER]),
+        (UPLINK, {UPLINK: RETRY_COST}, [BACKUP, OTHER]),
         (OTHER, {OTHER: HOP_COST}, [UPLINK]),
-        (BACKUP, {BACKUP: HOP_COST, UPLINK: STALL_COST}, []),
+        (BACKUP, {BACKUP: HOP_COST, UPLINK: RETRY_COST}, []),
     ],
 )
 def test_measured_costs_override_the_plan(parent, link_costs, expected):
@@ -53,8 +53,8 @@ def test_measured_costs_override_the_plan(parent, link_costs, expected):
 
 
 def test_a_long_path_outweighs_a_good_link():
-    _, _, neighbors = attach_device(UPLINK, {UPLINK: STALL_COST, BACKUP: HOP_COST})
-    neighbors.record_path_cost(BACKUP, PARENT_PATH_COST + STALL_COST)
+    _, _, neighbors = attach_device(UPLINK, {UPLINK: RETRY_COST, BACKUP: HOP_COST})
+    neighbors.record_path_cost(BACKUP, PARENT_PATH_COST + RETRY_COST)
     assert neighbors.list_better_parents(()) == [OTHER]
 
 

@@ -1,7 +1,5 @@
 from unittest.mock import Mock
 
-import pytest
-
 from meshfl.mesh.repair import Repair
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
@@ -9,9 +7,8 @@ from meshfl.protocol.mesh_messages import Beacon, PathReply, PathRequest
 from meshfl.protocol.settings import DeviceSpec
 
 
-@pytest.mark.parametrize(("has_field_links", "expected_count"), [(False, 3), (True, 20)])
-def test_round_trips_of_an_orphan_whose_neighbors_all_refuse(has_field_links, expected_count):
-    port = Mock(has_field_links=has_field_links)
+def test_round_trips_of_an_orphan_whose_neighbors_all_refuse():
+    port = Mock()
     waves = Waves(port, hop_seconds=0.02)
     waves.position.enter_tree(tree_id=1, parent=99, level=5.0)
     waves.position.drop_parent()
@@ -24,7 +21,7 @@ def test_round_trips_of_an_orphan_whose_neighbors_all_refuse(has_field_links, ex
             asked.append(candidate)
             repair.handle_reply(candidate, PathReply(1, request.level_limit, 6.0, True))
     assert asked == list(range(20))
-    assert round_trip_count == expected_count
+    assert round_trip_count == 4
 
 
 def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_election():
@@ -32,10 +29,11 @@ def test_an_orphan_of_a_dead_roots_tree_does_not_lead_a_leaf_back_during_the_ele
         return Beacon(tree_id, term, 0, 10.0, 9, 0, 1, 0, 1, 0, 0, (), is_pending=False)
 
     port, parent, orphan = Mock(has_field_links=True, index=0), 1, 2
-    port.compute_link_cost.return_value = None
+    port.compute_link_cost.return_value, port.get_time.return_value = None, 0.0
     spec = DeviceSpec(0, "leaf", (parent, orphan), 5, uplinks=(parent,))
     waves = Waves(port, hop_seconds=0.065)
-    tree = Tree(port, waves, Mock(**{"get_head.return_value.number": 0}), spec, boot_nonce=1000)
+    listener = Mock(get_head=lambda: Mock(number=0, roster=range(3)))
+    tree = Tree(port, waves, listener, spec, boot_nonce=1000)
     tree.start(spec.neighbors)
     tree.handle_beacon(parent, build_beacon(tree_id=1, term=1))
     tree.handle_beacon(parent, build_beacon(tree_id=2, term=0))

@@ -8,6 +8,7 @@ only if the rival, the resolution or the isolation has changed since the last on
 replaced only by a more severe or a newer one, which bounds the flood.
 """
 
+import math
 from collections.abc import Iterable
 from typing import Protocol
 
@@ -137,9 +138,9 @@ class ForkMonitor:
                 self._listener.remove_link(neighbor)
             elif not is_isolated and neighbor in self._removed:
                 self._removed.remove(neighbor)
-                self._port.watch_link(neighbor, None)
+                self._port.watch_link(neighbor, math.inf)
                 tree.handle_link_up(neighbor)
-        probe_seconds = None if self.state is ForkState.HALTED else ISOLATED_PROBE_SECONDS
+        probe_seconds = math.inf if self.state is ForkState.HALTED else ISOLATED_PROBE_SECONDS
         for neighbor in sorted(self._removed):
             self._port.watch_link(neighbor, probe_seconds)
 

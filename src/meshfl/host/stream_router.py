@@ -25,6 +25,7 @@ STREAM_LINK_OPTIONS = FieldLinkOptions(
         initial_round_trip_seconds=0.2,
         backoff_ceiling_seconds=1.0,
         seconds_per_byte=0.0,
+        probes_unheard_neighbors=True,
     ),
 )
 

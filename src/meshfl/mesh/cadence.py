@@ -4,8 +4,9 @@ import math
 from abc import ABC, abstractmethod
 from typing import ClassVar
 
-from meshfl.mesh.monitor import MAX_POLL_SECONDS
-from meshfl.mesh.runner import FIELD_REPAIR_SECONDS, WaveRunner
+from meshfl.mesh.backoff import BACKOFF_FACTOR
+from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
+from meshfl.mesh.runner import WaveRunner
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch
@@ -29,22 +30,20 @@ HEIGHT_SLACK = 10
 # It first leaves the devices this many epochs to return to their uplinks.
 REBUILD_DELAY_EPOCH_COUNT = 8
 
-# On field links, a token bucket pays for the time of all waves, and a round starts early only
-# while it is not in debt. It fills at this rate, and holds the credit or debt of this much time.
+# On field links, a token bucket pays for the time of all waves, and a round starts early only if
+# the bucket holds its cost. It fills at this rate, and holds the credit or debt of one interval.
+# A long round is thus never early. It would precede the check-in, and miss most of a deep tree.
 ROUND_DUTY_CYCLE = 0.04
-BUCKET_SECONDS = 1800.0
-# Only this share of the interval follows a round that RESTARTED_SHARE of the roster joined, and the
-# warm-up of an incomplete fleet.
-# A round that left a cluster without a version may be repeated as soon, whatever the bucket holds.
+# During a rollout, rounds are this share of the interval apart, whatever the bucket holds. A round
+# that left a cluster without a version may be repeated as soon.
 SHORT_INTERVAL_SHARE = 0.25
 
 
 class Cadence(ABC):
     # Without a confirmed majority, the root waits this long for further voters.
     grace_seconds: ClassVar[float]
-    # The first delay of a backoff, its growth, and its ceiling however short the round interval.
+    # The first delay of a backoff, and its ceiling however short the round interval.
     min_delay_seconds: ClassVar[float]
-    backoff_factor: ClassVar[int]
     min_ceiling_seconds: ClassVar[float]
 
     def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
@@ -78,25 +77,9 @@ class Cadence(ABC):
         return False
 
 
-class Backoff:
-    """As in Trickle (RFC 6206), the delay grows until the caller resets it after a change."""
-
-    def __init__(self, cadence: Cadence) -> None:
-        self._cadence = cadence
-        self.reset_delay()
-
-    def reset_delay(self) -> None:
-        self.delay_seconds = self._cadence.min_delay_seconds
-
-    def take_delay(self) -> float:
-        cadence, delay_seconds = self._cadence, self.delay_seconds
-        self.delay_seconds = min(cadence.backoff_factor * delay_seconds, cadence.max_delay_seconds)
-        return delay_seconds
-
-
 class StreamCadence(Cadence):
     grace_seconds = 5.0
-    min_delay_seconds, backoff_factor, min_ceiling_seconds = 0.02, 2, 0.25
+    min_delay_seconds, min_ceiling_seconds = 0.02, 0.25
 
     def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
         super().__init__(port, waves, runner)
@@ -134,24 +117,23 @@ class StreamCadence(Cadence):
 class FieldCadence(Cadence):
     # Covers the 10 s after which a starting device gives up on a silent uplink.
     grace_seconds = 15.0
-    # A census costs each device 0.5 kB. This gives 7 in the first 15 minutes without a quorum.
-    min_delay_seconds, backoff_factor, min_ceiling_seconds = 1.0, 3, 60.0
+    # A census costs each device 0.5 kB.
+    min_delay_seconds, min_ceiling_seconds = 1.0, 60.0
 
     def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
         super().__init__(port, waves, runner)
-        # The wave time that the bucket has paid for, and when its debt ends.
-        self._charged_seconds, self._paid_time = 0.0, -math.inf
-        self._rollout_end_time = -math.inf
+        # The wave time that the bucket has paid for, and when its balance is 0.
+        self._charged_seconds, self._empty_time = 0.0, -math.inf
+        # The end of the newest round that showed a rollout.
+        self._rollout_time = -math.inf
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
         self.max_delay_seconds = max(self.min_ceiling_seconds, seconds)
-        self._set_poll_interval(max(FIELD_REPAIR_SECONDS, seconds))
-        if not (head := self._runner.get_head()).partition:
-            # Estimates the duration of a round, which grows with the radius of the mesh.
-            self._set_poll_interval(math.sqrt(len(head.roster)) / 4)
+        self._runner.round_seconds = max(FIELD_REPAIR_SECONDS, seconds)
 
     def choose_interval(self, epoch: Epoch) -> float:
+        """A rollout resets the interval, which then backs off with the time since."""
         entries, size = epoch.record.clusters, len(epoch.roster)
         joining_count = sum(entry.joining_count for entry in entries)
         heard_count = joining_count + sum(entry.answered_count or 0 for entry in entries)
@@ -160,24 +142,28 @@ class FieldCadence(Cadence):
         ]
         is_rollout = joining_count >= RESTARTED_SHARE * size
         is_rollout |= is_new and heard_count < COMPLETE_SHARE * size
-        now, short_seconds = self._port.get_time(), SHORT_INTERVAL_SHARE * self._interval_seconds
+        now, interval_seconds = self._port.get_time(), self._interval_seconds
         if is_rollout:
-            # An early round soon after this one has few joiners even if the rollout goes on.
-            self._rollout_end_time = now + short_seconds / 2
-        return short_seconds if now <= self._rollout_end_time else self._interval_seconds
+            self._rollout_time = now
+        backoff_seconds = min(BACKOFF_FACTOR * (now - self._rollout_time), interval_seconds)
+        return max(SHORT_INTERVAL_SHARE * interval_seconds, backoff_seconds)
 
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
-        now = self._port.get_time()
-        paid_time = max(self._paid_time, start_time - BUCKET_SECONDS)
+        now, interval_seconds = self._port.get_time(), self._interval_seconds
+        # The time in which the bucket earns this round.
+        cost_seconds = (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
+        self._charged_seconds = self._runner.busy_seconds
+        empty_time = max(self._empty_time, start_time - interval_seconds)
         if next_start_time > -math.inf:
             # The warm-up is free, which leaves credit for the devices that missed it.
-            paid_time += (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
-        self._charged_seconds = self._runner.busy_seconds
-        self._paid_time = min(paid_time, now + BUCKET_SECONDS)
-        retry_time = start_time + SHORT_INTERVAL_SHARE * self._interval_seconds
-        self.early_round_time = self._paid_time if is_complete else min(self._paid_time, retry_time)
-        # A leaf whose parent has died misses at most one round.
-        self._set_poll_interval(max(now, next_start_time) - start_time)
+            empty_time += cost_seconds
+        self._empty_time = min(empty_time, now + interval_seconds)
+        is_affordable = cost_seconds <= interval_seconds
+        self.early_round_time = self._empty_time + cost_seconds if is_affordable else math.inf
+        if not is_complete:
+            retry_time = start_time + SHORT_INTERVAL_SHARE * interval_seconds
+            self.early_round_time = min(self.early_round_time, retry_time)
+        self._runner.round_seconds = max(now, next_start_time) - start_time
 
     def compute_idle_seconds(self, change_time: float) -> float:
         return math.inf
@@ -185,6 +171,3 @@ class FieldCadence(Cadence):
     def get_count_time(self) -> float:
         """A wave is slow, and includes the devices that join while it runs."""
         return self._runner.start_time
-
-    def _set_poll_interval(self, seconds: float) -> None:
-        self._runner.poll_seconds = min(math.ceil(seconds), MAX_POLL_SECONDS)

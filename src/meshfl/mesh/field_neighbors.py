@@ -8,19 +8,12 @@ device estimates what it has not measured, and there the planned uplinks serve a
 from collections.abc import Container, Sequence
 
 from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST
-from meshfl.mesh.neighbors import Neighbors
+from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
 from meshfl.mesh.position import ATTACHED
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.round_messages import Census
 from meshfl.protocol.settings import DeviceSpec
-
-# A move must gain this much. The first uplink has twice this advantage over a neighbor outside the
-# plan, and a backup once, so devices return to the plan's balanced load if nothing else differs.
-HYSTERESIS_COST = HOP_COST
-# A starting or moving device asks this many neighbors, and an orphan several such batches. Each can
-# cost a handshake of 2 kB.
-CANDIDATE_BATCH_SIZE = 3
 
 
 class FieldNeighbors(Neighbors):
@@ -52,17 +45,20 @@ class FieldNeighbors(Neighbors):
         return self._get_parent_path_cost() + link_cost
 
     def compute_max_path_cost(self, candidate: int) -> int:
+        """A move must gain a hop."""
         cost = self.compute_path_cost() - self._get_plan_bonus(self._waves.position.parent)
-        return cost - HYSTERESIS_COST - self._estimate_link_cost(candidate)
+        return cost - HOP_COST - self._estimate_link_cost(candidate)
 
     def forward_path_cost(self, census: Census) -> Census:
         self.record_path_cost(self._waves.position.parent, census.path_cost)
         return Census(census.header, self.compute_path_cost())
 
-    def list_candidates(self, excluded: tuple[int, ...], batch_count: int = 1) -> list[int]:
+    def list_candidates(
+        self, excluded: tuple[int, ...], max_count: int = CANDIDATE_BATCH_SIZE
+    ) -> list[int]:
         candidates = super().list_candidates(excluded)
         candidates.sort(key=lambda c: self._estimate_path_cost(c) + self._estimate_link_cost(c))
-        return candidates[: batch_count * CANDIDATE_BATCH_SIZE]
+        return candidates[:max_count]
 
     def list_better_parents(self, excluded: tuple[int, ...]) -> list[int]:
         if self._waves.position.state is not ATTACHED:
@@ -97,5 +93,6 @@ class FieldNeighbors(Neighbors):
         return cost - self._get_plan_bonus(neighbor)
 
     def _get_plan_bonus(self, neighbor: int) -> int:
+        """Devices return to the plan's balanced load if nothing else differs."""
         uplinks = self.spec.uplinks or ()
-        return HYSTERESIS_COST * ((neighbor in uplinks) + (neighbor in uplinks[:1]))
+        return HOP_COST * ((neighbor in uplinks) + (neighbor in uplinks[:1]))

@@ -2,12 +2,10 @@
 
 # The cost of a link without loss. Costs are integers, which are short on the wire.
 HOP_COST = 4
-# A retry delays a packet about as long as 10 hops do.
+# A retry delays a packet about as long as 10 hops do. Queues cause up to one in 10 packets on any
+# link, which then still costs one hop. A link that has stalled will probably do so again, so each
+# stall counts as one retry per packet.
 RETRY_COST = 10 * HOP_COST
-# Queues cause up to this many retries per packet on any link.
-TOLERATED_RETRY_SHARE = 0.1
-# A link that has stalled will probably do so again, and each stall delays a wave by seconds.
-STALL_COST = 8 * HOP_COST
 # Keeps the first retries of a link from dominating its estimate.
 PRIOR_PACKET_COUNT = 8
 # All counts halve in this time, so that a link which was abandoned is eventually tried again.
@@ -29,5 +27,4 @@ class LinkQuality:
         self.retry_count *= factor
         self.stall_count *= factor
         retry_share = self.retry_count / (self.packet_count + PRIOR_PACKET_COUNT)
-        retry_cost = RETRY_COST * max(0.0, retry_share - TOLERATED_RETRY_SHARE)
-        return HOP_COST + int(retry_cost + STALL_COST * self.stall_count)
+        return int(max(HOP_COST, RETRY_COST * retry_share) + RETRY_COST * self.stall_count)

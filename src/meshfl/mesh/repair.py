@@ -20,23 +20,18 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from meshfl.mesh.backoff import BACKOFF_FACTOR
 from meshfl.mesh.load import can_carry
-from meshfl.mesh.neighbors import Neighbors
+from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
 from meshfl.mesh.position import ORPHANED
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import DetourRequest, PathReply, PathRequest
 from meshfl.protocol.wire import NO_DEVICE
 
-# A candidate that is silent for this many repair times is overtaken by the next one. Less opens
+# Candidates that are silent for this many repair times are overtaken by the next ones. Less opens
 # more sessions; more lets a dead candidate delay the repair.
 STAGGER_REPAIR_COUNT = 2
-# After that, a search waits this many more (7 s or more on radio) if a candidate has acknowledged,
-# since it can die before it replies. Giving up early costs only time: the orphan becomes a root.
-REPLY_REPAIR_COUNT = 9
-# On stream links, an orphan asks this many further candidates after each refusal. One at a time, an
-# orphan whose 20 neighbors are all descendants needs 20 long round trips to learn that.
-STREAM_FAN_OUT = 4
 # A device takes this share of the gap between its parent's level and the limit, and leaves the rest
 # to the path below it. At 1/8, a float has room for a path of 200 devices.
 GAP_SHARE = 1 / 8
@@ -50,7 +45,7 @@ class _Search:
     start_time: float
     # Only a candidate with a cheaper path than the parent's accepts.
     needs_gain: bool
-    # It has begun to wait for REPLY_REPAIR_COUNT.
+    # All candidates have been asked, and the last timeout runs.
     is_extended: bool = False
     # No candidate had a path, so the descendants among the neighbors are searching.
     is_detour: bool = False
@@ -98,12 +93,7 @@ class Repair:
         self._detour: tuple[float, int] | None = None
 
     def search_parent(
-        self,
-        candidates: list[int],
-        load: int = 0,
-        parallel_count: int = 1,
-        *,
-        needs_gain: bool = False,
+        self, candidates: list[int], load: int = 0, *, needs_gain: bool = False
     ) -> None:
         """Ask `candidates` in order. If `load` is not 0, only one with that capacity accepts."""
         request = PathRequest(self._tree_id, self._waves.position.level, load)
@@ -111,8 +101,7 @@ class Repair:
         # A reversal lowers the level, perhaps below limits for which other orphans are waiting.
         for limit in [limit for limit in self._deferred if limit >= request.level_limit]:
             self._answer_deferred(limit, is_broken=not load)
-        for _ in range(parallel_count):
-            self._ask_next_candidate(self._search)
+        self._ask_candidates(self._search, 1)
 
     def search_detour(self, orphan: int, limit: float) -> None:
         position = self._waves.position
@@ -175,12 +164,10 @@ class Repair:
         search = self._search
         if search is None or self._waves.position.state is not ORPHANED:
             return
-        if search.awaited and self._waves.has_field_links:
-            # A link that has just failed would answer before any that needs a handshake.
-            search.candidates.insert(0, neighbor)
-        else:
-            search.candidates.append(neighbor)
-            self._ask_next_candidate(search)
+        # It comes last, since a link that has just failed would answer before a new one.
+        search.candidates.insert(0, neighbor)
+        if not search.awaited:
+            self._ask_candidates(search, 1)
 
     def remove_candidate(self, neighbor: int) -> None:
         search = self._search
@@ -192,9 +179,7 @@ class Repair:
             search.candidates.remove(neighbor)
         if neighbor in search.awaited:
             search.awaited.remove(neighbor)
-            is_cheap = not (self._waves.has_field_links or search.request.load)
-            for _ in range(STREAM_FAN_OUT if is_cheap else 1):
-                self._ask_next_candidate(search)
+            self._ask_candidates(search, CANDIDATE_BATCH_SIZE)
 
     def _take_detour(self, parent: int, parent_level: float, limit: float, orphan: int) -> None:
         position = self._waves.position
@@ -206,21 +191,15 @@ class Repair:
                 self._finish_search(parent)
             self._port.send(orphan, self._build_reply(limit, level, is_broken=False))
 
-    def _ask_next_candidate(self, search: _Search) -> None:
-        # Even without a candidate, a field link that just went down may come back within this time.
-        delay_seconds = self._waves.get_repair_seconds()
-        if search.candidates:
+    def _ask_candidates(self, search: _Search, count: int) -> None:
+        """A device that still has its parent is in no hurry, and asks only one."""
+        for _ in range(min(1 if search.request.load else count, len(search.candidates))):
             search.awaited.add(candidate := search.candidates.pop())
             max_cost = (
                 self._neighbors.compute_max_path_cost(candidate) if search.needs_gain else None
             )
             self._port.send(candidate, replace(search.request, max_path_cost=max_cost))
-        if search.awaited:
-            delay_seconds *= STAGGER_REPAIR_COUNT
-        elif not self._waves.has_field_links:
-            # The former path holds the wave for only one repair time.
-            delay_seconds = 0.0
-        self._start_timer(search, delay_seconds)
+        self._start_timer(search, STAGGER_REPAIR_COUNT if search.awaited else 0)
 
     def _has_live_candidate(self, search: _Search) -> bool:
         port = self._port
@@ -230,28 +209,28 @@ class Repair:
             for candidate in search.awaited
         )
 
-    def _start_timer(self, search: _Search, delay_seconds: float) -> None:
+    def _start_timer(self, search: _Search, repair_count: int) -> None:
         search.step += 1
+        delay_seconds = repair_count * self._waves.get_repair_seconds()
         self._port.call_later(delay_seconds, partial(self._handle_timeout, search, search.step))
 
     def _handle_timeout(self, search: _Search, step: int) -> None:
         if search is not self._search or step != search.step:
             return
         if search.candidates:
-            # Silent candidates suggest a cut, so an orphan doubles their number.
-            count = 1 if search.request.load else max(1, len(search.awaited))
-            for _ in range(count):
-                self._ask_next_candidate(search)
+            # Silent candidates suggest a cut, so their number at least doubles.
+            self._ask_candidates(search, max(CANDIDATE_BATCH_SIZE, len(search.awaited)))
         elif not search.is_extended and self._has_live_candidate(search):
+            # The candidate may be asking its own path, but can also die before it replies.
             search.is_extended = True
-            self._start_timer(search, REPLY_REPAIR_COUNT * self._waves.get_repair_seconds())
+            self._start_timer(search, BACKOFF_FACTOR * STAGGER_REPAIR_COUNT)
         elif search.fallback[0] < self._waves.position.level:
             self._finish_search(search.fallback[1])
         elif not search.is_detour and self._may_detour():
             search.is_detour = search.is_extended = True
             search.awaited = set(links := self._neighbors.links)
             self._port.multicast(links, DetourRequest(self._tree_id, search.request.level_limit))
-            self._start_timer(search, self._waves.get_repair_seconds())
+            self._start_timer(search, 1)
         else:
             self._finish_search(None)
 

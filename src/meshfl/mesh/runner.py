@@ -9,7 +9,7 @@ from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
 
-from meshfl.mesh.monitor import MAX_POLL_SECONDS
+from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import FORWARDED_LATE_RATIO, Waves
 from meshfl.protocol.answers import Answer, SavedHeads
@@ -51,13 +51,8 @@ TIMEOUT_MARGIN = 3
 # work has become slower for good.
 BACKOFF_FACTOR = 1.5
 MAX_BACKOFF = 4
-# Field links add the time to find a dead relay and to repair around it.
-FIELD_REPAIR_SECONDS = 30.0
-# After its first rise, their estimate of a hop's latency grows by at most this factor per census.
-# All repair times follow it, and a storm's censuses would otherwise multiply them.
-FIELD_HOP_GROWTH = 1.15
-# There, waiting for a lost subtree delays a wave by about 10 s, and a large fleet loses small ones
-# in every wave. So a wave waits only for this share of the updates, or of the votes.
+# On field links, waiting for a lost subtree delays a wave by about 10 s, and a large fleet loses
+# small ones in every wave. So a wave waits only for this share of the updates, or of the votes.
 AWAITED_UPDATE_SHARE = 0.01
 AWAITED_VOTE_SHARE = 0.1
 
@@ -79,6 +74,8 @@ class WaveRunner:
         self.get_head = get_head
         self._start_wave = start_wave
         self._hop_seconds = self._min_hop_seconds = min_hop_seconds
+        # The time per hop of the newest census.
+        self._census_hop_seconds = math.inf
         self._timeouts: dict[WaveKind, float] = {}
         # From the newest collect wave alone.
         self._collect_timeout_seconds = math.inf
@@ -91,7 +88,7 @@ class WaveRunner:
         self._is_decided: Callable[[], bool] | None = None
         # The duration of the newest census, and that of all waves.
         self.census_seconds = self.busy_seconds = 0.0
-        self.poll_seconds = MAX_POLL_SECONDS
+        self.round_seconds = 0.0
 
     def schedule_step(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         """Set the root's only timer, replacing the previous one."""
@@ -115,7 +112,7 @@ class WaveRunner:
             tree.draw_nonce(),
             round(self._hop_seconds * 1e6),
             self._compute_min_awaited_count(),
-            self.poll_seconds,
+            math.ceil(self.round_seconds),
             head.number,
             head.hash,
             saved,
@@ -202,8 +199,9 @@ class WaveRunner:
 
     def _add_census_time(self, duration_seconds: float, height: int) -> None:
         self.census_seconds = duration_seconds
-        # A wave that waited for a dead link says little about the latency of a hop.
-        is_settled = self._waves.has_field_links and self._hop_seconds > self._min_hop_seconds
-        max_seconds = (FIELD_HOP_GROWTH if is_settled else 2) * self._hop_seconds
-        hop_seconds = min(duration_seconds / (2 * height), max_seconds)
+        # A wave that waited for a dead link says little about the latency of a hop, so the
+        # estimate rises only after two slow ones. All repair times follow it.
+        measured_seconds = duration_seconds / (2 * height)
+        hop_seconds = min(measured_seconds, self._census_hop_seconds, 2 * self._hop_seconds)
         self._hop_seconds = max(hop_seconds, self._min_hop_seconds)
+        self._census_hop_seconds = measured_seconds
