@@ -91,6 +91,7 @@ def print_percentiles(name, values):
 
 
 def simulate_fleet(arguments, directory, observer):
+    """Yield the history round by round. Kept whole, it takes 120 MB a round at full size."""
     fleet = generate_fleet(directory, arguments.devices, seed=arguments.seed)
     overrides = {"seed": arguments.seed, "train_fraction": 0.8, "round_interval_seconds": 0}
     settings = build_settings("long-run", fleet, overrides | parse_assignments(arguments.set))
@@ -100,12 +101,18 @@ def simulate_fleet(arguments, directory, observer):
         churn_per_hour=arguments.churn,
         worker_count=arguments.workers or choose_worker_count(arguments.devices),
     )
-    with FleetSimulation(fleet, settings, options, node_count=arguments.nodes) as simulation:
-        simulation.entry_listeners.append(observer.add_entry)
+    entries = []
+    with FleetSimulation(
+        fleet, settings, options, node_count=arguments.nodes, keep_history=False
+    ) as simulation:
+        simulation.entry_listeners += observer.add_entry, entries.append
         for round_number in range(1, arguments.rounds + 1):
             simulation.run_rounds(round_number)
-            print(f"Round {round_number} at {simulation.time:.2f} s", file=sys.stderr, flush=True)
-    return verify_entries(simulation.entries, assume_complete=True)
+            progress = f"Round {round_number} at {simulation.time:.2f} s; restart latency"
+            print(progress, observer.restarts.summarize_waits(), file=sys.stderr, flush=True)
+            yield from entries
+            entries.clear()
+    yield from entries
 
 
 def main():
@@ -129,7 +136,8 @@ def main():
         verdict = verify_histories(paths)
     else:
         with tempfile.TemporaryDirectory() as directory:
-            verdict = simulate_fleet(arguments, Path(directory), observer)
+            entries = simulate_fleet(arguments, Path(directory), observer)
+            verdict = verify_entries(entries, assume_complete=True)
     print(verdict.format_text())
     sys.exit(0 if observer.print_summary() and verdict.passed else 1)
 
