@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 
 import pytest
@@ -24,7 +25,12 @@ def plan(uniform_fleet, tmp_path, monkeypatch):
 
 
 def test_run_uses_a_preloaded_process_and_replaces_one_that_ended(plan):
-    process_ids = set()
+    affinities = {}
+
+    def record_affinity(local_fleet):
+        process_id = local_fleet.nodes[0].pid
+        affinities[process_id] = os.sched_getaffinity(process_id)
+
     with preload_nodes(plan, OPTIONS) as preloaded:
         running, ended = preloaded.processes.values()
         ended.kill()
@@ -34,12 +40,12 @@ def test_run_uses_a_preloaded_process_and_replaces_one_that_ended(plan):
             plan.fleet,
             plan.state_directory,
             OPTIONS,
-            lambda local_fleet: process_ids.add(local_fleet.nodes[0].pid),
+            record_affinity,
             preloaded_processes=preloaded,
         )
     check_outcome(local_fleet)
     node = local_fleet.nodes[0]
-    assert process_ids == {running.pid}
+    assert affinities == {running.pid: os.sched_getaffinity(0)}
     assert running.args[-len(node.arguments) :] == node.arguments
     assert "node-0 hosts" in node.log_path.read_text()
     assert "using prepared readings" in node.log_path.read_text()

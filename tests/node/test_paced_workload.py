@@ -38,3 +38,14 @@ def test_a_signature_is_computed_again_only_after_its_readings_change(monkeypatc
     assert workload.compute_signatures([1, 0]) == expected[::-1]
     buffer.add_readings(0, [(buffer.get_window(0).end_step - 10) * buffer.step_seconds], [50.0])
     assert workload.compute_signatures([0, 1]) == [b"new", expected[1]]
+
+
+def test_pacing_lasts_into_the_round_after_a_forecast(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr(paced_workload, "time", clock)
+    settings = FleetSettings(fleet_id="test", round_interval_seconds=900)
+    workload = paced_workload.PacedWorkload(settings, create_buffer(generate_loads(1)))
+    workload.compute_forecast(0, None)
+    for now, expected in ((900.0, True), (1000.0, False)):
+        clock.monotonic = lambda now=now: now
+        assert workload.is_pacing() is expected

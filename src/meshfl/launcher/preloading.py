@@ -18,6 +18,9 @@ from meshfl.node.preparation import PreparedReadings, ReadingRequest, prepare_re
 
 PRELOAD_VARIABLE = "MESHFL_PRELOAD"
 _LENGTH_BYTES = 4
+# Until their start, the processes leave one core in this many, and at least one, to the launcher.
+# It would otherwise get half a core, although all of them wait for it.
+_CORES_PER_RESERVED_CORE = 16
 
 
 class PrepareRequest(Struct, tag=True):
@@ -44,9 +47,12 @@ class PreloadedProcesses:
     def take_process(self, name: str, request: StartRequest) -> subprocess.Popen[bytes] | None:
         """Start node `name`, and return its process if it runs. The caller becomes its owner."""
         process = self.processes.get(name)
-        if process is None or not self._executor.submit(_send_request, process, request).result():
+        if process is None:
             return None
-        return self.processes.pop(name)
+        # The node's threads inherit the affinity, so it must change before the request.
+        _set_affinity(process, reserves_cores=False)
+        is_running = self._executor.submit(_send_request, process, request).result()
+        return self.processes.pop(name) if is_running else None
 
 
 @contextmanager
@@ -62,6 +68,7 @@ def preload_processes(commands: Mapping[str, Sequence[str]]) -> Iterator[Preload
                 stdout=subprocess.DEVNULL,
                 env={**os.environ, PRELOAD_VARIABLE: "1"},
             )
+            _set_affinity(preloaded.processes[name], reserves_cores=True)
         yield preloaded
     finally:
         for process in preloaded.processes.values():
@@ -86,6 +93,15 @@ def wait_for_start_request() -> PreparedReadings | None:
         for stream in (sys.stdout, sys.stderr):
             os.dup2(log.fileno(), stream.fileno())
     return prepared
+
+
+def _set_affinity(process: subprocess.Popen[bytes], *, reserves_cores: bool) -> None:
+    """Give `process` the launcher's cores, with `reserves_cores` all but a few."""
+    if hasattr(os, "sched_setaffinity") and process.returncode is None:
+        cores = sorted(os.sched_getaffinity(0))
+        reserved_count = max(len(cores) // _CORES_PER_RESERVED_CORE, 1) if reserves_cores else 0
+        with suppress(OSError):
+            os.sched_setaffinity(process.pid, cores[reserved_count:] or cores)
 
 
 def _send_request(process: subprocess.Popen[bytes], request: PrepareRequest | StartRequest) -> bool:

@@ -11,7 +11,8 @@ from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.buffer import ReadingBuffer
 
 TARGET_BATCH_SECONDS = 0.008
-# Small batches cost more per device, so full ones return this long after the last forecast.
+# Small batches cost more per device, so full ones return this long after the last forecast, plus
+# one round interval: a client that polls between two rounds is likely to do so during the next.
 PACING_SECONDS = 10.0
 # In a round of the residual layer, one sampled device alone exceeds TARGET_BATCH_SECONDS.
 MIN_BATCH_FRACTION = 0.05
@@ -60,7 +61,8 @@ class PacedWorkload(ForecastWorkload):
         return devices
 
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
-        self._pacing_end_time = time.monotonic() + PACING_SECONDS
+        pacing_seconds = PACING_SECONDS + self._settings.round_interval_seconds
+        self._pacing_end_time = time.monotonic() + pacing_seconds
         return super().compute_forecast(device, model)
 
     def compute_updates(
