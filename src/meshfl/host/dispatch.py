@@ -1,0 +1,109 @@
+"""Delivers messages, timeouts and completions to the devices of a host, in bounded slices."""
+
+import heapq
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from itertools import islice
+from typing import Any
+
+import msgspec
+
+from meshfl.device.device import Device
+from meshfl.host.jobs import Callback
+from meshfl.host.overload import OverloadDetector
+from meshfl.host.port import DevicePort, HostQueues
+from meshfl.host.sealing import SealExchange
+from meshfl.host.transit import TransitQueue
+from meshfl.protocol.seal_messages import SealMessage
+from meshfl.protocol.settings import DeviceSpec
+
+# A computation waits for at most this many events, so that constant traffic, such as
+# restoration after a blackout, cannot starve it. Fewer delay waves, and make batches smaller.
+MAX_DEFERRED_EVENT_COUNT = 16_000
+_DEVICE_ERRORS = (ValueError, msgspec.DecodeError)
+
+
+class EventDispatcher:
+    def __init__(
+        self,
+        queues: HostQueues,
+        devices: dict[int, Device],
+        ports: Mapping[int, DevicePort],
+        seals: SealExchange,
+        specs: Sequence[DeviceSpec],
+        handle_error: Callable[[int, Exception, str], None],
+    ) -> None:
+        """`handle_error` receives a device's index, its exception and the event that raised it."""
+        self._queues, self._router, self._jobs = queues, queues.router, queues.jobs
+        self._devices = devices
+        self._ports = ports
+        self._seals = seals
+        self._handle_error = handle_error
+        self._messages = TransitQueue(queues.router, devices)
+        self._overload = OverloadDetector(specs)
+        # Finished writes and computations that their devices have yet to handle.
+        self.completions: deque[tuple[int, Device, Callback, Any]] = deque()
+        self._deferred_count = 0
+
+    def run_slice(self, event_count: int) -> None:
+        """Messages go before timeouts, and both before computations."""
+        now = self._queues.now
+        min_budget = (event_count + 1) // 2 if self._overload.is_overloaded else 0
+        timer_budget = self._deliver_messages(event_count)
+        if timer_budget and self._router.messages:
+            # The frames of the transit devices leave first; see meshfl.host.transit.
+            return
+        budget = self._fire_timers(max(timer_budget, min_budget), now)
+        if timer_budget and budget:
+            self._overload.record_drained_queues()
+        else:
+            self._overload.record_full_slice(event_count, len(self._router.messages), now)
+        is_idle = budget == event_count and not self.completions
+        self._deferred_count = self._deferred_count + event_count if self._jobs.batches else 0
+        if self._deferred_count > (0 if is_idle else MAX_DEFERRED_EVENT_COUNT):
+            self._deferred_count = 0
+            for index, callback, result in self._jobs.run_batch():
+                self.completions.append((index, self._devices[index], callback, result))
+        self._deliver_messages(self._deliver_completions(max(budget, min_budget)))
+        self._router.packets.send_packets(now)
+
+    def _deliver_messages(self, budget: int) -> int:
+        devices = self._devices
+        if not self._router.messages:
+            return budget
+        messages = self._messages.take_messages(self._queues.now, self._overload.is_overloaded)
+        for source, target, message in islice(messages, budget):
+            budget -= 1
+            if type(message) is SealMessage:
+                self._seals.handle_message(source, target, message)
+            elif target in devices:
+                try:
+                    devices[target].receive_message(source, message)
+                except _DEVICE_ERRORS as error:
+                    trigger = f"{type(message).__name__} from device index {source}"
+                    self._handle_error(target, error, trigger)
+        return budget
+
+    def _deliver_completions(self, budget: int) -> int:
+        completions, devices = self.completions, self._devices
+        while completions and budget:
+            budget -= 1
+            index, device, callback, result = completions.popleft()
+            if devices.get(index) is device:
+                try:
+                    callback(result)
+                except _DEVICE_ERRORS as error:
+                    self._handle_error(index, error, "a finished write or computation")
+        return budget
+
+    def _fire_timers(self, budget: int, now: float) -> int:
+        timers = self._queues.timers
+        while timers and budget and timers[0][0] <= now:
+            budget -= 1
+            _, _, port, callback = heapq.heappop(timers)
+            if port.index in self._devices and self._ports[port.index] is port:
+                try:
+                    callback()
+                except _DEVICE_ERRORS as error:
+                    self._handle_error(port.index, error, "a timer")
+        return budget
