@@ -7,6 +7,9 @@ The fleet is a 100:1 strip of 20,000 devices with a trivial model. See journal/r
 
 import gc
 import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.long_run import ContinuityObserver
 from meshfl.checker.verify import verify_entries

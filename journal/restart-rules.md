@@ -100,3 +100,11 @@ seal optimistically and replacing it later is unsafe: a copy of the disk could h
 
 The simulator had closed a stopping node's connections after a fixed round trip, and so lost
 acknowledgments. The simulated node now closes them when it exits.
+
+## A voucher that was spent for nothing
+
+With 2 of 3 nodes, a restarted node's first wave was a validation. It had no marker for the proposal that followed,
+yet its vouched votes decided it. The commit ended the voucher, and the fleet had no quorum until the third node
+returned. Requesting a marker in a boot's first wave would only narrow that window. Withholding the vote would
+also deny it to a supermajority. The replica now votes as unconfirmed for such a record, so the proposer abandons
+it and creates one that follows the marker.

@@ -4,6 +4,7 @@ import pytest
 
 from experiments import unsafe_consensus
 from meshfl.checker.verify import verify_entries
+from meshfl.consensus.freshness import FreshnessRelay
 from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
 from meshfl.protocol.history import Save, Vouch
 from meshfl.rounds import candidates
@@ -141,4 +142,15 @@ def test_the_seal_goes_to_a_neighbor_that_answers(profile, node):
         restart_node(simulation, node, down_seconds=5)
         assert collect_entries(simulation, 120, Vouch)
         assert collect_entries(simulation, 2000, Save) and has_recovered(simulation, 3)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_bare_majority_keeps_its_voucher_while_markers_are_lost(monkeypatch, node):
+    with start_with_one_node_down() as simulation:
+        with monkeypatch.context() as patch:
+            patch.setattr(FreshnessRelay, "request_marker", lambda *_: None)
+            restart_node(simulation, node)
+            simulation.run_for(5)
+        assert simulation.run_until(lambda: is_training(simulation), 30)
     check_promises(simulation)

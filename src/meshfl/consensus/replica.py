@@ -56,7 +56,17 @@ class ReplicaCore(Acceptor):
 
     def can_confirm(self) -> bool:
         """Return whether the next `assign_cluster` confirms the replica."""
-        return any(is_later_nonce(self.head.record.nonce, marker) for marker in self._markers)
+        return self._is_fresh(self.head)
+
+    def get_accept_status(self, epoch: Epoch) -> VoterStatus:
+        """A voucher counts only for a record that leaves the replica vouched or confirmed.
+
+        A bare majority would otherwise decide a record after which it has no quorum.
+        """
+        is_spent = not (epoch.hash in self._sealed_hashes or self._is_fresh(epoch))
+        if self.status is VoterStatus.VOUCHED and is_spent:
+            return VoterStatus.UNCONFIRMED
+        return self.status
 
     def assign_cluster(self, cluster_id: str | None) -> Ready:
         """Take the cluster that counts the device in the head; None if there is none."""
@@ -97,6 +107,9 @@ class ReplicaCore(Acceptor):
             return None
         head = state.head.record.clusters[state.head.cluster_indexes[state.cluster_id]].head
         return head if head.round and head.version >= self.version_floor else None
+
+    def _is_fresh(self, epoch: Epoch) -> bool:
+        return any(is_later_nonce(epoch.record.nonce, marker) for marker in self._markers)
 
     def _advance_head(self, epoch: Epoch) -> Ready:
         ready = Acceptor._advance_head(self, epoch)
