@@ -5,11 +5,16 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.many_machines import gaps, schedule
 from benchmarks.many_machines.simulate import SimulatedRun, measure_tree
 from meshfl.faults.actions import SetPaused
+from meshfl.mesh.runner import MIN_TIMEOUT_SECONDS
+from meshfl.mesh.waves import Waves
 from meshfl.protocol.history import Entry, HeadSummary, Propose, Save, WaveEnd
+from meshfl.protocol.round_messages import Collect
+from meshfl.protocol.round_messages import Propose as ProposeRequest
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -141,3 +146,47 @@ def test_a_death_on_a_reversed_path_causes_no_election():
             simulation.run_for(0.5)
         entries = (entry for entry in simulation.entries if entry.time > start_time)
         assert {e.devices[0] for e in entries if isinstance(e.event, WaveEnd)} == {root}
+
+
+@pytest.mark.parametrize("kind", [Collect, ProposeRequest])
+def test_a_probe_ends_the_wait_for_a_lost_reply(kind, monkeypatch):
+    with start_fleet(300, 3) as simulation:
+        simulation.run_for(4)
+        [root], handle_reply = list_roots(simulation), Waves.handle_reply
+        root_waves, lost_wave_ids = get_devices(simulation)[root].waves, set()
+
+        def lose_replies_of_one_wave(waves, source, reply):
+            is_target = waves is root_waves and type(waves.content.request) is kind
+            if is_target and reply.answer and lost_wave_ids <= {reply.wave_id}:
+                lost_wave_ids.add(reply.wave_id)
+            else:
+                handle_reply(waves, source, reply)
+
+        monkeypatch.setattr(Waves, "handle_reply", lose_replies_of_one_wave)
+        simulation.run_for(3)
+        waves = list_waves(simulation, root, 4)
+        assert lost_wave_ids and waves[-1].reply_count == 300
+        assert max(wave.duration_seconds for wave in waves) < MIN_TIMEOUT_SECONDS / 2
+
+
+def test_a_probe_frees_the_votes_that_the_relays_above_a_silent_device_hold(monkeypatch):
+    # No batch is full, so each relay holds all of its votes until its last child replies.
+    monkeypatch.setattr("meshfl.device.tasks.voting.MIN_VOTE_BATCH", 1)
+    monkeypatch.setattr("meshfl.device.tasks.voting.VOTE_BATCH_COUNT", 1)
+    with start_fleet(300, 3) as simulation:
+        simulation.run_for(4)
+        devices, [root] = get_devices(simulation), list_roots(simulation)
+        relays = {devices[child].waves for child in devices[root].waves.children}
+        handle_reply = Waves.handle_reply
+
+        def lose_last_replies(waves, source, reply):
+            is_proposal = waves in relays and type(waves.content.request) is ProposeRequest
+            if is_proposal and waves.pending == {source} and reply.is_final:
+                reply = replace(reply, is_final=False)
+            handle_reply(waves, source, reply)
+
+        monkeypatch.setattr(Waves, "handle_reply", lose_last_replies)
+        simulation.run_for(3)
+        proposals = [wave for wave in list_waves(simulation, root, 4) if wave.kind == "propose"]
+        assert len(proposals) >= 2
+        assert max(wave.duration_seconds for wave in proposals) < MIN_TIMEOUT_SECONDS

@@ -1,7 +1,8 @@
 """Runs one wave at a time from the root: its header, its timeout and its end.
 
 A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and so
-limits the time that each device spends on its own answer, whatever its depth.
+limits the time that each device spends on its own answer, whatever its depth. On stream links, a
+probe takes the same way earlier. Each awaited device confirms its state, and relays forward votes.
 """
 
 import math
@@ -11,7 +12,7 @@ from functools import partial
 
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
-from meshfl.mesh.waves import FORWARDED_LATE_RATIO, Waves
+from meshfl.mesh.waves import FORWARDED_LATE_RATIO, MIN_REPAIR_SECONDS, Waves
 from meshfl.protocol.answers import Answer, SavedHeads
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import WaveEnd
@@ -129,8 +130,14 @@ class WaveRunner:
         """The wave ends without its stragglers as soon as `is_decided` returns True."""
         self._on_answer, self._is_decided = on_answer, is_decided
         self.start_time, self._is_flushed = self._port.get_time(), False
-        repair_seconds = FIELD_REPAIR_SECONDS if self._waves.has_field_links else 0
-        self.schedule_step(self._get_timeout() + repair_seconds, self.flush_wave)
+        if self._waves.has_field_links:
+            self.schedule_step(self._get_timeout() + FIELD_REPAIR_SECONDS, self.flush_wave)
+        elif self._tree.is_successor:
+            self.schedule_step(MIN_TIMEOUT_SECONDS, self._probe_wave)
+        else:
+            # Only local work needs the timeout's fixed part.
+            delay_seconds = self._get_timeout() - MIN_TIMEOUT_SECONDS
+            self.schedule_step(delay_seconds + self._waves.get_repair_seconds(), self._probe_wave)
         self._start_wave(request)
 
     def flush_wave(self) -> None:
@@ -147,6 +154,16 @@ class WaveRunner:
             is_complete or (self._is_decided and self._is_decided())
         ):
             self.schedule_step(0, self._close_wave)
+
+    def _probe_wave(self) -> None:
+        """It repeats at doubling intervals until the timeout."""
+        elapsed_seconds = self._port.get_time() - self.start_time
+        remaining_seconds = self._get_timeout() - elapsed_seconds
+        if elapsed_seconds < remaining_seconds:
+            self.schedule_step(max(elapsed_seconds, MIN_REPAIR_SECONDS), self._probe_wave)
+        else:
+            self.schedule_step(max(0.0, remaining_seconds), self.flush_wave)
+        self._waves.flush_wave(Flush(self._waves.wave_id, is_probe=True))
 
     def _run_step(self, step: int, callback: Callable[[], None]) -> None:
         if step == self._step:

@@ -94,6 +94,9 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     def take_partial_answers(self, child: int, last: Answer, subtree_size: int) -> Sequence[Answer]:
         return ()
 
+    def take_overdue_answers(self) -> Sequence[Answer]:
+        return ()
+
     def take_answer(self) -> Answer:
         (answer,) = self.take_final_answers()
         return answer
