@@ -105,3 +105,14 @@ and the same batch of `--no-member-table` did not run. Between the rows, 4c29e41
 | Radio 71, 302 | A message failed to decode | The same, with the last fragment of a message. With the fix, these three and radio seeds 0 to 59 pass; the others were not repeated |
 | Default 5970 | One device had no version for over 3 rounds | Not diagnosed |
 | `--no-member-table` 105, 175, 214, 259, 317, 420, 469, 485, 502, 511, 543, 591, 761, 875, 984 | A cluster with a connected majority got no version for 4 to 8 epochs | In 12, the record's [member count was too high](../docs/consensus.md#without-a-member-table) for a majority. In 214, 591 and 761 a majority even of that count voted; not diagnosed |
+
+### Radio seed 489
+
+It is long, not endless: 1,164 devices spend 15,000 simulated seconds in flapping cuts, and simulated time never stops
+advancing. Counting messages by type found one needless flood. In one span of 500 s, 118,000 of 198,000 messages were join
+retries: a relay repeated its 256 stored retries at each change of parent, and the receiver stored and forwarded the
+duplicates. With retries merged into one set per head, that span has 102,000 messages, with retries outside the top
+six types. The seed then passes after 467 s of CPU time on a busy machine. The flood was not what made it slow: reaching
+13,000 s took 324 s before and 344 s after.
+
+The `--no-member-table` rows are continued in [member counts](member-counts.md#large-fleets-on-radio).

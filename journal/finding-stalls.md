@@ -61,6 +61,9 @@ round count at a missed vote would hide a device that is never confirmed and mis
 A vote still does not prove that the device answered the collect wave. One that reconnects just in time for
 four consecutive proposals would be a false alarm; no schedule had one.
 
+Exempting every return from a missed round hid a device that votes only in alternate rounds. One return
+per wait is exempt now, so such a device fails at its fifth vote.
+
 ## A stalled fleet
 
 Recording link states was considered and not built: a flooded node loses its connections too, and

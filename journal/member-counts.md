@@ -37,9 +37,65 @@ The stricter checker then found two more faults in the campaign:
   past 3 rounds. Admitting it at once only while confirmed voters exceed three quarters was too strict.
 
 **Cost.** Every node learns every device's cluster. On radio, 400,000 labels are up to 150 kB against 6 kB a
-round, so fleets above 8,192 indexes keep the anonymous counts there. Filling that table slowly would not
-help: each restarted device would fetch it whole, 1.9 kB per device and round on average (computed). Joiner
-lists in such a fleet still cost up to 2 bytes per blank or new device.
+round, so at first, fleets above 8,192 indexes kept the anonymous counts there.
+
+## Large fleets on radio
+
+Without a table, 15 of 1,000 schedules stalled. Seeds 214, 591 and 761 looked different, since a majority of the
+recorded count had voted. But the message quotes only the last skipped epoch, and a version needs a majority of the
+previous count too. In 761, blank disks had raised the count of 5 members to 9. All three had lost disks, and pass
+with a table.
+
+The cluster of a blank or revoked device must be stored away from that device, and a cut may hide any
+holder. So the choice is who holds the labels, and how fast they travel.
+
+| Option | Result |
+|---|---|
+| Anonymous bounds and joiner lists | 15 of 1,000 stall. The error has no limit in time: a dead device keeps it |
+| A recount when a cluster stalls | Not built: the silent devices are the ones that would have to answer |
+| Only the root, or a few devices, hold the table | Not built: a cut or a restart of the root loses it just when it is needed. Rebuilding it takes 130 kB through the root's links |
+| Neighbors remember a device's label | Not built: no delay, but it fails for adjacent blank disks, and a stale label makes a count too low |
+| Counts per block of indexes | Not built: a few silent devices in each block leave the same error |
+| **The table in every epoch, filled by 1,024 labels per epoch** | Exact for each device from its report on |
+
+The slow fill had been rejected because each restarted device would fetch the whole table. That was wrong: a
+restarted device fetches a delta. Only a blank or new one fetches 129 kB, once, while listing it as a joiner costs
+400,000 devices up to 2 bytes each.
+
+Two things had to change. The table was encoded as a deflated XOR with its base, whose size grows with the
+table. It is now the runs of changed indexes and their labels. Bytes for 400,000 devices in 5 equal clusters:
+
+| Change | XOR | Runs |
+|---|---|---|
+| 1,024 labels filled | 869 | 359 |
+| One device replaced | 413 | 21 |
+| A repartition | 129,098 | 420 |
+| The whole table | 129,113 | 129,110 |
+
+And each device that was ahead of a proposer answered with its whole head, table included. It now sends a
+delta if it has had the proposer's head.
+
+`fault_campaign.py --roll-call-count N` makes the campaign's small fleets fill their tables as a large one does.
+Its faults start within 8 rounds of the first partition, so they hit the fill. Simulated, at 26f92c7:
+
+| Labels per epoch | Stalled schedules | Seeds |
+|---|---|---|
+| 0: only joiners get one | 7 of 1,000 | 105, 502, 543, 591, 610, 875, 984 |
+| 16 | 3 of 1,000 | 502, 610, 875 |
+| 1,024 | 1 of 2,000 | 875 |
+
+No other rule failed. In 875, a node loses its disk 0.1 s after the first partition, before any roll call.
+The window cannot be closed within the radio's budget: filling 400,000 labels in one epoch costs every device
+129 kB. At 1,024 it lasts 4 days after each partition, and 4,096 would cost 1.4 kB a round for 1 day (computed).
+
+| Cost, simulated | Without | With |
+|---|---|---|
+| The fill: mean bytes per round, 8,000 devices in 8 clusters on `wisun-150` | 4.64 kB | 5.03 kB |
+| Each whole table padded by 120 kB: mean bytes, 500 devices on imperfect `streets` and `feeders` with `boot+churn`, 2 seeds each | 10.5 to 11.6 kB | 11.8 to 12.3 kB |
+| The same: busiest device over the mean | 7 to 12 | 19 to 28 |
+| The same: longest round; devices over 3 rounds behind | 105 s; 0 | 99 s; 0 |
+
+Two thirds of that churn are blank or new devices. No fleet of 400,000 was simulated until its table was full.
 
 ## Estimates of a new partition
 

@@ -9,9 +9,10 @@ that knows a record of another chain, its *rival*, derives its state from that r
     UNRESOLVED  neither                          its proposer creates only a resolution
 
 A *resolution* is a record that is numbered above the rival. Besides the usual quorum, its voters
-exceed half of the union of both rosters. Without copies of a node, only one chain can have such a
-majority. Otherwise both may commit a resolution, and the higher number wins, which ends the halt of
-a device that saw the lower one first. Two records never supersede each other.
+exceed half of the union of both rosters. Only one chain can have such a majority, unless a node was
+copied or the rival's roster has grown since. Then both may commit a resolution, and the higher
+number wins, which ends the halt of a device that saw the lower one first. Two records never
+supersede each other.
 """
 
 from enum import IntEnum
