@@ -103,3 +103,11 @@ def test_a_young_sensor_does_not_keep_the_skew_of_its_first_days():
     means = forecast_histories([loads[:stop] for loads, stop in cases])[:, 0, 0]
     newest, actual = np.array([loads[stop - 1 : stop + 1] for loads, stop in cases]).T
     assert np.abs(means - actual).mean() < 1.05 * np.abs(newest - actual).mean()
+
+
+def test_a_young_sensor_follows_a_steep_ramp_out_of_its_band():
+    loads = generate_smooth_load(4, 96, 0)
+    loads[300:306] += 1500 * np.arange(1, 7)
+    stops = np.array([302, 303])
+    forecasts = forecast_histories([loads[:stop] for stop in stops])
+    assert np.abs(forecasts[:, :, 0] / loads[stops - 1, None] - 1).max() < 0.02

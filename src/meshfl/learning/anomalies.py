@@ -230,10 +230,12 @@ def screen_readings(
         calendar.slot_count,
         origin_count,
     )
-    # Unlike a spike, such a reading is much closer to the previous one than to the expected load.
-    readings = stack_lags(loads[:, recent], 2)
-    is_confirmed = 2 * np.abs(readings[:, 0] - readings[:, 1]) < np.abs(readings[:, 0] - expected)
-    excursions = np.where(is_outside & is_confirmed, readings[:, 0], np.float32(np.nan))
+    # Unlike a spike, such a reading is much closer to the previous one, or to the line through the
+    # previous two, than to the expected load.
+    current, previous, earlier = stack_lags(loads[:, recent], 3).swapaxes(0, 1)
+    distances = np.fmin(np.abs(current - previous), np.abs(current - 2 * previous + earlier))
+    is_confirmed = 2 * distances < np.abs(current - expected)
+    excursions = np.where(is_outside & is_confirmed, current, np.float32(np.nan))
     if shift:
         units = units[:, None]
         shift = shift._replace(forecasts=shift.forecasts * units, levels=shift.levels * units)
