@@ -73,6 +73,21 @@ def test_an_internal_error_is_reported_and_restarts_the_device_with_a_backoff(
     assert simulation.run_until(lambda: host.get_status(0).state == "training", 60)
 
 
+def test_the_reason_for_an_internal_error_does_not_depend_on_the_sender(
+    simulation, monkeypatch, caplog
+):
+    def raise_error(device, source, message):
+        raise ValueError("a bug")
+
+    host = simulation.get_hosts()[0]
+    port, target = host._ports[0], host.specs[0].neighbors[0]
+    monkeypatch.setattr(Device, "receive_message", raise_error)
+    port.send(target, ModelRequest(b"hash"))
+    host.advance(port.get_time())
+    assert "while handling ModelRequest: ValueError: a bug" in host.get_status(target).reason
+    assert "from device index 0" in caplog.text
+
+
 def test_a_stopped_device_is_freed_without_the_cycle_collector(simulation):
     def count_replicas():
         return sum(type(value) is ReplicaCore for value in gc.get_objects())

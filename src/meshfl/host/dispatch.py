@@ -80,8 +80,9 @@ class EventDispatcher:
                 try:
                     devices[target].receive_message(source, message)
                 except _DEVICE_ERRORS as error:
-                    trigger = f"{type(message).__name__} from device index {source}"
-                    self._handle_error(target, error, trigger)
+                    # Only the log names the source, so that `meshfl status` groups the devices.
+                    error.add_note(f"the message came from device index {source}")
+                    self._handle_error(target, error, type(message).__name__)
         return budget
 
     def _deliver_completions(self, budget: int) -> int:
