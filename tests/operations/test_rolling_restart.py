@@ -42,4 +42,5 @@ def test_nothing_restarts_while_a_node_is_down(create_fleet, tmp_path):
     result = subprocess.run([sys.executable, *command], capture_output=True, text=True)
     assert result.returncode == 1
     assert "node-1: Connection refused" in result.stderr
+    assert "node-1: Connection refused" in result.stdout
     assert not list(tmp_path.iterdir())

@@ -52,7 +52,7 @@ class RollingRestart:
         """`restart_nodes` must return only after the old processes have exited."""
         pending_nodes = np.array(list(self._clients), int)
         report_progress(f"Waiting until {len(pending_nodes):,} nodes are ready")
-        member_counts = self._survey_nodes(list(self._clients.values()))
+        member_counts = self._survey_nodes(report_progress)
         while len(pending_nodes):
             indexes = {cluster_id: index for index, cluster_id in enumerate(member_counts)}
             batch = self._planner.select_batch(
@@ -65,14 +65,18 @@ class RollingRestart:
             entries = [self._entries[node] for node in batch.nodes]
             report_progress(describe_batch(batch, entries, len(pending_nodes)))
             restart_nodes(entries)
-            member_counts = self._survey_nodes([self._clients[node] for node in batch.nodes])
+            restarted = [self._clients[node] for node in batch.nodes]
+            wait_until_ready(restarted, self._timeout_seconds)
+            member_counts = self._survey_nodes(report_progress, restarted)
         report_progress(f"Restarted {len(self._clients):,} nodes")
 
-    def _survey_nodes(self, restarted: Sequence[NodeClient]) -> dict[str, int]:
+    def _survey_nodes(
+        self, report_progress: Callable[[str], None], ready_nodes: Sequence[NodeClient] = ()
+    ) -> dict[str, int]:
         """Wait for all nodes, note each device's cluster, and return the member counts."""
-        wait_until_ready(restarted, self._timeout_seconds)
-        client = FleetClient(list(self._clients.values()))
-        wait_until_ready(list(set(client.nodes) - set(restarted)), self._timeout_seconds)
+        client, skipped = FleetClient(list(self._clients.values())), set(ready_nodes)
+        others = [node for node in client.nodes if node not in skipped]
+        wait_until_ready(others, self._timeout_seconds, report_progress)
         summaries = client.get_summaries(with_devices=True)
         self._is_down[:] = True
         for summary in summaries.values():
@@ -96,16 +100,26 @@ def describe_batch(batch: Batch, entries: Sequence[NodeEntry], pending_count: in
     return "; ".join([*parts, f"{pending_count:,} left"])
 
 
-def wait_until_ready(nodes: Sequence[NodeClient], timeout_seconds: float) -> None:
-    """Return once each node has answered GET /readyz with success."""
+def wait_until_ready(
+    nodes: Sequence[NodeClient],
+    timeout_seconds: float,
+    report_delay: Callable[[str], None] | None = None,
+) -> None:
+    """Return once each node has answered GET /readyz with success.
+
+    `report_delay` is called once if the first poll fails.
+    """
     deadline = time.monotonic() + timeout_seconds
     while nodes:
         results = FleetClient(nodes).query_nodes(lambda node: node.send_request("GET", "/readyz"))
         errors = {node: result for node, result in results if isinstance(result, NodeError)}
         if not (nodes := list(errors)):
             return
+        causes = format_names([f"{node.name}: {error.cause}" for node, error in errors.items()])
+        if report_delay:
+            report_delay(f"Waiting up to {timeout_seconds:g} s for {causes}")
+            report_delay = None
         if time.monotonic() >= deadline:
-            causes = format_names([f"{node.name}: {error.cause}" for node, error in errors.items()])
             raise MeshflError(
                 f"not ready after {timeout_seconds:g} s: {causes}. Repair or --skip these nodes"
             )
