@@ -70,6 +70,8 @@ def test_file_from_a_spreadsheet_is_enrolled_completely_or_not_at_all(state, tmp
         ("y,,node-0,", "neighbor of 'y'"),
         ("b,a,node-0,", "in use"),
         (",a,node-0,", "is empty"),
+        ("y", "is malformed"),
+        ("y,a,b,node-0,127.0.0.1:7001", "is malformed"),
         ("y,a,node-9,", "no node 'node-9'"),
         ("x,b,node-2,", "differ in node"),
         ("y,a,node-0,127.0.0.1:7001", "omit them"),
@@ -84,6 +86,13 @@ def test_enrollment_error_names_the_line(state, tmp_path, row, message):
     with pytest.raises(InputError, match=f"new.csv, line 7: .*{message}"):
         run_command("device", "enroll", "--from", path, "--state", state)
     assert not read_registry(state).changes
+
+
+@pytest.mark.parametrize(("neighbor_id", "is_island"), [("x", True), ("z", False)])
+def test_enrollment_warns_of_an_island(state, tmp_path, neighbor_id, is_island):
+    (tmp_path / "new.csv").write_text(f"device_id,neighbors\nx,y\ny,{neighbor_id}\nz,a\n")
+    result = run_command("device", "enroll", "--from", tmp_path / "new.csv", "--state", state)
+    assert ("x, y have no route" in result.stderr) == is_island
 
 
 def test_revocation_error_names_the_line(state, tmp_path):

@@ -135,7 +135,7 @@ def test_duplicate_policies(import_text, policy, expected):
         (HEADER + 'a,2024-01-01T00:00Z,"1,234"\n', "line 2.*--decimal"),
         (HEADER + "a,2024-01-01T00:00Z,1\na,2024-01-01T00:00Z,2\n", "--duplicates"),
         (HEADER + "a,2024-01-01T00:00Z,1\na,2024-01-02T00:00Z,High\n", "line 3: 'High'"),
-        (HEADER + "a,2024-01-01T00:00Z,1,5\n", "Expected 3 columns"),
+        (HEADER + "a,2024-01-01T00:00Z,1,5\n", "line 2: the row .* is malformed"),
         (HEADER + ",2024-01-01T00:00Z,1\n", "without a meter"),
         (HEADER + "a,,1\n", "without a timestamp"),
         (HEADER, "no readings"),

@@ -1,6 +1,6 @@
 """The mesh that a registry describes, after all signed changes."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 
@@ -54,6 +54,19 @@ def find_separated_devices(before: Integers, after: Integers, is_removed: Mask) 
     np.maximum.at(highest_ranks, before, ranks)
     is_separated: Mask = (ranks < highest_ranks[before]) & ~is_removed
     return is_separated
+
+
+def find_unattached_devices(neighbor_ids: Mapping[str, Sequence[str]]) -> list[str]:
+    """Given each new device's neighbors, return those without a route to an existing device."""
+    # Vertex 0 stands for all existing devices.
+    vertices = {device_id: vertex for vertex, device_id in enumerate(neighbor_ids, 1)}
+    links = [
+        (vertex, vertices.get(neighbor_id, 0))
+        for device_id, vertex in vertices.items()
+        for neighbor_id in neighbor_ids[device_id]
+    ]
+    components = label_components(len(vertices) + 1, np.array(links, np.int64).reshape(-1, 2))
+    return [name for name, vertex in vertices.items() if components[vertex] != components[0]]
 
 
 def list_links(specs: Sequence[DeviceSpec]) -> Integers:

@@ -60,6 +60,8 @@ def run_enroll(
     """Add devices in one signed change. Their neighbors need no new configuration."""
     from meshfl.admin.device_files import open_new_devices, split_identifiers
     from meshfl.admin.life_cycle import NewDevice, enroll_devices
+    from meshfl.admin.mesh_graph import find_unattached_devices
+    from meshfl.client.status import format_names
 
     if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
@@ -71,6 +73,12 @@ def run_enroll(
             print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
             if any(device.node_name is None for device in devices):
                 print(f"New nodes are at the end of {state / 'nodes.json'}, in the file's order.")
+            if names := find_unattached_devices({d.device_id: d.neighbor_ids for d in devices}):
+                typer.echo(
+                    f"warning: {format_names(names)} have no route to the mesh, and forecast "
+                    "locally until `meshfl link add` or an enrolled device connects them",
+                    err=True,
+                )
             return
         device = NewDevice(
             device_id or "", split_identifiers(neighbors or (), known_ids), node, address

@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice, repeat
 from pathlib import Path
@@ -153,11 +154,23 @@ class TableFile:
         except UnicodeDecodeError:
             raise _build_encoding_error(self.display_name) from None
         except (pa.ArrowInvalid, csv.Error) as error:
-            raise ContentError(
-                self.display_name,
-                f"a row ({error})",
-                "is malformed; every row needs the header's columns",
-            ) from None
+            location, content = self._find_malformed_row() or (self.display_name, str(error))
+            problem = "is malformed; every row needs the header's columns"
+            raise ContentError(location, f"the row ({content})", problem) from None
+
+    def _find_malformed_row(self) -> tuple[str, str] | None:
+        """Return the location and the text of the first row whose length cannot be fitted."""
+        assert self.delimiter is not None
+        with suppress(csv.Error, OSError):
+            for number, cells in islice(self._read_numbered_rows(), MAX_SEARCHED_LINES):
+                if not (self._has_valid_length(cells) or _is_blank("".join(cells))):
+                    return f"{self.display_name}, line {number}", self.delimiter.join(cells)[:80]
+        return None
+
+    def _has_valid_length(self, cells: list[str]) -> bool:
+        """Return whether `cells` differs from the header only in cells that may be omitted."""
+        has_all_names = self.allows_short_rows or not any(self.names[len(cells) :])
+        return bool(cells) and has_all_names and not "".join(cells[len(self.names) :]).strip()
 
     def _parse_rows(self, block: bytes, columns: Sequence[int]) -> list[pa.Array]:
         names = [str(index) for index in columns]
@@ -181,30 +194,34 @@ class TableFile:
         """Add or remove empty cells at the end of each row, to match the header's length."""
         assert self.delimiter is not None
         column_count = len(self.names)
-        named_count = max((index + 1 for index, name in enumerate(self.names) if name), default=0)
-        min_length = 1 if self.allows_short_rows else named_count
         output = io.StringIO()
         writer = csv.writer(output, delimiter=self.delimiter)
         lines = io.StringIO(block.decode(), newline="")
         for cells in csv.reader(lines, delimiter=self.delimiter, strict=True):
-            if len(cells) >= min_length and not "".join(cells[column_count:]).strip():
+            if self._has_valid_length(cells):
                 cells = cells[:column_count] + [""] * (column_count - len(cells))
             writer.writerow(cells)
         return output.getvalue().encode()
 
     def list_line_numbers(self, columns: Sequence[int]) -> list[int]:
         """Return the first line of each CSV row that has text in one of `columns`."""
+        numbers = []
+        for number, cells in self._read_numbered_rows():
+            texts = (cells[index].strip() for index in columns if index < len(cells))
+            if not _is_blank("".join(FORMULA_TEXT.sub(r"\1", text) for text in texts)):
+                numbers.append(number)
+        return numbers
+
+    def _read_numbered_rows(self) -> Iterator[tuple[int, list[str]]]:
+        """Yield the first line and the cells of each CSV row."""
         assert self.delimiter is not None
         with self.path.open("rb") as file:
             first_line = len(file.read(self.data_offset).splitlines()) + 1
             lines = io.TextIOWrapper(file, "utf-8", errors="replace", newline="")
-            reader, numbers, number = csv.reader(lines, delimiter=self.delimiter), [], first_line
+            reader, number = csv.reader(lines, delimiter=self.delimiter), first_line
             for cells in reader:
-                texts = (cells[index].strip() for index in columns if index < len(cells))
-                if not _is_blank("".join(FORMULA_TEXT.sub(r"\1", text) for text in texts)):
-                    numbers.append(number)
+                yield number, cells
                 number = first_line + reader.line_num
-        return numbers
 
     def build_value_error(self, value: object, problem: str) -> InputError:
         """Return an error that names the first line that has `value` as a cell."""
