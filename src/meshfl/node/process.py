@@ -8,11 +8,13 @@ import socket
 import sys
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 
 import uvloop
 from msgspec.structs import replace
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
+from meshfl.node import huge_pages
 from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.agreed_settings import check_fixed_settings
 from meshfl.node.assembly import Node
@@ -88,6 +90,11 @@ def _install_signal_handlers(node: Node) -> None:
         signal.signal(signal_number, handle_signal)
 
 
+def _has_second_round(node: Node) -> bool:
+    """Return whether a cluster has completed round 2, so that the cold start is over."""
+    return any(entry.head.round > 1 for entry in node.host.newest_epoch.record.clusters)
+
+
 async def _serve(
     options: NodeOptions,
     config: NodeConfig,
@@ -117,6 +124,10 @@ async def _serve(
         ]
         if len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT:
             tasks.append(asyncio.create_task(trim_heap_after_work()))
+        if len(node.host.specs) >= huge_pages.MIN_DEVICE_COUNT:
+            tasks.append(
+                asyncio.create_task(huge_pages.collapse_heap(partial(_has_second_round, node)))
+            )
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
             tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
