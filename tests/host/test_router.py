@@ -4,9 +4,11 @@ from meshfl.errors import ProtocolError
 from meshfl.host.field_router import FieldRouter
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
 from meshfl.protocol.frames import encode_frames, encode_message
+from meshfl.protocol.mesh_messages import WaveHeader
 from meshfl.protocol.messages import LinkDown, LinkUp
 from meshfl.protocol.packets import Packet
-from meshfl.protocol.round_messages import ModelRequest
+from meshfl.protocol.records import NO_BALLOT, Bundle
+from meshfl.protocol.round_messages import ModelRequest, Propose
 from meshfl.protocol.settings import DeviceSpec
 
 MESSAGE = ModelRequest(b"hash")
@@ -33,6 +35,15 @@ def test_only_provisioned_links_that_are_up_carry_messages():
     receive_envelopes(router, (3, 2, LinkUp()), (3, 2, MESSAGE))
     router.disconnect_peer("peer")
     assert list(router.inbox) == [(3, 2, LinkUp()), (3, 2, MESSAGE), (3, 2, LinkDown())]
+
+
+def test_equal_requests_from_other_nodes_share_one_object():
+    router = create_router(StreamRouter)
+    headers = [WaveHeader(1, 1, number, number, 0, 0, 0, 0, b"") for number in (1, 1, 2)]
+    requests = [Propose(header, NO_BALLOT, Bundle(b"", None, None), {}, None) for header in headers]
+    receive_envelopes(router, (3, 2, LinkUp()), *((3, 2, request) for request in requests))
+    received = [message for *_, message in router.inbox][1:]
+    assert received == requests and received[0] is received[1]
 
 
 def test_only_provisioned_field_links_carry_packets():

@@ -13,6 +13,7 @@ from meshfl.mesh.link import LinkOptions
 from meshfl.protocol.frames import WireEnvelope, encode_frames
 from meshfl.protocol.messages import LinkDown, LinkUp
 from meshfl.protocol.packets import Packet
+from meshfl.protocol.round_messages import Collect, Propose
 
 # The connection detects deaths, so the link layer may keep trying for about 15 s.
 STREAM_LINK_OPTIONS = FieldLinkOptions(
@@ -31,6 +32,9 @@ STREAM_LINK_OPTIONS = FieldLinkOptions(
 
 
 class StreamRouter(Router):
+    # A request arrives on many links. As one object, it is encoded once and compared by identity.
+    _last_request: Collect | Propose | None = None
+
     def start_devices(self, indexes: Iterable[int]) -> dict[int, Routes]:
         started: dict[int, Routes] = {index: {} for index in indexes}
         self._routes |= started
@@ -99,5 +103,9 @@ class StreamRouter(Router):
                 self.route_packet(source, target, message, now)
             elif type(message) is LinkDown:
                 self._drop_link(target, source)
+            elif isinstance(message, Collect | Propose):
+                if self._last_request is None or self._last_request != message:
+                    self._last_request = message
+                self.inbox.append((source, target, self._last_request))
             else:
                 self.inbox.append((source, target, message))
