@@ -9,9 +9,12 @@ from pyroaring import BitMap
 
 from meshfl.admin.placement import Placement
 from meshfl.faults.actions import SetCuts
+from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.pacing import choose_absent_ranges
+from meshfl.protocol.frames import decode_message
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import MAX_ABSENT_RANGES
+from meshfl.protocol.round_messages import Certification, CommitNotice, ModelPush
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (
@@ -179,6 +182,24 @@ def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted(mo
     monkeypatch.setattr("meshfl.device.tasks.sweep.MIN_SWEEP_HEIGHT", 200)
     # The sweep covers 62% of the line.
     assert swept_seconds < 0.7 * measure_shortest_proposal()
+
+
+def test_a_leaf_gets_its_model_in_the_packet_of_the_commit(monkeypatch):
+    plan, send_packet, packet_types = plan_fleet(40), PacketExchange._send_packet, []
+    leaves = set(range(40)) - set(plan.placement.uplinks[:, 0])
+
+    def record_packet(exchange, source, target, packet, now):
+        if target in leaves and not packet.is_continued:
+            packet_types.append([type(decode_message(part)) for part in packet.fragments if part])
+        send_packet(exchange, source, target, packet, now)
+
+    with Simulation(plan) as simulation:
+        run_to_round(simulation, 3)
+        monkeypatch.setattr(PacketExchange, "_send_packet", record_packet)
+        run_to_round(simulation, 4)
+    with_models = [types for types in packet_types if ModelPush in types]
+    assert with_models
+    assert all(types[-1] in (CommitNotice, Certification) for types in with_models)
 
 
 def test_relays_that_died_between_rounds_do_not_delay_the_next_round():

@@ -154,7 +154,11 @@ class WaveParticipant(ChainPeer):
             self.restorer.handle_proposal(
                 request.lacking_witnesses, request.witness_filter, request.header.head_epoch
             )
-            create_task = create_sweep_task if self.port.has_field_links else ProposeTask
+            create_task: Callable[..., ProposeTask] = ProposeTask
+            if self.port.has_field_links:
+                create_task = create_sweep_task
+                if self._cluster_trees is None:
+                    self.models.defer_pushes()
             task = create_task(
                 request=request, port=self.port, waves=self.waves, replica=self.replica
             )
@@ -183,6 +187,7 @@ class WaveParticipant(ChainPeer):
 
     def _handle_commit_notice(self, source: int, notice: round_messages.CommitNotice) -> None:
         if source == self.waves.position.parent:
+            self.models.send_deferred_pushes()
             self._commit_relay.forward_notice(notice, list(self.waves.children))
             self.replica.commit_accepted(notice.number, notice.epoch_hash)
 
@@ -192,6 +197,8 @@ class WaveParticipant(ChainPeer):
         request, models = task.request, self.models
         self._task = task
         models.pushed_mask = 0
+        if models.deferred_batches is not None and type(request) is not Propose:
+            models.send_deferred_pushes()
         if type(request) is not Certification:
             self._commit_relay.start_wave(is_proposal=type(request) is Propose)
         if models.requests:

@@ -12,6 +12,8 @@ from meshfl.rounds.model_deltas import apply_delta, build_transfer
 
 # Bounds the outstanding requests, and the candidates of failed attempts at one epoch.
 MAX_MODEL_COUNT = 8 * MAX_CLUSTER_COUNT
+# The models of a taller subtree often exceed one packet, and would delay the commit at every hop.
+MAX_DEFERRED_HEIGHT = 1
 _NO_HASHES: frozenset[bytes] = frozenset()
 
 _Batch = tuple[tuple[int, ModelTransfer], ...]
@@ -28,6 +30,7 @@ class ModelCache:
         "_port",
         "_recipients",
         "_tree",
+        "deferred_batches",
         "models",
         "pinned",
         "pushed_mask",
@@ -54,6 +57,8 @@ class ModelCache:
         self.requests: dict[bytes, dict[int, bytes]] = {}
         # Clusters whose model was forwarded to the children in the current wave.
         self.pushed_mask = 0
+        # By child, the pushes that wait for `send_deferred_pushes`; None while none may wait.
+        self.deferred_batches: dict[int, _Batch] | None = None
         # For each hash, the neighbors that fetched the model since the last commit.
         self._recipients: dict[bytes, set[int]] = {}
 
@@ -117,9 +122,24 @@ class ModelCache:
             for child, subtree in children.items():
                 if subtree.cluster_mask & new_mask and child not in recipients:
                     batches[child] += ((cluster_mask, transfer),)
+        deferred = self.deferred_batches
         for child, batch in batches.items():
-            if batch:
+            if not batch:
+                continue
+            if deferred is not None and self._tree.children[child].height <= MAX_DEFERRED_HEIGHT:
+                deferred[child] = deferred.get(child, ()) + batch
+            else:
                 self._port.send(child, ModelPush(batch))
+
+    def defer_pushes(self) -> None:
+        """Keep the models for short subtrees, so that they share a packet with the commit."""
+        self.send_deferred_pushes()
+        self.deferred_batches = {}
+
+    def send_deferred_pushes(self) -> None:
+        batches, self.deferred_batches = self.deferred_batches or {}, None
+        for child, batch in batches.items():
+            self._port.send(child, ModelPush(batch))
 
     def handle_transfer(self, transfer: ModelTransfer) -> None:
         if transfer.base_hash and transfer.base_hash not in self.models:
