@@ -15,6 +15,7 @@ from meshfl.mesh.waves import Waves
 from meshfl.protocol.history import Entry, HeadSummary, Propose, Save, WaveEnd
 from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.round_messages import Propose as ProposeRequest
+from meshfl.rounds.witnesses import has_enough_witnesses
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -129,18 +130,49 @@ def test_the_successor_of_a_dead_root_takes_no_census():
         assert "census" not in kinds[: kinds.index("propose")]
 
 
+def move_root_to_edge(simulation):
+    """Return the path from the planned root to the new one."""
+    simulation.run_for(1)
+    devices, path = get_devices(simulation), list_roots(simulation)
+    root = max(devices, key=lambda index: devices[index].waves.position.level)
+    devices[root].tree.take_over_root()
+    simulation.run_for(1)
+    while path[-1] != root:
+        path.append(devices[path[-1]].waves.position.parent)
+    return path
+
+
+def test_a_running_root_yields_to_an_orphan_with_a_majority(monkeypatch):
+    monkeypatch.setattr("meshfl.mesh.reparenting.Reparenting._may_detour", lambda _: False)
+    with start_fleet(900, 4) as simulation:
+        path = move_root_to_edge(simulation)
+        set_running(simulation, path[-4], False)
+        simulation.run_for(2)
+        [root] = list_roots(simulation)
+        assert root != path[-1]
+        assert "propose" in [wave.kind for wave in list_waves(simulation, root, 2)]
+
+
+def test_a_new_root_retries_the_certification_of_its_first_head(monkeypatch):
+    with start_fleet(300, 3) as simulation:
+        simulation.run_for(1.5)
+        set_running(simulation, list_roots(simulation)[0], False)
+        start_time, outcomes = simulation.time, [False, False]
+        monkeypatch.setattr(
+            "meshfl.device.certification.has_enough_witnesses",
+            lambda *arguments: outcomes.pop() if outcomes else has_enough_witnesses(*arguments),
+        )
+        simulation.run_for(2)
+        events = [entry.event for entry in simulation.entries if entry.time > start_time]
+        proposals = [event for event in events if isinstance(event, Propose)]
+        assert proposals and not outcomes
+        assert all(head.version == event.epoch for event in proposals for head in event.heads)
+
+
 def test_a_death_on_a_reversed_path_causes_no_election():
     with start_fleet(900, 1) as simulation:
-        simulation.run_for(1)
-        devices = get_devices(simulation)
-        [planned_root] = list_roots(simulation)
-        root = max(devices, key=lambda index: devices[index].waves.position.level)
-        devices[root].tree.take_over_root()
-        simulation.run_for(1)
-        path = [planned_root]
-        while path[-1] != root:
-            path.append(devices[path[-1]].waves.position.parent)
-        start_time = simulation.time
+        path = move_root_to_edge(simulation)
+        start_time, root = simulation.time, path[-1]
         for index in path[1:-1:2]:
             set_running(simulation, index, False)
             simulation.run_for(0.5)

@@ -230,7 +230,7 @@ class Repair:
             search.is_detour = search.is_extended = True
             search.awaited = set(links := self._neighbors.links)
             self._port.multicast(links, DetourRequest(self._tree_id, search.request.level_limit))
-            self._start_timer(search, 1)
+            self._start_timer(search, STAGGER_REPAIR_COUNT)
         else:
             self._finish_search(None)
 

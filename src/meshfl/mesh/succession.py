@@ -2,7 +2,7 @@
 
 - After each epoch, the root names a *standby* on another machine. If that device becomes a root,
   its tree has the best rank, and its first wave is a collect wave.
-- An orphan that becomes a root has its nearest descendants contact other nodes. Trees thus merge
+- A device that becomes a root has its nearest descendants contact other nodes. Trees thus merge
   next to the failure, and keep their paths elsewhere.
 - A root that is far from the center of its tree hands its role to the center.
 - A root whose disk fails hands it to another machine.
@@ -52,8 +52,7 @@ class Succession:
             return
         has_majority = 2 * self._waves.measure_subtree()[0] > tree.get_roster_size()
         tree.is_successor = has_majority or tree.term > 0 or tree.root_rank == 0
-        if not tree.term:
-            self._search_border(BorderSearch(node_hop_count=1))
+        self._search_border(BorderSearch(node_hop_count=1))
 
     def handle_message(
         self, source: int, message: BorderSearch | RootCentering | RootTransfer
