@@ -23,7 +23,7 @@ from meshfl.checker.verify import verify_histories
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.state import plan_state
 from meshfl.node.config import read_node_list
-from meshfl.node.process import NodeOptions, run_node
+from meshfl.node.process import NodeOptions, WorkloadFactory, run_node
 from meshfl.protocol.history import Train
 from meshfl.report.observer import RunObserver
 from meshfl.synthetic.generator import generate_fleet
@@ -31,7 +31,9 @@ from meshfl.synthetic.generator import generate_fleet
 WARM_UP_ROUND_COUNT = 3
 
 
-def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
+def run_benchmark(
+    arguments: argparse.Namespace, directory: Path, workload_factory: WorkloadFactory
+) -> int:
     fleet = generate_fleet(directory / "fleet", arguments.devices, seed=arguments.seed)
     given = parse_assignments(arguments.set)
     values = {"round_interval_seconds": 0, "training_sample_size": 0} | given
@@ -42,7 +44,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     processes = [
         multiprocessing.get_context("spawn").Process(
             target=run_node,
-            args=(NodeOptions(Path(entry.config), history_path=path), PeerWorkload),
+            args=(NodeOptions(Path(entry.config), history_path=path), workload_factory),
             daemon=True,
         )
         for entry, path in zip(entries, paths, strict=True)
@@ -74,7 +76,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> int:
     return 0 if verdict.passed and count == arguments.devices * arguments.rounds else 1
 
 
-def main() -> None:
+def main(workload_factory: WorkloadFactory = PeerWorkload) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--devices", type=int, default=10_000)
     parser.add_argument("--nodes", type=int, default=8)
@@ -84,7 +86,7 @@ def main() -> None:
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
     with tempfile.TemporaryDirectory(prefix="meshfl-benchmark-") as directory:
-        sys.exit(run_benchmark(arguments, Path(directory)))
+        sys.exit(run_benchmark(arguments, Path(directory), workload_factory))
 
 
 if __name__ == "__main__":
