@@ -55,3 +55,30 @@ a parent missed the notice, and nothing repeated it before the next collect wave
 Left alone: the assignment rule (80 ms per node), the neighbors outside the roster (60 ms without the censuses),
 markers (110 ms, and part of the safety argument) and the root's partitioning (60 ms). Decoding Parquet takes
 200 µs per device in a flat profile. `launcher-overhead.md` has the provisioning.
+
+## A timeline of 32 nodes
+
+One profiled run of 400,000 devices, beside other work at a lower priority, took 13.3 s. The mean node used 8.7 s of CPU time:
+
+| Imports | Construction | Readings and signatures | Protocol | Updates and forecasts | Other |
+|---|---|---|---|---|---|
+| 0.7 | 0.6 | 2.8 | 4.0 | 0.2 | 0.4 |
+
+The fastest node had answered the survey after 4.5 s, and the slowest after 8.6 s. The slowest was idle for little more than 1 s in all, so no
+reordering of its work can gain much. That rules out importing the HTTP server later (0.13 s), and closing the survey without the last nodes.
+
+0.7 s of the signatures lay in the one function that touches new heap pages. This virtual machine returns free memory to its host,
+and a first touch then costs up to 18 µs a page instead of 3.
+
+| Option | Result | Kept |
+|---|---|---|
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`), five alternating runs of 12,500 signatures | 1,800 faults instead of 35,000, but 0.2 to 0.7 s of system time instead of 0.11 | No |
+| The node keeps each signature for its device's next restart, until a refresh is due | Under churn, 0.13 to 0.2 s per node and round, then none | Yes |
+| [Less work in the launcher](launcher-overhead.md#the-launcher-as-a-33rd-process) during the survey | 0.6 s less taken from single nodes | Yes |
+
+With 100,000 devices on each of 4 nodes, a little more than a node's share of 3,000,000, round 1 was served after 64 s. Another
+5 s of signatures had run during provisioning.
+
+**4,000,000 devices.** On 1,000 machines, 98.6% of all devices served the first version at 10 s, but the report found 99% of the connected ones only at 13.6 s.
+The guess was that deep subtrees miss the commit notice. In three simulated strips of 20,000 devices (100:1 and 400:1), every running,
+confirmed device served within 0.24 s of the decision, and those were 98.5 to 98.6% of all. So the guess is not supported, and the 3.6 s remain unexplained.

@@ -63,6 +63,7 @@ A request waits for the longest piece of work that the event loop does not inter
 |---|---|
 | A listing's batch took 10 ms | Its stages take at most 8 ms |
 | A full garbage collection of 0.6 s was charged to a request, whose debt blocked all requests for 3.0 s | A turn costs at most 0.1 s of credit |
+| Short slices ended 10 s after a node's last forecast, so its first request of a round waited up to 39 ms. At 200 requests a second on 32 nodes, those are about 2% (computed) | They last a round interval longer |
 | A listing shortened the next round's training batches, although nobody waited | Only single forecasts do so |
 
 With one connection per node, two nodes had a p99 of 45 and 48 ms before these changes, and 18 to 23 ms

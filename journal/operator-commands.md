@@ -28,6 +28,8 @@ specs in forked workers applies only from 100,000 devices. In a profile, a node 
 file system, and the parent about 0.1 ms. For 400,000 nodes on 32 cores that is 15 s and 40 s (computed), plus
 what the file system needs for 18 GB. The runs above suggest that this last part decides.
 
+`benchmarks/command_times.py init --devices 50000` took 34 s and 93 s of CPU on 4 cores, at a load of 22 (one run).
+
 ## audit and collect
 
 Two rounds on three nodes, one run each. CPU seconds, with one worker:

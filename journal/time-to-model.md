@@ -156,3 +156,30 @@ Two runs of 100 rounds with seed 149 reached their timeouts, which had assumed 6
   versions had a p50 of 6.2 s and a maximum of 19.7 s. 17 devices violated P4.
 - At cf198a8, they waited only 22 s. The first seven of 93 rounds had a median of 5.3 s, and all of them 7.3 s. The
   proposer changed twice near round 12 without a node fault, and that round took 17.0 s. Neither is diagnosed.
+
+## The peer workload with a compiled kernel
+
+In a profile of 4 nodes, the NumPy kernel still had 60% of the CPU time. `experiments/compiled_perceptron.py` replaces it with
+a fused C kernel, limited to AVX2 like OpenBLAS here. Device-rounds per second for 5,000 devices on 4 cores, at a load of 35:
+
+| Run | pfl | NumPy kernel (kept) | C kernel |
+|---|---|---|---|
+| 1 | 5,909 | 9,803: 1.66 times pfl | 13,108: 2.22 |
+| 2 | 6,065 | 9,505: 1.57 | 11,848: 1.95 |
+| 3 | 6,123 | 9,779: 1.60 | 13,340: 2.18 |
+
+**Wrong guess: that a compiled kernel would reach 2.5.** It takes 83 µs on cached samples and about 130 µs on a node's own, against
+145 to 270. Consensus, fsync and waiting for the slowest node take the other 180 µs. It would also need binary wheels, and pfl could use it too.
+
+## Why round 1 has more bytes and slower forecasts than in 0.2.0
+
+**Bytes.** Counted by message type, round 1 itself sends less: 4.4 kB per device, and 112 kB from the busiest, with 400,000 devices on
+4 nodes. The report also counts what is sent until the nodes stop. From round 2 on, a roll call fills the
+[member table](member-counts.md), which added 8.3 and 5.9 kB per device to the two proposals that 50,000 devices need, and 59 kB for one relay.
+The three runs at 85a493a had 4.5, 11.0 and 15.6 kB, which fits none, half and all of such a proposal before the stop (inferred).
+That is the table's price, and it was left.
+
+**Forecasts.** A node shortens its slices only after its first forecast. That request waits for up to two slices of 1,000 events,
+which take 34 to 39 ms each in the wave that assigns the clusters, and then for a fit. The probe sends 40 requests a second. In a round of 3.1 s, a quarter
+of them are the first on their node, against 8% in the 9.8 s of 0.2.0, whose slices were mostly training batches. Shorter slices for
+everyone would lengthen the time to model, so this stays for a node's very first request. [Later rounds](live-cycle.md#single-forecasts) now start with short slices.
