@@ -71,10 +71,13 @@ ties alike, reaches ARI 0.939 and passes 17 of 40. So about half of the error is
 | Short histories fill the valley between two groups, which merge in 5 fleets | 0.021 |
 | The remainder; presumably ambiguous devices that join none of their possible groups | 0.025 |
 
-No device with a full, unchanged history is separated from its group. Two rules were tried against the
-merges. Both end them, and neither was adopted, since each makes other fleets worse:
+No device with a full, unchanged history is separated from its group. Three rules were built, and are measured
+on the same 160 fleets by `experiments/incomplete_histories.py`. The first two end the merges. None was adopted:
+each makes other fleets worse or gains nothing, and none can pass the oracle, which misses 0.95 itself.
 
-| Rule | Seeds from | `weekly` | Cost |
-|---|---|---|---|
-| Plan the partition without the incomplete histories | 0 | 0.907 to 0.924 | `nuisance` passes 37 instead of 40, ARI 0.998 to 0.992 |
-| Plan it with and without them, and keep the one with more groups | 1000 | 0.869 to 0.890; still 10 pass | Surplus clusters: named kinds 0.994 to 0.993, and seed 1062 of `cluster_nuisance.py` 0.997 to 0.994. A second partitioning at the root |
+| Rule | `weekly` | Named kinds | `nuisance` | `dynamics` | Also |
+|---|---|---|---|---|---|
+| None | 0.869 | 0.994 | 0.996 | 0.985 | |
+| Plan the partition without the incomplete histories | 0.890 | 0.983 | 0.987 | 0.985 | `nuisance` passes 32 instead of 38 |
+| Plan it with and without them, and keep the one with more groups | 0.889 | 0.993 | 0.996 | 0.985 | Seed 1062 of `cluster_nuisance.py` falls from 0.997 to 0.994. A second partitioning at the root |
+| Move an incomplete history to a cluster that is under half as far without the weekly blocks | 0.869 | 0.994 | 0.996 | 0.985 | Aimed at the remainder above, and gained nothing |

@@ -50,6 +50,48 @@ origins per cell, sums of households fell from 1.004 to 1.001 in hours 0 to 2 an
 hours 2 to 6. Grids stayed at 0.93, and hourly sums of buildings rose from 0.93 to 0.97. Backtesting the
 prior instead gave 1.005: a few hours hold too few trends. Single households still reach 1.04.
 
+## Single sensors
+
+Means over sensors hid single ones that lost. Every origin of 46 starts per fleet was recorded from the serving
+path, and the days that lost were read one by one. There were four causes.
+
+| Cause | Seen as | Change |
+|---|---|---|
+| The short-history regression learns noise on rough loads | Up to 1.04 over two days | Its change is weighted by its leave-one-out error against the last reading's |
+| `load_kw` kept the skew of its first days, while only the median was backtested | Single days of 2.4 and 3.3 | The mean has its own backtest, in squared error |
+| Each reading of a steep ramp out of the band counted as a spike | 1.22 over days 3 to 7 | A reading on the line through the previous two is confirmed too |
+| Forecasts see readings rounded to 8 bits | On nearly flat grids, the rounded last reading itself has up to 1.16 | None. It is a privacy guarantee (`reconstruction.md`) |
+
+So the "worst grid at 1.09" was the rounding, and the guess that a better combination would remove it was wrong.
+
+| Design | Result |
+|---|---|
+| Combine each served forecast with the last reading, by their errors over 8, 24 or 96 steps (replayed on the records) | Worst day of `load_kw` 3.29 to 1.23-1.56. The worst sensor stays at 1.10, and the mean error of days 3 to 7 over four leads rises by up to 2.7%. Rejected: without stored forecasts it repeats the whole pipeline for each past origin |
+| Leave-one-out weight 1 / (1 + (ratio / r)^k) with r, k = 1.1, 6 | Worst of 100 starts on sums of households 1.026 to 1.004, but day 2 costs 0.857 to 0.872 |
+| The same with 1, 100 | Sums of buildings get a worst start of 1.05 |
+| The same with 1, 30 (chosen) | 1.006, and 0.870. Single households, day 2: 0.963 to 0.935 |
+| The mean's backtest for all loads | The worst days fall to 1.21 and 1.53, but the mean of an idle charger falls to 0, and young households get a bias of -2.9% instead of -0.5% |
+| The same for regular loads only (chosen) | Bias -0.9%. The day of 2.4 is gone; the one of 3.3 stays, on an intermittent load whose mean is rightly above its median |
+
+Before and after, with `forecast_cold_start.py --all-origins --sensors 50`: the worst sensor's `median_kw` /
+`load_kw` at the first lead, over the rounded last reading.
+
+| Fleet | Days 1 and 2, before | After | Days 3 to 7, before | After |
+|---|---|---|---|---|
+| Grids, autumn | 1.030 / 1.030 | 1.007 / 1.011 | 1.218 / 1.218 | 1.031 / 1.030 |
+| Grids, spring | 1.014 / 1.014 | 1.005 / 1.005 | 1.008 / 1.139 | 1.002 / 1.084 |
+| Sums of households | 1.002 / 1.002 | 0.995 / 0.996 | 0.875 / 0.890 | 0.875 / 0.891 |
+| Sums of buildings | 1.034 / 1.034 | 1.005 / 1.005 | 0.750 / 0.752 | 0.750 / 0.746 |
+| Sums of winter profiles | 1.024 / 1.024 | 1.002 / 1.002 | 1.005 / 1.023 | 1.005 / 1.022 |
+
+Over two days, 11 of these 250 medians exceeded 1.01, and now none does. The ramp rule alone took 1.218 to 1.031
+and 1.139 to 1.084; it was found on the autumn grids, so that row is no held-out figure. `forecast_totals.py` is
+unchanged within 0.001 on nine fleets, and a batched forecast costs the same within the noise of a busy machine
+(147 to 179 µs against 151 to 170; with a short history, 276 to 325 against 290 to 296).
+
+**Left.** "Never" is not met to the letter. What remains is mostly the first reading of a jump, which no rule can
+tell from the lone spike that a forecast must ignore, and sampling noise where the last reading is optimal.
+
 ## Incomplete steps
 
 The first 5-minute reading of a step made that step the origin, although it is noisier and 5 minutes older
