@@ -1,4 +1,4 @@
-"""Run field cases with one rule of the mesh layer disabled. See journal/imperfect-radio.md.
+"""Run field cases with one rule of the mesh layer disabled. See journal/mesh-rules.md.
 
 python -m experiments.mesh_ablation --seeds 4 none reversals
 """
@@ -29,18 +29,25 @@ def ignore_call(*_):
 # For each rule, the attributes under meshfl that disable it.
 RULES = {
     "none": {},
-    "link-costs": {"mesh.link_quality.RETRY_COST": 0, "mesh.link_quality.STALL_COST": 0},
-    "wave-deadline": {"mesh.monitor.LinkMonitor._expect_wave": ignore_call},
-    "reversals": {"mesh.reparenting.MAX_REVERSAL_COUNT": 0},
+    "link-costs": {"mesh.link_quality.RETRY_COST": 0},
+    "better-parents": {"mesh.reparenting.Reparenting.improve_parent": ignore_call},
+    "parent-probes": {"mesh.monitor.LinkMonitor._probe_parent": ignore_call},
+    "child-probes": {"mesh.monitor.LinkMonitor._probe_silent": ignore_call},
+    "absent-search": {"mesh.monitor.LinkMonitor.search_links": ignore_call},
+    "orphan-probes": {"mesh.neighbors.Neighbors.list_down": lambda *_: []},
+    "fan-out": {"mesh.repair.CANDIDATE_BATCH_SIZE": 1},
+    "reversals": {"mesh.reparenting.REVERSAL_SIZE_FACTOR": NEVER},
     "load-limit": {"mesh.load.MAX_LOAD": NEVER},
     "holds": {"mesh.runner.AWAITED_UPDATE_SHARE": 1, "mesh.runner.AWAITED_VOTE_SHARE": 1},
-    "early-retries": {"mesh.link._LOSSY_TRANSMISSION_COUNT": 0},
-    "hop-growth": {"mesh.runner.FIELD_HOP_GROWTH": 2},
+    "early-retries": {"mesh.link._EARLY_RETRY_MARGIN": NEVER},
+    "short-intervals": {"mesh.cadence.SHORT_INTERVAL_SHARE": 1},
 }
 CASES = {
-    "feeders": Case("feeders", 300, conditions=("churn",), intervals=3),
-    "line": Case("line", 300, conditions=("churn",), intervals=3),
-    "storm": Case("regional", 300, 1, ("restarts", "storm"), intervals=5, link_profile="wisun-150"),
+    "feeders": Case("feeders", 200, intervals=3),
+    # About 35 hops high.
+    "line": Case("line", 200, conditions=("churn",), intervals=3),
+    "flapping": Case("regional", 100, 1, ("churn",), 3, "wisun-150-flapping"),
+    "storm": Case("streets", 120, 1, ("restarts", "storm"), intervals=6),
 }
 # Each is the mean over the seeds.
 COLUMNS = {
