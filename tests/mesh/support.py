@@ -1,8 +1,9 @@
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
-from meshfl.admin.placement import plan_placement
+from meshfl.admin.placement import Placement, plan_placement
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.simulator.light_fleet import LightFleet, Mesh, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
@@ -19,6 +20,15 @@ def plan_fleet(device_count, node_count=5, profile="wisun-150", *, links=None, *
         return plan
     mesh = Mesh([f"d{row}" for row in range(device_count)], None, np.array(links))
     return replace(plan, placement=plan_placement(mesh, range(node_count)))
+
+
+def remove_uplinks(monkeypatch):
+    build_specs = Placement.build_specs
+    monkeypatch.setattr(
+        Placement,
+        "build_specs",
+        lambda *arguments: [structs.replace(s, uplinks=None) for s in build_specs(*arguments)],
+    )
 
 
 def list_served_rounds(simulation):

@@ -20,7 +20,7 @@ from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
-from tests.mesh.support import list_roots, set_running
+from tests.mesh.support import list_roots, remove_uplinks, set_running
 
 
 @pytest.mark.parametrize(("kind", "nodes"), [("freeze", [3, 20]), ("cut", range(12))])
@@ -222,3 +222,20 @@ def test_a_probe_frees_the_votes_that_the_relays_above_a_silent_device_hold(monk
         proposals = [wave for wave in list_waves(simulation, root, 4) if wave.kind == "propose"]
         assert len(proposals) >= 2
         assert max(wave.duration_seconds for wave in proposals) < MIN_TIMEOUT_SECONDS
+
+
+def test_without_a_plan_an_orphan_returns_to_a_neighbor_with_a_lower_index(monkeypatch):
+    remove_uplinks(monkeypatch)
+    with start_fleet(200, 4) as simulation:
+        simulation.run_for(8)
+        index = 149
+        device = get_devices(simulation)[index]
+        lower_indexes = [neighbor for neighbor in device.tree.links if neighbor < index]
+        for neighbor in lower_indexes:
+            set_running(simulation, neighbor, False)
+        simulation.run_for(2)
+        assert device.waves.position.parent > index
+        for neighbor in lower_indexes:
+            set_running(simulation, neighbor, True)
+        simulation.run_for(4)
+        assert device.waves.position.parent in lower_indexes

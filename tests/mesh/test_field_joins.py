@@ -3,15 +3,14 @@
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
-from meshfl.admin.placement import Placement
 from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.checker.verify import verify_entries
 from meshfl.device.join_retry import JoinRelay
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
+from meshfl.mesh.waves import Waves
 from meshfl.protocol.history import Serve, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
@@ -21,6 +20,7 @@ from tests.mesh.support import (
     list_roots,
     list_served_rounds,
     plan_fleet,
+    remove_uplinks,
     run_to_round,
     set_running,
     wait_until,
@@ -43,6 +43,11 @@ def drop_packets(monkeypatch, is_link_failed):
     monkeypatch.setattr(PacketExchange, "_send_packet", send_on_other_links)
 
 
+def restart_device(simulation, index):
+    set_running(simulation, index, False)
+    set_running(simulation, index, True)
+
+
 def measure_first_round():
     with Simulation(plan_fleet(300)) as simulation:
         wait_until_served(simulation, 1, 200)
@@ -52,12 +57,8 @@ def measure_first_round():
 
 
 def test_a_fleet_without_planned_uplinks_has_one_root_and_is_almost_as_fast(monkeypatch):
-    planned_seconds, build_specs = measure_first_round(), Placement.build_specs
-    monkeypatch.setattr(
-        Placement,
-        "build_specs",
-        lambda *arguments: [replace(spec, uplinks=None) for spec in build_specs(*arguments)],
-    )
+    planned_seconds = measure_first_round()
+    remove_uplinks(monkeypatch)
     assert measure_first_round() <= 1.5 * planned_seconds
 
 
@@ -81,8 +82,7 @@ def test_two_restarts_in_a_row_each_get_an_early_round():
         run_to_round(simulation, 3)
         for round_number, index in enumerate(list_leaves(plan)[:2], start=4):
             simulation.run_for(5)
-            set_running(simulation, index, False)
-            set_running(simulation, index, True)
+            restart_device(simulation, index)
             wait_until_served(simulation, round_number, 20)
 
 
@@ -244,3 +244,33 @@ def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
         set_running(simulation, path[-5], False)
         simulation.run_for(900)
     assert not received
+
+
+def test_a_child_that_was_dropped_in_a_shortened_pause_returns_in_the_next_early_round(monkeypatch):
+    plan = plan_fleet(20)
+    leaf, *other_leaves = list_leaves(plan)
+    with Simulation(plan) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(5)
+        drop_packets(monkeypatch, lambda link: link == {leaf, plan.placement.uplinks[leaf, 0]})
+        restart_device(simulation, other_leaves[0])
+        # The outage outlasts the link layer's first 3 probes, and the 4th is due after 600 s.
+        simulation.run_for(250)
+        assert list_served_rounds(simulation) == {3, 4}
+        monkeypatch.undo()
+        restart_device(simulation, other_leaves[1])
+        wait_until_served(simulation, 5, 30)
+
+
+def test_a_device_whose_parent_has_lost_its_join_repeats_it(monkeypatch):
+    plan = plan_fleet(20)
+    leaf = list_leaves(plan)[0]
+    with Simulation(plan) as simulation:
+        set_running(simulation, leaf, False)
+        run_to_round(simulation, 3)
+        simulation.run_for(5)
+        monkeypatch.setattr(Waves, "add_child", lambda *_, **__: None)
+        set_running(simulation, leaf, True)
+        simulation.run_for(10)
+        monkeypatch.undo()
+        wait_until_served(simulation, 4, 1000)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.radio_field.cases import INTERVAL_SECONDS, Case
+from benchmarks.radio_field.cases import Case
 from benchmarks.radio_field.run import run_case
 
 CASES = [
@@ -19,5 +19,5 @@ def test_the_promises_hold_on_imperfect_links(case):
     assert result["max_lag_rounds"] <= 3
     assert result["saved_share"] >= 0.95
     assert result["served_share"] >= 0.99
-    assert result["time_to_model_seconds"] <= INTERVAL_SECONDS
+    assert result["time_to_model_seconds"] <= 600
     assert result["mean_kilobytes"] <= 20

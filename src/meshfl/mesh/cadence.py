@@ -7,7 +7,6 @@ from typing import ClassVar
 from meshfl.mesh.backoff import BACKOFF_FACTOR
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.runner import WaveRunner
-from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import Epoch
 
@@ -23,12 +22,6 @@ RESTARTED_SHARE = 0.03
 # least this many per round, so that a minority soon reports its pause.
 IDLE_DUTY_CYCLE = 0.005
 IDLE_CENSUS_COUNT = 8
-# Repairs and merges lengthen paths. On stream links, the root floods a new tree once the height
-# exceeds MAX_HEIGHT_GROWTH * its first height + HEIGHT_SLACK. A flood costs 20 messages per device.
-MAX_HEIGHT_GROWTH = 1.5
-HEIGHT_SLACK = 10
-# It first leaves the devices this many epochs to return to their uplinks.
-REBUILD_DELAY_EPOCH_COUNT = 8
 
 # On field links, a token bucket pays for the time of all waves, and a round starts early only if
 # the bucket holds its cost. It fills at this rate, and holds the credit or debt of one interval.
@@ -46,9 +39,8 @@ class Cadence(ABC):
     min_delay_seconds: ClassVar[float]
     min_ceiling_seconds: ClassVar[float]
 
-    def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
+    def __init__(self, port: Port, runner: WaveRunner) -> None:
         self._port = port
-        self._waves = waves
         self._runner = runner
         self._interval_seconds, self.max_delay_seconds = 0.0, self.min_ceiling_seconds
         # No round starts early before this time.
@@ -73,18 +65,10 @@ class Cadence(ABC):
     def get_count_time(self) -> float:
         """Return the time from which the voters of the newest wave count as present."""
 
-    def needs_rebuild(self) -> bool:
-        return False
-
 
 class StreamCadence(Cadence):
     grace_seconds = 5.0
     min_delay_seconds, min_ceiling_seconds = 0.02, 0.25
-
-    def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
-        super().__init__(port, waves, runner)
-        self._first_height: int | None = None
-        self._last_shallow_epoch = 0
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
@@ -102,17 +86,6 @@ class StreamCadence(Cadence):
     def get_count_time(self) -> float:
         return self._port.get_time()
 
-    def needs_rebuild(self) -> bool:
-        height, number = self._waves.measure_subtree()[1], self._runner.get_head().number
-        if self._first_height is None:
-            self._first_height = height
-        if height <= MAX_HEIGHT_GROWTH * self._first_height + HEIGHT_SLACK:
-            self._last_shallow_epoch = number
-        if number - self._last_shallow_epoch <= REBUILD_DELAY_EPOCH_COUNT:
-            return False
-        self._first_height = None
-        return True
-
 
 class FieldCadence(Cadence):
     # Covers the 10 s after which a starting device gives up on a silent uplink.
@@ -120,8 +93,8 @@ class FieldCadence(Cadence):
     # A census costs each device 0.5 kB.
     min_delay_seconds, min_ceiling_seconds = 1.0, 60.0
 
-    def __init__(self, port: Port, waves: Waves, runner: WaveRunner) -> None:
-        super().__init__(port, waves, runner)
+    def __init__(self, port: Port, runner: WaveRunner) -> None:
+        super().__init__(port, runner)
         # The wave time that the bucket has paid for, and when its balance is 0.
         self._charged_seconds, self._empty_time = 0.0, -math.inf
         # The end of the newest round that showed a rollout.

@@ -48,10 +48,9 @@ INITIAL_TRAVERSAL_COUNT = 20
 # answers of slow devices; more lets one frozen disk delay a round for longer.
 MIN_TIMEOUT_SECONDS = 2.0
 TIMEOUT_MARGIN = 3
-# Each expiry multiplies a timeout by this, up to MAX_BACKOFF times its initial value, in case the
-# work has become slower for good.
-BACKOFF_FACTOR = 1.5
-MAX_BACKOFF = 4
+# Each expiry multiplies a timeout by this, up to TIMEOUT_MARGIN times its initial value, in case
+# the work has become slower for good.
+TIMEOUT_GROWTH = 1.5
 # On field links, waiting for a lost subtree delays a wave by about 10 s, and a large fleet loses
 # small ones in every wave. So a wave waits only for this share of the updates, or of the votes.
 AWAITED_UPDATE_SHARE = 0.01
@@ -145,7 +144,7 @@ class WaveRunner:
         self._is_flushed = True
         elapsed_seconds = self._port.get_time() - self.start_time
         # The limit keeps a clock jump from postponing the next flush by hours.
-        delay_seconds = min(elapsed_seconds, MAX_BACKOFF * self._compute_initial_timeout())
+        delay_seconds = min(elapsed_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
         self.schedule_step(max(MIN_TIMEOUT_SECONDS, delay_seconds), self.flush_wave)
         self._waves.flush_wave(Flush(self._waves.wave_id))
 
@@ -202,8 +201,8 @@ class WaveRunner:
         self._port.record(WaveEnd(kind.value, device_count, duration_seconds, self._is_flushed))
         # A wave outlasts its timeout without a flush if the process was paused.
         if self._is_flushed or duration_seconds > timeout_seconds:
-            ceiling_seconds = max(timeout_seconds, MAX_BACKOFF * self._compute_initial_timeout())
-            self._timeouts[kind] = min(BACKOFF_FACTOR * timeout_seconds, ceiling_seconds)
+            ceiling_seconds = max(timeout_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
+            self._timeouts[kind] = min(TIMEOUT_GROWTH * timeout_seconds, ceiling_seconds)
         else:
             # Rise to a slow wave at once, and fall by at most half after a quick one.
             measured_seconds = MIN_TIMEOUT_SECONDS + TIMEOUT_MARGIN * duration_seconds
