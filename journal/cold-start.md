@@ -73,6 +73,7 @@ and a first touch then costs up to 18 µs a page instead of 3.
 | Option | Result | Kept |
 |---|---|---|
 | Huge pages for the heap (`glibc.malloc.hugetlb=1`), five alternating runs of 12,500 signatures | 1,800 faults instead of 35,000, but 0.2 to 0.7 s of system time instead of 0.11 | No |
+| One range test on the roster, instead of a lookup per neighbor of an unconfirmed device | 2.7 against 2.1 µs | No |
 | The node keeps each signature for its device's next restart, until a refresh is due | Under churn, 0.13 to 0.2 s per node and round, then none | Yes |
 | [Less work in the launcher](launcher-overhead.md#the-launcher-as-a-33rd-process) during the survey | 0.6 s less taken from single nodes | Yes |
 

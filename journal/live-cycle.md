@@ -93,6 +93,20 @@ The pipeline itself has a flat profile: its largest line takes 5.5%. Computing t
 from one another gave 0.995 of the time, and was not kept. Of the CPU time by which the event loop was
 blocked beyond 11 ms, 81% was in contributions to the residual layer, which still cannot be interrupted.
 
+## With training samples
+
+Two nodes of 12,500 devices, with `--set training_sample_size=128 --rate 13 --connections 2`, have the load per node of the
+full size. One run at ce9e440, on a machine at a load of 35:
+
+| Cycles | Seconds | Round; forecasts | Single forecast, p99 |
+|---|---|---|---|
+| Three at a fixed rate | 5.9, 9.4 and 7.9 | 3.8; 3.7 | 33 ms of 303 requests |
+| Three with a busy connection per node | 16.2 to 17.1 | 7.8; 8.4 | 28 ms |
+| The first after a restart | 7.7 | 4.5; 3.1 | 58 ms of 101 requests |
+
+Peak memory was 34.9 kB per device. Most slices over 19 ms are still contributions to the residual layer, of which these two nodes
+hold three times their share. Storing a window as two planes, for an aligned read, took 7.3 µs instead of 4.1.
+
 ## Memory
 
 Peak RSS per device, on nodes of 12,500 devices whose histories have left the window:
