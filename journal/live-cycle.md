@@ -104,8 +104,9 @@ full size. One run at ce9e440, on a machine at a load of 35:
 | Three with a busy connection per node | 16.2 to 17.1 | 7.8; 8.4 | 28 ms |
 | The first after a restart | 7.7 | 4.5; 3.1 | 58 ms of 101 requests |
 
-Peak memory was 34.9 kB per device. Most slices over 19 ms are still contributions to the residual layer, of which these two nodes
-hold three times their share. Storing a window as two planes, for an aligned read, took 7.3 µs instead of 4.1.
+Peak memory was 34.9 kB per device. In a separate run of seven rounds, most slices over 19 ms were training batches in rounds of the
+residual layer. These two nodes hold three times the contributors that each of 32 does (computed).
+Storing a window as two planes, for an aligned read, took 7.3 µs instead of 4.1.
 
 ## Memory
 
