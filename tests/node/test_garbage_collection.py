@@ -3,6 +3,8 @@ import gc
 import sys
 import weakref
 
+import pytest
+
 from meshfl.node import garbage_collection
 
 
@@ -11,7 +13,9 @@ class Cycle:
         self.reference = self
 
 
-def test_a_frozen_cycle_is_freed_once_the_heap_has_grown(monkeypatch):
+@pytest.mark.parametrize(("start_count", "limit_count"), [(1000, 2000), (1500, 3000)])
+def test_a_frozen_cycle_is_freed_once_the_heap_has_grown(monkeypatch, start_count, limit_count):
+    """The bootstrap ends at `start_count` blocks."""
     block_counts = [1000]
     monkeypatch.setattr(sys, "getallocatedblocks", lambda: block_counts[-1])
     monkeypatch.setattr(garbage_collection, "HEAP_POLL_SECONDS", 0)
@@ -21,9 +25,11 @@ def test_a_frozen_cycle_is_freed_once_the_heap_has_grown(monkeypatch):
         reference = weakref.ref(cycle)
         gc.freeze()
         del cycle
-        task = asyncio.create_task(garbage_collection.collect_frozen_garbage())
+        task = asyncio.create_task(
+            garbage_collection.collect_frozen_garbage(lambda: block_counts[-1] >= start_count)
+        )
         freed_states = []
-        for block_count in (1000, 1500, 2000):
+        for block_count in (1000, 1500, 1.7 * start_count, limit_count):
             block_counts.append(block_count)
             await asyncio.sleep(0)
             freed_states.append(reference() is None)
@@ -31,6 +37,6 @@ def test_a_frozen_cycle_is_freed_once_the_heap_has_grown(monkeypatch):
         return freed_states
 
     try:
-        assert asyncio.run(grow_heap()) == [False, False, True]
+        assert asyncio.run(grow_heap()) == [False, False, False, True]
     finally:
         gc.unfreeze()

@@ -117,17 +117,16 @@ async def _serve(
             asyncio.create_task(node.driver.run(node.transport.send_frame)),
             asyncio.create_task(node.transport.run(mesh_socket)),
         ]
+        has_started = partial(_has_second_round, node)
         tasks = [
             asyncio.create_task(serve_api(node, api_socket)),
             asyncio.create_task(node.run_maintenance()),
-            asyncio.create_task(collect_frozen_garbage()),
+            asyncio.create_task(collect_frozen_garbage(has_started)),
         ]
         if len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT:
             tasks.append(asyncio.create_task(trim_heap_after_work()))
         if len(node.host.specs) >= huge_pages.MIN_DEVICE_COUNT:
-            tasks.append(
-                asyncio.create_task(huge_pages.collapse_heap(partial(_has_second_round, node)))
-            )
+            tasks.append(asyncio.create_task(huge_pages.collapse_heap(has_started)))
         if node.forecasting:
             tasks.append(asyncio.create_task(node.follow_reading_files(node.forecasting)))
             tasks.append(asyncio.create_task(run_background_fits(node.driver, node.forecasting)))
