@@ -1,8 +1,12 @@
+from collections import deque
+from itertools import islice
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 
 from meshfl.host import transit
+from meshfl.host.message_queue import MessageQueue
 from meshfl.host.stream_router import STREAM_LINK_OPTIONS, StreamRouter
 from meshfl.protocol.settings import DeviceSpec
 
@@ -45,6 +49,37 @@ def test_a_device_gets_its_messages_in_order_while_it_becomes_a_transit_device(h
     assert [message for *_, message in queue.take_messages(1)] == ["b", "c"]
     inbox += [(0, 1, "d"), (0, 2, "e")]
     assert [message for now in (2, 3) for *_, message in queue.take_messages(now)] == ["e", "d"]
+
+
+def test_a_subtree_gets_its_messages_before_the_next_one():
+    queue, received = MessageQueue(), []
+    queue.inbox += [(0, 1, "request"), (0, 1, "models")]
+    for _, target, message in queue.take_depth_first((), is_priority_only=False):
+        received.append((target, message))
+        queue.inbox += [(target, 2 * target + side, message) for side in (0, 1) if target < 4]
+    order = (1, 3, 7, 6, 2, 5, 4)
+    assert received == [(target, text) for target in order for text in ("request", "models")]
+
+
+def test_each_device_gets_its_messages_in_order_whatever_the_calls():
+    random, queue = Random(0), MessageQueue()
+    expected = {target: deque() for target in range(8)}
+    for number in range(5000):
+        target = random.randrange(8)
+        if random.random() < 0.02:
+            queue.discard_messages({target})
+            expected[target].clear()
+        queue.inbox.append((0, target, number))
+        expected[target].append(number)
+        messages = queue.take_in_arrival_order()
+        if random.random() < 0.95:
+            priority_targets = random.sample(range(8), 2)
+            messages = queue.take_depth_first(priority_targets, is_priority_only=number % 3 == 0)
+        for _, target, message in islice(messages, random.choice([0, 0, 0, 1, 4])):
+            assert message == expected[target].popleft()
+        assert len(queue) == sum(map(len, expected.values()))
+    waiting_count = len(queue)
+    assert len(list(queue.take_depth_first((), is_priority_only=False))) == waiting_count
 
 
 def test_an_overloaded_host_delivers_deferred_messages_first(host):

@@ -1,57 +1,74 @@
-"""The messages that wait for the devices of one host. Each device gets its own in order."""
+"""The messages that wait for the devices of one host. Each device gets its own in order.
+
+Depth-first delivery serves the device that last received a message. A wave then finishes one
+subtree before the next, while its devices are in the CPU's cache. See journal/round-time.md.
+"""
 
 from collections import deque
-from collections.abc import Iterator, Set
-from operator import itemgetter
+from collections.abc import Container, Iterator, Set
+from itertools import chain
 
 from meshfl.protocol.frames import Envelope
-
-_get_target = itemgetter(1)
 
 
 class MessageQueue:
     def __init__(self) -> None:
         # Producers append to this deque directly, which saves a Python call per message.
         self.inbox: deque[Envelope] = deque()
-        # Messages that others have overtaken. All are older than those of `inbox`.
-        self._deferred: deque[Envelope] = deque()
+        # By target, messages that are older than those of `inbox`, and their total number.
+        self._mailboxes: dict[int, list[Envelope]] = {}
+        self._mailbox_message_count = 0
+        # One target per message that entered a mailbox, which may have been emptied since.
+        self._priority_queue: deque[int] = deque()
+        self._stack: list[int] = []
+        # The next messages. Their targets have no mailbox.
+        self._selected: deque[Envelope] = deque()
 
     def __len__(self) -> int:
-        return len(self.inbox) + len(self._deferred)
+        return len(self.inbox) + self._mailbox_message_count + len(self._selected)
 
     @property
-    def can_change_priorities(self) -> bool:
-        """A device with a deferred message must not become a priority target."""
-        return not self._deferred
+    def has_deferred_messages(self) -> bool:
+        return bool(self._mailboxes or self._selected)
 
-    def take_messages(
-        self, priority_targets: Set[int], *, is_priority_only: bool = False
+    def take_in_arrival_order(self) -> Iterator[Envelope]:
+        """Yield the deferred messages, then all others, including those that are sent meanwhile."""
+        if self._mailboxes:
+            self._selected = deque(chain(*self._mailboxes.values(), self._selected))
+            self._mailboxes, self._mailbox_message_count = {}, 0
+        for queue in (self._selected, self.inbox):
+            while queue:
+                yield queue.popleft()
+
+    def take_depth_first(
+        self, priority_targets: Container[int], *, is_priority_only: bool
     ) -> Iterator[Envelope]:
         """Yield messages until none is left, including those that are sent meanwhile.
 
-        Those to `priority_targets` go first. If it is empty, the order is that of arrival.
-        With `is_priority_only`, the messages to other targets stay queued.
+        Those to `priority_targets` go first. With `is_priority_only`, the others stay queued.
         """
-        inbox, deferred = self.inbox, self._deferred
-        if not priority_targets:
-            for queue in (deferred, inbox):
-                while queue:
-                    yield queue.popleft()
+        inbox, mailboxes, selected = self.inbox, self._mailboxes, self._selected
+        priority_queue, stack = self._priority_queue, self._stack
         while True:
+            while selected:
+                yield selected.popleft()
             while inbox:
-                envelope = inbox.popleft()
-                if envelope[1] in priority_targets:
-                    yield envelope
-                else:
-                    deferred.append(envelope)
-            if is_priority_only or not deferred:
+                self._mailbox_message_count += 1
+                target = (envelope := inbox.popleft())[1]
+                mailboxes.setdefault(target, []).append(envelope)
+                (priority_queue if target in priority_targets else stack).append(target)
+            if priority_queue:
+                selected += mailboxes.pop(priority_queue.popleft(), ())
+            elif stack and not is_priority_only:
+                selected += mailboxes.pop(stack.pop(), ())
+            else:
                 return
-            yield deferred.popleft()
+            self._mailbox_message_count -= len(selected)
 
     def discard_messages(self, targets: Set[int]) -> None:
-        for queue in (self.inbox, self._deferred):
-            if targets.isdisjoint(map(_get_target, queue)):
-                continue
+        for target in self._mailboxes.keys() & targets:
+            self._mailbox_message_count -= len(self._mailboxes.pop(target))
+        for queue in (self.inbox, self._selected):
             kept = [envelope for envelope in queue if envelope[1] not in targets]
             queue.clear()
             queue.extend(kept)
