@@ -27,7 +27,13 @@ VARIANTS = {
     "whole-surveys": {"device.tasks.collect.SURVEY_BATCH_COUNT": 1},
     "no-distances": {"rounds.member_distances.MIN_REPORTING_HEIGHT": 1 << 30},
     "unlimited-early-rounds": {"mesh.cadence.ROUND_DUTY_CYCLE": 1},
-    "few-candidates": {"mesh.reparenting.REPAIR_BATCH_COUNT": 1},
+    "few-candidates": {"mesh.reparenting.CANDIDATE_BATCH_SIZE": 1},
+    # See journal/large-radio-fleets.md.
+    "immediate-pushes": {"rounds.models.MAX_DEFERRED_HEIGHT": -1},
+    "short-roll-calls": {"clustering.table_updates.FIELD_ROLL_CALL_COUNT": 512},
+    "no-commit-notices": {
+        "device.tasks.certification.CertificationTask.needs_commit_notice": lambda task: False
+    },
 }
 
 

@@ -1,0 +1,82 @@
+# Large fleets on radio: a regression, and what remains
+
+**Problem.** At 400,000 devices on `wisun-150`, a round took 162 s and 9.2 kB per device, against 113 s and
+5.9 kB with release 0.2.0, and 127 devices never served. On `feeders` with 20,000 devices, 114 failed P4.
+
+All figures are simulated. A full-size run takes 160 core-minutes. A profile of the simulator was flat, with
+no function above 5%, so the work went into small meshes that show the same faults:
+
+| Mesh | Shows | Core-minutes |
+|---|---|---|
+| `radio.py --devices 10000 --line-reach 25 --nodes 400` | The depth of the full fleet | 4 |
+| `radio.py --devices 12000 --set training_sample_size=128` | Nearly its bytes, since few members train | 3 |
+| `radio_field --meshes feeders --devices 1000 --conditions boot+churn --intervals 2` | Lagging devices, in 3 of 6 seeds | 1 |
+
+## Causes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A device that waited for its first tree no longer watched its parent. A refactoring had lost that | On the line, one relay's death left 845 devices without a tree for 900 s. Time to model was 1,626 s; 329 s with 0.2.0 | It watches again: 315 s |
+| Join retries never expired. Each repair repeated up to 256, and every ancestor kept them for its own next repair | 12 to 23 kB per round on the line's busiest relays, long after the joins | They merge into one set per epoch, expire with it, and have no limit |
+| One returning device started an early round. That precedes the check-in, so the orphans of the pause's deaths missed it | 76% of the line answered. At 25,000 devices, two such rounds had 61%, lost clusters and caused further ones | The token bucket must hold a round's cost, so a long round is never early |
+| The first measured interval is no steady state. The devices that died during the bootstrap return and join in it, and a record lists each joiner in about 2 bytes | At 400,000 devices a proposal had 2.7 kB, against 1.2 kB at 25,000. The joiners' share is computed, not traced | None. The benchmark now measures three intervals |
+| A fragment searched only after a pause in which no device had joined it, and then tried one new neighbor per census | 32 devices stayed apart for 6 rounds beside a live neighbor | See below |
+
+**Wrong guess.** The quarter interval after the warm-up was the first suspect. It ends before the measured
+interval, and it is announced, so the check-in precedes it.
+
+The devices that "never served" are of two kinds. The first cause strands running ones. Others die before the
+first round and are down again at the end; the benchmark now tells them apart.
+
+### Fragments
+
+A fragment now searches in every long pause unless it grows by 1% of the roster, and tries all absent neighbors
+in turn. Large trees still do not search during a rollout, where every attempt would be a wasted handshake.
+
+| `feeders`, `boot+churn` | Over 3 rounds behind | Worst time to model | Mean kB |
+|---|---|---|---|
+| 1,000 devices, 6 seeds: before | 43 | 1,635 s | 11.0 |
+| After | 0 | 196 s | 10.8 |
+| 4,000 devices, seed 4: before | 30 | 481 s | 11.7 |
+| After, with one interval less | 0 | 127 s | 10.7 |
+
+## Bytes
+
+Half of a round's bytes are the headers and acknowledgments of about 10 packets. `regional`, 12,000 devices, 8%
+of which train, seed 7; the variants are in `experiments/radio_variants.py`:
+
+| Design | Mean kB | Cost |
+|---|---|---|
+| Models follow the proposal (`immediate-pushes`) | 5.18 | |
+| **The last two hops get their models in the commit's packet** | 4.97 | None measured |
+| With 512 instead of 1,024 labels per roll call (`short-roll-calls`) | 4.81 | The member table of 400,000 devices fills in 8 days instead of 4 |
+| With that, and the census instead of a commit notice (`no-commit-notices`) | 4.52 | Models are served 2.3 s later at 4,000 devices, where it alone saves 0.32 kB |
+
+The last was rejected because the round's time misses its target by more than the bytes do.
+
+## The round's time and the busiest device
+
+[Partial answers](partial-answers.md) has two designs for the waves. With 205 hops, the five traversals of a
+round take 15 (collect request), 27 (sums), 16 (proposal), 14 (votes) and 15 s (commit), and the validation 4 s:
+91 s without any failure (computed from the traced times per hop). About 5 devices die each second.
+
+The busiest device at 400,000 sent 35 kB of votes. A static model of such a tree has a root with two
+children, one with 305,000 devices, and that relay sends its subtree's set in three waves.
+
+`experiments/late_vote_batches.patch` holds vote batches back until the sweep has begun, and lets the sweep
+skip children that joined late. It gained nothing:
+
+| Propose wave | Product | Patch |
+|---|---|---|
+| Static model of 400,000 devices: time; vote bytes of the busiest relay | 31.1 s; 8.6 kB | 31.0 s; 8.4 kB |
+| 12,000 devices at 40% churn an hour, 2 seeds of 6 or 7 waves | 7.8 to 11.0 s | 8.0 to 10.1 s |
+
+Not built: forwarding the packets of a long proposal before it is complete. Each further kB costs 8 s at this
+depth (computed), which matters in the bootstrap and after many joins.
+
+## Signed changes
+
+With 1,000 new devices a day, every device downloads 218 bytes per enrollment, or 2.3 kB per interval. At 2,000
+devices, a batch of 7.0 kB cost 12.5 kB on the wire: 8.0 in chunks, 2.1 in claims and their acknowledgments, 0.8
+in requests and 1.5 in repeats. [Two earlier designs](radio-bytes.md#what-was-made-smaller) made the payload
+that small. Imperfect links alone cost about 11 kB, so 12 kB needs enrollments that reach only the nodes they name.
