@@ -5,6 +5,7 @@ import pytest
 
 from meshfl.consensus.replica import ReplicaCore
 from meshfl.device.device import Device
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import SignatureJob
 from meshfl.protocol.round_messages import ModelRequest
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -101,3 +102,15 @@ def test_a_stopped_device_is_freed_without_the_cycle_collector(simulation):
         assert count_replicas() == replica_count - 1
     finally:
         gc.enable()
+
+
+def test_the_newest_write_is_announced_first_and_replaces_an_older_one(simulation, monkeypatch):
+    host, announced = simulation.get_hosts()[0], []
+    monkeypatch.setattr(
+        Device, "handle_durable", lambda device, state: announced.append((device.port.index, state))
+    )
+    old, new = DurableState(cluster_id="old"), DurableState(cluster_id="new")
+    host._dispatcher.add_durable_states({0: old, 1: old, 2: old})
+    host._dispatcher.add_durable_states({1: new, 3: new})
+    host.advance(host._ports[0].get_time())
+    assert announced == [(1, new), (3, new), (0, old), (2, old)]

@@ -14,6 +14,7 @@ from meshfl.host.overload import OverloadDetector
 from meshfl.host.port import DevicePort, HostQueues
 from meshfl.host.sealing import SealExchange
 from meshfl.host.transit import TransitQueue
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.seal_messages import SealMessage
 from meshfl.protocol.settings import DeviceSpec
 
@@ -41,9 +42,24 @@ class EventDispatcher:
         self._handle_error = handle_error
         self._messages = TransitQueue(queues.router, devices)
         self._overload = OverloadDetector(specs)
-        # Finished writes and computations that their devices have yet to handle.
+        # By device, the newest write that it has yet to handle. The last item goes first.
+        self._durable_states: dict[int, DurableState] = {}
+        # Likewise for computations and disk failures, in order.
         self.completions: deque[tuple[int, Device, Callback, Any]] = deque()
         self._deferred_count = 0
+
+    @property
+    def has_completions(self) -> bool:
+        return bool(self.completions or self._durable_states)
+
+    def add_durable_states(self, states: dict[int, DurableState]) -> None:
+        """Queue a group commit before earlier ones, whose wave may have ended at a majority."""
+        self.discard_durable_states(states)
+        self._durable_states.update(reversed(states.items()))
+
+    def discard_durable_states(self, states: dict[int, DurableState]) -> None:
+        for index in self._durable_states.keys() & states.keys():
+            del self._durable_states[index]
 
     def run_slice(self, event_count: int) -> None:
         """Messages go before timeouts, and both before computations."""
@@ -58,7 +74,7 @@ class EventDispatcher:
             self._overload.record_drained_queues()
         else:
             self._overload.record_full_slice(event_count, len(self._router.messages), now)
-        is_idle = budget == event_count and not self.completions
+        is_idle = budget == event_count and not self.has_completions
         self._deferred_count = self._deferred_count + event_count if self._jobs.batches else 0
         if self._deferred_count > (0 if is_idle else MAX_DEFERRED_EVENT_COUNT):
             self._deferred_count = 0
@@ -94,7 +110,16 @@ class EventDispatcher:
                 try:
                     callback(result)
                 except _DEVICE_ERRORS as error:
-                    self._handle_error(index, error, "a finished write or computation")
+                    self._handle_error(index, error, "a finished computation")
+        states = self._durable_states
+        while states and budget:
+            budget -= 1
+            index, state = states.popitem()
+            if index in devices:
+                try:
+                    devices[index].handle_durable(state)
+                except _DEVICE_ERRORS as error:
+                    self._handle_error(index, error, "a finished write")
         return budget
 
     def _fire_timers(self, budget: int, now: float) -> int:
