@@ -87,6 +87,8 @@ Its faults start within 8 rounds of the first partition, so they hit the fill. S
 No other rule failed. In 875, a node loses its disk 0.1 s after the first partition, before any roll call.
 The window cannot be closed within the radio's budget: filling 400,000 labels in one epoch costs every device
 129 kB. At 1,024 it lasts 4 days after each partition, and 4,096 would cost 1.4 kB a round for 1 day (computed).
+With 512, a proposal stays within one packet and a round takes 0.17 kB less (simulated, 12,000 devices), but the window
+doubles. That was rejected, since the bytes are paid only during the fill.
 
 | Cost, simulated | Without | With |
 |---|---|---|
