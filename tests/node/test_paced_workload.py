@@ -49,3 +49,23 @@ def test_pacing_lasts_into_the_round_after_a_forecast(monkeypatch):
     for now, expected in ((900.0, True), (1000.0, False)):
         clock.monotonic = lambda now=now: now
         assert workload.is_pacing() is expected
+
+
+def test_batches_grow_only_during_a_backlog_of_signatures(monkeypatch):
+    monkeypatch.setattr(
+        ForecastWorkload, "compute_signatures", lambda self, devices: [None] * len(devices)
+    )
+    buffer = create_buffer(generate_loads(1))
+    workload = paced_workload.PacedWorkload(FleetSettings(fleet_id="test"), buffer)
+    full_size = workload.batch_size
+    large_size = paced_workload.SIGNATURE_BATCH_FACTOR * full_size
+
+    def run_batch(device_count):
+        workload.compute_signatures(range(device_count))
+        return workload.batch_size
+
+    assert [run_batch(full_size), run_batch(large_size)] == [large_size, large_size]
+    assert run_batch(large_size - 1) == full_size
+    assert run_batch(full_size) == large_size
+    workload.compute_forecast(0, None)
+    assert run_batch(full_size) == full_size

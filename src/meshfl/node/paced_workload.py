@@ -18,6 +18,8 @@ PACING_SECONDS = 10.0
 MIN_BATCH_FRACTION = 0.05
 # The others cost almost nothing in that round, so one quick batch must not restore the full size.
 MAX_BATCH_GROWTH = 1.25
+# A backlog of signatures runs in this multiple of the model's batch size, which is 15% faster.
+SIGNATURE_BATCH_FACTOR = 4
 
 
 class PacedWorkload(ForecastWorkload):
@@ -52,6 +54,9 @@ class PacedWorkload(ForecastWorkload):
         if missing := [device for device in devices if device not in signatures]:
             signatures.update(zip(missing, super().compute_signatures(missing), strict=True))
         self.add_signatures(signatures)
+        if not self.is_pacing():
+            factor = SIGNATURE_BATCH_FACTOR if len(devices) >= self.batch_size else 1
+            self.batch_size = factor * self._full_batch_size
         return [signatures[device] for device in devices]
 
     def take_changed_devices(self) -> Sequence[int]:
@@ -63,6 +68,7 @@ class PacedWorkload(ForecastWorkload):
     def compute_forecast(self, device: int, model: bytes | None) -> Forecast | None:
         pacing_seconds = PACING_SECONDS + self._settings.round_interval_seconds
         self._pacing_end_time = time.monotonic() + pacing_seconds
+        self.batch_size = min(self.batch_size, self._full_batch_size)
         return super().compute_forecast(device, model)
 
     def compute_updates(
