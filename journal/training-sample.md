@@ -48,6 +48,19 @@ Training all differs from itself by up to 4%. The means differ by 0.4% with a st
 these runs show no loss from sampling, but cannot bound it to 0.3% for the subgroup alone. A steadier
 layer would need more contributors, at 15 to 25 ms each.
 
+### Paired
+
+The benchmark now gives both runs the same layer contributors. They are a uniform draw from all members in either
+run, so neither distribution changes. `linear`, 16,384 members, a 2% subgroup, seeds 1 to 8:
+
+| Error with a sample, over training all | By seed | Mean |
+|---|---|---|
+| Cluster | -0.012% to +0.011% | +0.001% |
+| Subgroup | +0.16, +0.45, -0.52, -0.08, -0.05, +0.23, +0.21, +0.11% | +0.06%, with a standard error of 0.10% |
+
+**The gate holds on average:** the one-sided 95% bound is +0.25%. One seed lies above 0.3% and one below -0.3%. The
+default stays.
+
 ## Gain by itself
 
 One cluster of 16,384, one run each, on a busy machine. The last three rows are from `meshfl simulate

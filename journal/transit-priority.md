@@ -20,4 +20,4 @@ An earlier attempt (`spanning-tree.md`) showed no gain in noisy wall times, and 
 messages. Here the priority belongs to the receiver, and changes only while no message is deferred.
 
 Rejected on paper: depth-first delivery reaches a node's last exit only when the node has finished, and a heap
-by subtree height costs about 1 µs on every message.
+by subtree height costs about 1 µs on every message. The other messages are [now delivered depth first](round-time.md#memory-latency).

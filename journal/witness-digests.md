@@ -114,7 +114,8 @@ one run each, without garbage collection, under contention:
 **Left.** `merge_digests` is 31% of the second profile, and grows with the pairs of witnesses. On the
 recorded calls of 8 epochs of 300 devices, fewer dictionary lookups took it from 0.27 to 0.18 s. Merging
 by sorting took 0.14 s, which did not justify its longer code. Preferring the previous witnesses would slow
-the growth at its source; that changes the validation, and was not tried.
+the growth at its source; that changes the validation, and was not tried. [A later merge](round-time.md#growth-with-the-history)
+visits only the smaller parts.
 
 ## Listing through a gateway
 
