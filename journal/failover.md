@@ -36,10 +36,74 @@ Simulations of this change alone were inconclusive.
 The root now moves to the center. With a threshold of 3 hops it moved back and forth inside one node, 3 times
 in 78 rounds at 0.3 to 0.5 s each, so the threshold is 8.
 
-**No standby root was built.** The children of a dead root join the one with the lowest level, and on 100
+No standby root was built at first; [it came later](#a-standby-root-against-an-election). The children of a dead root join the one with the lowest level, and on 100
 machines detection dominates the time to a new quorum. Ranking devices by centrality alone, without regard to failure
 domains, changed nothing in 3 simulated freezes of 400 × 80 devices. One of those left a tree of 33 machine hops
 instead of 14, since a merge reverses paths.
+
+## A standby root against an election
+
+**Problem.** On 1,000 machines the elected root [lost its tree again and again](many-machines.md#1000-machines-at-fe45812). The simulator
+shows the same once a node is several hops wide, as with 144 × 250 devices, and not with 30 devices a node.
+
+I had assumed that fragments merge by their census's search. Most merged earlier, wherever a restarted device happened to
+touch two of them. That reversed a path from a random point to the root. Each device on such a path has only descendants
+as neighbors, so any death on it split the tree, and reversals searched in the wrong direction.
+
+Simulated at d6d3cd0 with `python -m experiments.failover_variants VARIANT --machines 144 --devices-per-machine 250 --seconds 6
+--trials 3 --fault-seconds 4 --recovery-seconds 3 --seed SEED`. Cells have the median and the maximum, in seconds until every
+cluster saves. The planned tree has 9 or 10 machine hops.
+
+| Variant | Seeds | Freeze | Cut | After either ends | Machine hops in the fault | Round, p50 |
+|---|---|---|---|---|---|---|
+| `election`, with centering (the earlier design) | 1 to 4 | 2.11, 2.48 | 1.94, 2.78 | 0.74, 1.15 | 12, 18 | 0.51 |
+| `default`: the standby and all rules below (chosen) | 1 to 4 | 1.85, 2.51 | 1.80, 2.63 | 0.68, 1.92 | 11, 19 | 0.46 |
+| `default` | 1, 2 | 1.99, 2.51 | 1.87, 2.63 | 0.71, 1.49 | 11, 19 | 0.46 |
+| `no-standby` | 1, 2 | 2.24, 3.49 | 1.88, 2.93 | 0.70, 1.09 | 13, 21 | 0.46 |
+| `no-detours`: descendants do not search for an orphan | 1, 2 | 2.01, 2.30 | 1.94, 2.37 | 0.62, 2.01 | 14, 18 | 0.46 |
+| `no-border-search`: a new root contacts no other node | 1, 2 | 1.71, 2.54 | 2.16, 2.59 | 0.51, 1.39 | 11, 15 | 0.46 |
+| `moves-in-waves`: a reversed path returns before it replies | 1, 2 | 2.09, 2.24 | 1.81, 2.37 | 0.74, 1.16 | 11, 18 | 0.47 |
+
+Detection takes 1 to 1.25 s of each figure, and the fault's phase moves it by 0.4 s. So the medians gain little, the maxima nothing, and the
+border search shows no gain by itself. Without detours, the same time held 91 epochs instead of 106. The rare bad cases are what the rules
+remove. One freeze with the election took 3.76 s, and its root then lost most of the fleet 3 times; with the new rules it took 2.04 s. Its first
+collect wave took 1.34 s, because each hop of the returning path held it, and 0.35 s once those moves waited for the reply.
+
+The tree is not re-rooted under its old identifier. If the old root lived, two roots would number the waves of one tree. A new identifier costs one
+beacon per device, and leaves all parents in place.
+
+Later changes:
+
+| Finding | Change | Result |
+|---|---|---|
+| At a node's corner, an orphan tried a detour and 4 reversals first. Provisioned ranks let small, distant fragments win | Three links down mean a lost node. An orphan's rank is its level | 16 paired freezes of 256 × 250: mean 2.13 to 1.92 s, 16.1 to 14.3 machine hops |
+| On real nodes, an orphan with a majority preempted the running root's ballot, and then returned to it | It takes the next term | The case had cost a round; not measured by itself |
+| A new root's certification of the previous head failed while the tree moved, and only field links retried it | All links retry | It had skipped a version after 2 of 3 moves of the root on real nodes |
+| The root moved twice in 8 rounds inside one node, probably by centering | The center must be on another machine | No move in 101 rounds on 100 machines |
+| The standby of two consecutive epochs both collected, and refused each other's ballot | The role ends with the next commit | |
+
+## The flood at epoch 10
+
+The root flooded a new tree once the height had exceeded 1.5 times its first value for 8 epochs. The planned root took that value
+before its first wave, when it knew no subtree. So every fleet replaced its planned tree at about epoch 10. That census took 1.2 s at 20,000 devices on 5 nodes
+and 6.8 s at 400,000 on 32. With the value corrected the rule no longer fired, and it was removed.
+
+## The stalled propose wave
+
+**The device that was stuck on 1,000 machines was not identified.** About 100 simulated faults produced no such wave. Two defects made one
+stuck device cost 7.4 s:
+
+- Each relay above it holds up to a sixth of its subtree's votes for the next batch. Together they can hold the majority.
+- A new root's first timeout was 5 s plus 20 traversals, or 37 s for a tree of 800 hops.
+
+An unmeasured kind of wave now takes its timeout from the collect wave. A probe precedes the timeout by 2 s, and frees the votes. Tests
+lose replies on purpose: the wave then ends within 1 s, or within 2 s if the reply stays lost.
+
+## Validation retries
+
+In 101 rounds on 100 machines, one sample failed three times before the wide wave, which added 0.4 s.
+In simulations, such samples reach one or two members of the cluster. The quota probably follows the collect wave's member counts into a
+subtree whose members have moved. That is not fixed.
 
 ## Late replies
 
@@ -72,3 +136,18 @@ The `datacenter` profile with a peer timeout of 3 s. The run of 1,000 machines s
 
 It is too optimistic for 1,000 machines. There, the new design without the limit on late replies had a first version after 1.5 s,
 propose waves of 0.22 s instead of 0.55 s, rounds of 0.6 to 2.2 s, and a version 5.4 s after a freeze, of which 1.7 s were the election.
+
+## The simulator against machines, later
+
+| 400 devices a machine | Measured | Simulated | Difference |
+|---|---|---|---|
+| 100 machines, round p50, before the standby | 0.74 s | 0.60 s (7 rounds) | -19% |
+| 1,000 machines, round p50 | 1.27 s, before the standby | 0.67 to 0.70 s, with it | Not comparable |
+| 1,000 machines, after a freeze; a cut; either's end | | 2.3, 2.9 s; 2.2, 2.4 s; 0.4 to 1.3 s | |
+
+The last row has two seeds of `simulate --machines 1000 --workers 8 --seconds 3 --fault-seconds 5 --recovery-seconds 3` at or after b2760e0. At d6d3cd0, a longer run
+of seed 1 had taken over 5 s after the freeze, with an epoch that saved no version.
+
+I expected the missing cost in the model's arithmetic, which the simulator does not charge. It is too small: 12 µs per merge and 0.9 ms per
+candidate. At 50 µs a message instead of 30, the 100 machines take 0.70 s, but no measurement supports that value, so the profile is unchanged.
+The simulator also lacks the longer rounds of the residual layer and the suspension of a resumed node. **The bound of 25% is not shown for 1,000 machines.**

@@ -28,6 +28,19 @@ The last rehearsal on 100 machines, after the [failover changes](failover.md) an
 for 400 devices each: 2.1 and 2.4 s to a model, gaps of 0.74 / 1.28 s, 1.7 to 2.6 s after a fault began, and 0.9 to 2.1 s
 after it ended. With 4,000 devices each it took 8.8 s to a model, and gaps of 3.3 / 4.6 s.
 
+## 100 machines at 0782ee5
+
+With the [standby root](failover.md#a-standby-root-against-an-election), one run met every target. P1 to P4 held.
+
+| Figure | Result |
+|---|---|
+| Time to model | 1.7 to 2.0 s |
+| Gap, p50 / p99 of 101 rounds; of 13 with 4,000 devices each | 0.56 / 0.99 s; 1.74 / 2.19 s |
+| After a freeze; after a cut; after either ends | 1.8 to 2.6 s; 2.0 to 3.1 s; 0.4 to 2.8 s |
+
+Of 65,912 restarts in the run with faults, 2,480 took over 3 epochs to serve. Of those, 1,602 were on absent machines and 865 in paused clusters.
+The other 13 took 4 epochs, each during a fault or within 2 s of its end.
+
 ## 1,000 machines at fe45812
 
 The run was expected to confirm that rehearsal, and did so only for the time to model. The figures are in

@@ -31,7 +31,7 @@ It now has 3, and traces show the second one in use.
 |---|---|---|
 | The node reports its starvation, and faster peers suspend it | 1.2 to 1.6; 1.3 to 2.9. Gaps of 4.5 to 6.6 s | Chosen |
 | The same, with a peer timeout of 1 s (at least 0.33 s of silence), to act within the first pause | 1.8 to 1.9; 1.5 to 1.6, at normal gaps of 7 to 16 s | No visible gain. Links flapped, and a healthy node timed out |
-| A deadline per awaited neighbor | Not built | It leaves healthy subtrees below slow relays, the root on the slow node, and waves queuing there. Suspension reuses the repair after a crash for all three |
+| A deadline per awaited neighbor | [Built later](#a-deadline-per-awaited-neighbor) | It leaves healthy subtrees below slow relays, the root on the slow node, and waves queuing there. Suspension reuses the repair after a crash for all three |
 
 Suspension costs the first pause plus a crash, so it cannot beat a crash's ratio. A cluster with half of its members on
 the node pauses, as with a slow disk; the alternative makes every cluster wait.
@@ -53,3 +53,30 @@ Wrong guesses:
 A second design flushed the collect wave at 1.1 times the second longest of the last 8. Its ratios (kill 0.9 to 1.0, return
 0.4 to 0.9, crash loop 1.5 to 2.2, proposer 1.1 to 1.4) came with normal gaps of 2 to 11 s, and are within the noise of the
 [default's](../docs/slow-nodes.md#figures). It discards the updates of whichever healthy node is last, so it was not kept.
+
+## A deadline per awaited neighbor
+
+`experiments/neighbor_deadline.py` makes a relay stop waiting for a child on another node after 1.25 times that child's
+longest of 4 recent replies. Suspension stays on. Measured at f303f76 with `benchmarks/version_gaps.py --seed 151`, each fault and design on its own
+8-core machine, 20 trials each. Cells have the median and the worst ratio.
+
+| Fault | Default (kept) | With deadlines | The default at 9d78f8b, on a shared machine |
+|---|---|---|---|
+| A node is killed | 1.25, 1.87 | 1.25, 1.77 | 1.3, 2.6 |
+| It returns | 1.44, 2.79 | 1.37, 2.61 | 1.4, 2.2 |
+| A node runs a tenth of the time | 1.48, 2.20 | 1.46, 2.22 | 1.4, 2.2 |
+| The proposer's node is killed | 1.64, 3.11 | 1.67, 2.98 | 1.9, 2.8 |
+| It returns | 1.38, 1.97 | 1.48, 1.92 | 1.3, 1.8 |
+| A crash loop | 1.44, 2.77 | Not run | 1.7, 2.3 |
+| The proposer's node runs a tenth of the time | 2.14, 6.3 (17 trials) | Not run | 1.8, 2.7 (8 trials) |
+| None | 1.11, 2.98 | Not run | 1.1, 2.2 |
+
+The deadline gains nothing, so it stays an experiment. A killed node's connections close at once, and suspension removes a slow one about as early as
+the deadline would. Rounds also alternate between a short and a long one, so a deadline must allow for the long one.
+
+What remains, from traces of shorter runs:
+
+- A fault in a long round costs that round's 1.3 and a repeated wave. Churn stops the root in 1 round of 80, which costs the round so far.
+- In simulations, a node that returns during a collect wave starts to train late, and the wave waits for it.
+- From the ninth trial on, every second slow proposer gave a ratio of 3.9 to 6.3. The other trials all hit one node, whose recovery time had then
+  doubled to 60 s. It was probably suspended again while the second node was slow, which left clusters without a majority. This is not confirmed.
