@@ -7,8 +7,9 @@ import pytest
 from meshfl.mesh.field_neighbors import FieldNeighbors
 from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, RETRY_COST, LinkQuality
 from meshfl.mesh.repair import Repair
+from meshfl.mesh.reparenting import Reparenting
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.mesh_messages import PathRequest
+from meshfl.protocol.mesh_messages import PathRequest, Reply
 from meshfl.protocol.settings import DeviceSpec
 
 UPLINK, BACKUP, OTHER = 1, 2, 3
@@ -66,3 +67,18 @@ def test_a_candidate_refuses_a_move_that_would_raise_the_path_cost(margin, is_ac
     Repair(port, waves, neighbors, TREE_ID, Mock(), Mock()).handle_request(OTHER, request)
     _, reply = port.send.call_args.args
     assert (reply.level < reply.level_limit, reply.path_cost) == (is_accepted, path_cost)
+
+
+@pytest.mark.parametrize(
+    ("stall_count", "device_count", "term", "takes_over"),
+    [(2, 90, 1, True), (1, 90, 1, False), (2, 60, 1, False), (2, 90, 0, False)],
+)
+def test_the_center_replaces_a_root_whose_link_keeps_stalling(
+    stall_count, device_count, term, takes_over
+):
+    port, waves, neighbors = attach_device(UPLINK, {UPLINK: HOP_COST + stall_count * RETRY_COST})
+    waves.children[OTHER] = Reply(0, True, device_count, 5, 0, ())
+    tree = Mock(term=term, get_roster_size=lambda: 100)
+    Reparenting(port, waves, neighbors, tree).handle_parent_stall(is_stalled=True)
+    assert tree.take_over_root.called == takes_over
+    assert port.send.called != takes_over

@@ -12,13 +12,12 @@ Only the last applies on field links, where the others would cost handshakes or 
 
 from msgspec.structs import replace
 
+from meshfl.mesh.reparenting import CENTER_SHARE
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.mesh_messages import BorderSearch, RootCentering, RootTransfer
 
-# The center is the last device whose subtree has this share of the fleet.
-CENTER_SHARE = 2 / 3
 # With fewer hops, or inside one node, churn moves the root back and forth.
 MIN_HOP_COUNT = 8
 # The center accepts only after this long in the tree, which a node in a crash loop does not reach.
