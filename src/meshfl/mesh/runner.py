@@ -176,7 +176,9 @@ class WaveRunner:
         if not head.partition and 2 * device_count < len(head.roster):
             # Until its first reply, a child with any subtree counts as one device.
             return 1
-        share = AWAITED_UPDATE_SHARE if self._kind is WaveKind.COLLECT else AWAITED_VOTE_SHARE
+        # A first partition needs three quarters of the votes.
+        is_strict = self._kind is WaveKind.COLLECT or not head.partition
+        share = AWAITED_UPDATE_SHARE if is_strict else AWAITED_VOTE_SHARE
         return max(2, int(share * device_count))
 
     def _get_timeout(self) -> float:

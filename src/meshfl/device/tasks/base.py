@@ -97,6 +97,9 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     def take_overdue_answers(self) -> Sequence[Answer]:
         return ()
 
+    def may_repeat(self, answer: Answer) -> bool:
+        return False
+
     def take_answer(self) -> Answer:
         (answer,) = self.take_final_answers()
         return answer
