@@ -211,6 +211,24 @@ def test_a_subtree_whose_uplink_dies_before_the_first_beacon_serves_the_first_ro
         wait_until_served(simulation, 1, 120)
 
 
+def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypatch):
+    plan, take_final_answers, failed_links = plan_line(160), CollectTask.take_final_answers, []
+    relay, parent = list_longest_path(plan)[-6:-4]
+
+    def fail_link_and_answer(task):
+        if task.port.index == relay:
+            failed_links.append({relay, parent})
+        return take_final_answers(task)
+
+    monkeypatch.setattr(CollectTask, "take_final_answers", fail_link_and_answer)
+    drop_packets(monkeypatch, failed_links.__contains__)
+    with Simulation(plan) as simulation:
+        wait_until_served(simulation, 1, 200)
+    waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    assert failed_links
+    assert [wave.kind for wave in waves if wave.reply_count > 1][:2] == ["collect", "propose"]
+
+
 def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
     plan, add_answer, forward_retry = (
         plan_line(160),
@@ -225,7 +243,7 @@ def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
             add_answer(task, child, answer)
 
     def record_retry(relay, retry):
-        received.append(retry)
+        received.append(relay)
         forward_retry(relay, retry)
 
     monkeypatch.setattr(JoinRelay, "forward_retry", record_retry)
@@ -238,7 +256,8 @@ def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
             set_running(simulation, index, True)
         simulation.run_for(1)
         wait_until_served(simulation, 4, 3 * 900)
-        assert 0 < len(received) < len(joiners) * len(path) / 2
+        # The relay that receives most is on every joiner's path.
+        assert 0 < max(Counter(received).values()) < len(joiners)
         simulation.run_for(2 * 900)
         received.clear()
         set_running(simulation, path[-5], False)
