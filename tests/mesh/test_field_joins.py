@@ -293,3 +293,22 @@ def test_a_device_whose_parent_has_lost_its_join_repeats_it(monkeypatch):
         simulation.run_for(10)
         monkeypatch.undo()
         wait_until_served(simulation, 4, 1000)
+
+
+def test_devices_that_join_without_getting_the_last_census_wake_the_root(monkeypatch):
+    plan = plan_fleet(40)
+    with Simulation(plan) as simulation:
+        late_indexes = list_leaves(plan)[:12]
+        for index in late_indexes:
+            set_running(simulation, index, False)
+        simulation.run_for(1300)
+        assert list_served_rounds(simulation) == {0}
+        add_child = Waves.add_child
+        monkeypatch.setattr(
+            Waves,
+            "add_child",
+            lambda waves, child, beacon, sequence: add_child(waves, child, beacon, waves.sequence),
+        )
+        for index in late_indexes:
+            set_running(simulation, index, True)
+        wait_until_served(simulation, 1, 250)
