@@ -25,6 +25,14 @@ The profile must include the benchmark's forecast requests. They shorten the sli
 | Huge pages, smaller vote batches, shared requests | 16 | 5.4; 6.8 s | 4.2 s | 2.5 s | 0.20 s | 1.2 s | 2.6 s |
 | The same with every device training | 8 | 8.1; 10.7 s | 6.3 s in the last 3 | 5.0 s | 0.14 s | 1.1 s | 4.2 s |
 
+All changes together, with depth-first delivery and the order of writes: 50,000 devices on 4 nodes, 14 rounds, three
+alternating runs each. These histories were not verified.
+
+| Commit | Round p50 | Maximum |
+|---|---|---|
+| 20e1398 | 6.0, 6.2 and 6.1 s | 13.2, 10.5 and 8.3 s |
+| bf38310 | 4.0, 3.9 and 4.1 s | 5.1, 5.0 and 5.8 s |
+
 **Wrong guess: that a round is mostly waiting.** The protocol costs 160 µs per device and epoch on real nodes, not the
 106 µs of a fresh simulated host. A node is busy for 60% of an epoch, and the rest is mostly the wait for the slowest
 one. Requests normally reach every node within 0.25 s. Hosts on virtual clocks with equal speeds were 78% busy.
@@ -36,6 +44,9 @@ one. Requests normally reach every node within 0.25 s. Hosts on virtual clocks w
 | Devices that restart between the collect wave and the proposal, about 1,000 a second, each sent a marker request to the root. Its node was busy for 0.67 s of a validation, since messages go before writes and scores | After its votes, a relay sends 8 requests per wave. The others leave with its next votes, unless a device is overdue | Validation 0.67 to 0.22 s per epoch; 2 timeouts in 30 rounds, then none in 46. Restart latency stayed at 1 / 2 / 2 on the simulated strip (2 seeds). On the 32 real nodes it was 1 / 2 / 2 in 70,711 restarts, and P1 to P4 held |
 | Each relay held up to a sixth of its subtree's accept votes, so the majority came when the slowest node had almost finished | 36 batches on stream links | Not measured alone. With huge pages, propose 1.6 to 1.2 s |
 | The certification's writes were announced after the root's node had handled all accept writes | The newest group commit is announced first, and replaces a device's older one | Certification 0.23 to 0.11 s per epoch, on 4 nodes |
+
+One validation on 4 nodes timed out after 5.5 s while hardly any write completed on any node. That was probably the shared
+disk, and was not reproduced.
 
 ## Memory latency
 
@@ -82,7 +93,8 @@ object, and a relay frees a child's answer at once; neither was measured alone.
 
 **A round's cost still grows.** In 100 rounds on 4 nodes, an epoch took 2.7 s near epoch 13, 3.0 s near 47 and 3.6 s near 92.
 Digests and restoration explain 90 ms per node of that. Every handler became about 30% slower while the scoring
-kernel did not, which suggests that restarts fragment the heap; other load on the machine is not ruled out. In a shorter run, huge pages
+kernel did not, which suggests that restarts fragment the heap. Side by side, a host with 30% restarted devices took
+6 to 24% longer than a fresh one. In a shorter run, huge pages
 still covered 80% of the heap. Keeping stopped devices alive, so that new ones are contiguous, gained nothing (1.03).
 
 The tree hardly degrades: over 70 epochs on one host its height stayed between 46 and 54, and at 400,000 devices a wave
