@@ -50,11 +50,13 @@ def measure_memory(directory: Path, options: list[str], round_count: int) -> str
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=ROUND_COUNT)
-    round_count = parser.parse_args().rounds
+    parser.add_argument("--round-interval", default="0.5", metavar="SECONDS")
+    arguments = parser.parse_args()
     lines = []
     for options in OPTIONS:
         with tempfile.TemporaryDirectory() as directory:
-            sizes = measure_memory(Path(directory), options.split(), round_count)
+            flags = [*options.split(), "--round-interval", arguments.round_interval]
+            sizes = measure_memory(Path(directory), flags, arguments.rounds)
         lines.append(f"{options}: {sizes}")
     print(*lines, sep="\n")
 

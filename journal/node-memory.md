@@ -31,3 +31,10 @@ dropped: 95.2 instead of 96.7 MB at horizon 4, but 104.9 instead of 102.9 MB at 
 One part does not end: a witness's index of its saved versions takes 5 MB for a year of one cluster
 (tracemalloc, 35,040 versions). Sharing equal lists of witnesses would only lower that to 3 MB, so the
 index has to move into the store.
+
+## Growth over the first rounds
+
+After 1,200 rounds at horizon 4, release 0.3.0 peaks at 100.8 MB, against 96.7 for 0.2.0. It is no leak: the
+anonymous memory of three one-device nodes on `dtls` rose from 51.5-53.0 MB at round 51 to 57.1-59.4 at round 1,689,
+and was 57.5-60.2 at round 4,567. The guess was SQLite's page caches, but 256 kB per connection saved only about 2 MB
+at round 1,675, and was not adopted. The rest is unexplained.
