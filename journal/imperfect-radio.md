@@ -7,7 +7,8 @@ device 5 rounds behind and two P4 violations. On the imperfect meshes, 92.5 to 1
 saved, a first model took up to 1,140 s, rounds 71 to 127 s, and the mean device sent 14 to 20 kB. Without
 planned uplinks, a first model on good links took 122 s instead of 42 s.
 
-All figures are simulated. [The tree](../docs/tree.md#figures) has the current ones.
+All figures are simulated. [The tree](../docs/tree.md#figures) has the current ones, and
+[fewer rules in the mesh layer](mesh-rules.md) continues this entry.
 
 ## Causes, in the order found
 
@@ -30,7 +31,7 @@ Each came from the message log of a device that lagged, or from the devices that
 
 ## Ablation
 
-`python -m experiments.mesh_ablation`, 300 devices. `feeders` has 5 seeds, the others 4. `line` has imperfect
+An earlier version of `experiments/mesh_ablation.py`, 300 devices. `feeders` has 5 seeds, the others 4. `line` has imperfect
 links too, and `storm` good ones. Cells give the means of the median round and of the kB per interval. One
 dead relay moves a mean by 5 s, and a later run of `feeders` with all rules gave 54 s, so only large
 differences count. Removed rules were run before their removal.
