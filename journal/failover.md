@@ -63,9 +63,11 @@ cluster saves. The planned tree has 9 or 10 machine hops.
 | `no-detours`: descendants do not search for an orphan | 1, 2 | 2.01, 2.30 | 1.94, 2.37 | 0.62, 2.01 | 14, 18 | 0.46 |
 | `no-border-search`: a new root contacts no other node | 1, 2 | 1.71, 2.54 | 2.16, 2.59 | 0.51, 1.39 | 11, 15 | 0.46 |
 | `moves-in-waves`: a reversed path returns before it replies | 1, 2 | 2.09, 2.24 | 1.81, 2.37 | 0.74, 1.16 | 11, 18 | 0.47 |
+| `census-first`: a successor counts the voters before it collects | 1, 2 | 2.12, 2.47 | 1.92, 2.03 | 0.75, 0.91 | 11, 17 | 0.46 |
+| `all-holds`: a wave waits for the orphans of 2 devices, not of 1/256 of the fleet | 1, 2 | 1.92, 2.38 | 1.87, 2.49 | 0.60, 1.39 | 10.5, 13 | 0.53 |
 
 Detection takes 1 to 1.25 s of each figure, and the fault's phase moves it by 0.4 s. So the medians gain little, the maxima nothing, and the
-border search shows no gain by itself. Without detours, the same time held 91 epochs instead of 106. The rare bad cases are what the rules
+border search shows no gain by itself. The shorter round comes from the fewer holds alone. Without detours, the same time held 91 epochs instead of 106. The rare bad cases are what the rules
 remove. One freeze with the election took 3.76 s, and its root then lost most of the fleet 3 times; with the new rules it took 2.04 s. Its first
 collect wave took 1.34 s, because each hop of the returning path held it, and 0.35 s once those moves waited for the reply.
 
