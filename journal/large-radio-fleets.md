@@ -20,7 +20,7 @@ no function above 5%, so the work went into small meshes that show the same faul
 | Join retries never expired. Each repair repeated up to 256, and every ancestor kept them for its own next repair | 12 to 23 kB per round on the line's busiest relays, long after the joins | They merge into one set per epoch, expire with it, and have no limit |
 | One returning device started an early round. That precedes the check-in, so the orphans of the pause's deaths missed it | 76% of the line answered. At 25,000 devices, two such rounds had 61%, lost clusters and caused further ones | The token bucket must hold a round's cost, so a long round is never early |
 | The first measured interval is no steady state. The devices that died during the bootstrap return and join in it, and a record lists each joiner in about 2 bytes | At 400,000 devices a proposal had 2.7 kB, against 1.2 kB at 25,000. The joiners' share is computed, not traced | None. The benchmark now measures three intervals |
-| A fragment searched only after a pause in which no device had joined it, and then tried one new neighbor per census | 32 devices stayed apart for 6 rounds beside a live neighbor | See below |
+| A fragment searched only after a pause in which no device had joined it, and then tried one new neighbor per census | 30 devices fell up to 6 rounds behind, most of that time beside a live neighbor | See below |
 
 **Wrong guess.** The quarter interval after the warm-up was the first suspect. It ends before the measured
 interval, and it is announced, so the check-in precedes it.
@@ -39,6 +39,28 @@ in turn. Large trees still do not search during a rollout, where every attempt w
 | After | 0 | 196 s | 10.8 |
 | 4,000 devices, seed 4: before | 30 | 481 s | 11.7 |
 | After, with one interval less | 0 | 127 s | 10.7 |
+
+## Answers lost in failed links
+
+At 20,000 devices, one `feeders` run never decided an epoch, and other first models took up to 3,810 s. Fleets
+of up to 4,000 had shown nothing of it. A first epoch needs three quarters of the votes in two waves in a row,
+and each answer was sent once. One that is queued on a link as it fails is lost with its whole subtree, and the
+chance of that grows with the depth. The [ablation](imperfect-radio.md#ablation) that removed the probe before a
+reply had 300 devices, which is too shallow to show this.
+
+| Design | Voters among the tree's devices in a survey | First epoch |
+|---|---|---|
+| Each answer is sent once | 66, 83 and 94% | 1,821 s |
+| A relay that changes its parent repeats unacknowledged votes and first surveys. Waves before the first partition wait for lost subtrees of 1%, not 10% | 86 and 87% | 1,683 s |
+| **Also: after its timeout, a wave ignores late subtrees under 1/256 of a relay's** | 81 to 97% | 1,986 s |
+
+This is `feeders` with 7,000 devices and one seed, so it does not rank the times; in the last run, a proposal failed
+when 1,000 devices split off. The last rule is for rollouts, where booting devices kept a first wave open
+for up to 369 s. With it, the longest took 219 s. `bridges` with 2,000 devices and seed 630 had taken 2,917 s
+to a model, and took 240 s with both.
+
+Sums are still sent once, since a second copy would count members twice. Not built: holding replies while the
+parent's link is stalled, and repeating those that never left the queue. Neither can duplicate a sum.
 
 ## Bytes
 
@@ -60,7 +82,7 @@ The last was rejected because the round's time misses its target by more than th
 round take 15 (collect request), 27 (sums), 16 (proposal), 14 (votes) and 15 s (commit), and the validation 4 s:
 91 s without any failure (computed from the traced times per hop). About 5 devices die each second.
 
-The busiest device at 400,000 sent 35 kB of votes. A static model of such a tree has a root with two
+The busiest device at 400,000 sent 35 kB of votes. A static model of such a tree (not kept) has a root with two
 children, one with 305,000 devices, and that relay sends its subtree's set in three waves.
 
 `experiments/late_vote_batches.patch` holds vote batches back until the sweep has begun, and lets the sweep
