@@ -19,7 +19,7 @@ no function above 5%, so the work went into small meshes that show the same faul
 | A device that waited for its first tree no longer watched its parent. A refactoring had lost that | On the line, one relay's death left 845 devices without a tree for 900 s. Time to model was 1,626 s; 329 s with 0.2.0 | It watches again: 315 s |
 | Join retries never expired. Each repair repeated up to 256, and every ancestor kept them for its own next repair | 12 to 23 kB per round on the line's busiest relays, long after the joins | They merge into one set per epoch, expire with it, and have no limit |
 | One returning device started an early round. That precedes the check-in, so the orphans of the pause's deaths missed it | 76% of the line answered. At 25,000 devices, two such rounds had 61%, lost clusters and caused further ones | The token bucket must hold a round's cost, so a long round is never early |
-| The first measured interval is no steady state. The devices that died during the bootstrap return and join in it, and a record lists each joiner in about 2 bytes | At 400,000 devices a proposal had 2.7 kB, against 1.2 kB at 25,000. The joiners' share is computed, not traced | None. The benchmark now measures three intervals |
+| The first measured interval is no steady state. The devices that died during the bootstrap return and join in it, and a record lists each joiner in about 2 bytes | At 400,000 devices a proposal had 2.7 kB, against 1.2 kB at 25,000. The joiners' share is computed, not traced | None. Use `--intervals 3` for the steady state |
 | A fragment searched only after a pause in which no device had joined it, and then tried one new neighbor per census | 30 devices fell up to 6 rounds behind, most of that time beside a live neighbor | See below |
 
 **Wrong guess.** The quarter interval after the warm-up was the first suspect. It ends before the measured
@@ -27,6 +27,10 @@ interval, and it is announced, so the check-in precedes it.
 
 The devices that "never served" are of two kinds. The first cause strands running ones. Others die before the
 first round and are down again at the end; the benchmark now tells them apart.
+
+With the first two changes alone, 400,000 devices took 316 s to a model, 146 s for the round and 7.8 kB, and P1 to
+P4 held. 49 devices never served; that run did not yet say of which kind. With all changes, 40,000 devices are level
+with 0.2.0: 109 against 116 s to a model, rounds of 47 to 49 s in both, and 5.4 to 5.6 against 5.6 to 6.8 kB.
 
 ### Fragments
 
