@@ -183,3 +183,48 @@ That is the table's price, and it was left.
 which take 34 to 39 ms each in the wave that assigns the clusters, and then for a fit. The probe sends 40 requests a second. In a round of 3.1 s, a quarter
 of them are the first on their node, against 8% in the 9.8 s of 0.2.0, whose slices were mostly training batches. Shorter slices for
 everyone would lengthen the time to model, so this stays for a node's very first request. [Later rounds](live-cycle.md#single-forecasts) now start with short slices.
+
+## The survey's slowest node
+
+**Problem.** On a quiet machine, the survey took 5.7 s of 10.8, although readings, signatures and one wave add up to 3.3 s.
+One profiled run of 32 nodes, at top priority on a busy machine, gave these means up to the first model:
+
+| Per node | Imports | Construction | Readings | Signatures | Protocol, host and other | Total |
+|---|---|---|---|---|---|---|
+| CPU time | 0.81 s | 1.11 s | 0.87 s | 2.32 s | 5.6 s | 10.7 s |
+| System time in it | 0.26 s | 0.65 s | 0.08 s | 0.73 s | 0.5 s | 2.2 s |
+| Page faults | 11,000 | 28,000 | 2,000 | 32,000 | 8,000 | 81,000 |
+
+The faults are first touches of memory that stays in use, mostly readings and devices, so reused buffers cannot remove them. They cost
+0.4 to 0.6 s if the virtual machine has kept its memory. Transport took 0.08 s, summary merges 0.17 s and markers about 0.2 s.
+
+**The nodes do equal work at unequal speeds.** Generating the same number of readings took 0.64 to 1.15 s of CPU time. A fixed loop
+pinned to each of four virtual CPUs took 340 to 700 µs, and kept either speed for seconds, probably with the load of the
+core's other hardware thread. Linux never moves a process that has a core to itself, so the survey ran at the slowest core's speed.
+
+The launcher now exchanges the cores of random pairs of running nodes every 0.1 s. With the profiler on, on a busy machine:
+
+| Run | CPU time of the nodes at their last signature | Survey ends | Time to model |
+|---|---|---|---|
+| 32 nodes | 5.0 to 8.2 s, median 6.6 | 9.9 s | 17.0 s |
+| 32 nodes, exchanging | 6.0 to 7.3 s, median 6.7 | 8.9 s | 14.6 s |
+| 4 nodes, two runs | 4.1 to 5.8 s; 5.5 to 6.7 s | 6.1 s; 7.0 s | 10.7 s; 12.0 s |
+| 4 nodes, exchanging | 5.3 to 5.5 s; 5.7 to 5.9 s | 5.9 s; 6.3 s | 10.3 s; 10.1 s |
+
+The 32-node rows are one run each. Of their 2.4 s, 1.4 s is a late last commit in the first, which need not depend on the exchange. So the gain
+is about 1 s. The launcher's CPU time rose by 0.4 s. The exchange gains nothing on cores of equal speed, or with one node per machine.
+
+It also made comparisons precise: two fleets of 2 nodes run side by side, and exchange cores with each other.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| A backlog of signatures runs in batches of 320, and only the passes over the readings in chunks of 80 | 0.15 to 0.22 s per node in three such pairs. All 25,600 compared signatures are equal | Yes |
+| The same with chunks of 40 or 160 | 6 to 11% and 14 to 20% slower than with 80 | No |
+| Devices are allocated in the planned tree's depth-first order | Protocol -3%, +1% and -2% in three pairs | No |
+| `np.setbufsize(1024)`, which avoids copies of broadcast operands | Halves such an operation alone, but -2 to +10% for a signature | No |
+| Looking up the normal draws 2 or 4 devices at a time | None | No |
+| `MADV_POPULATE_WRITE` for new memory | 2.2 instead of 2.5 µs per page | No |
+| Huge pages for new memory | 0.5 µs per 4 kB if the virtual machine has kept them, but 17 µs for nearly all here | No |
+
+Wrong guess: that the kernels wait for memory. Chunks that fit the L2 cache lose more to NumPy's calls than they gain.
+Not tried: omitting the markers at a first boot, because a device cannot tell that boot from one after the loss of its disk.
