@@ -211,10 +211,22 @@ The launcher now exchanges the cores of random pairs of running nodes every 0.1 
 | 4 nodes, two runs | 4.1 to 5.8 s; 5.5 to 6.7 s | 6.1 s; 7.0 s | 10.7 s; 12.0 s |
 | 4 nodes, exchanging | 5.3 to 5.5 s; 5.7 to 5.9 s | 5.9 s; 6.3 s | 10.3 s; 10.1 s |
 
-The 32-node rows are one run each. Of their 2.4 s, 1.4 s is a late last commit in the first, which need not depend on the exchange. So the gain
-is about 1 s. The launcher's CPU time rose by 0.4 s. The exchange gains nothing on cores of equal speed, or with one node per machine.
+The 32-node rows are one run each. Of their 2.4 s, 1.4 s is a late last commit in the first, which need not depend on the exchange.
+The launcher's CPU time rose by 0.4 s. The exchange gains nothing on cores of equal speed, or with one node per machine.
 
-It also made comparisons precise: two fleets of 2 nodes run side by side, and exchange cores with each other.
+**On a quiet machine, most of that gain was absent.** Five alternating runs of 32 nodes without the profiler, on memory that had just been
+touched, compared the exchange and the larger batches below with neither. They did not evaluate the models.
+
+| Runs | Survey's duration | Served and saved | CPU time per node, until its exit |
+|---|---|---|---|
+| Neither | 5.23 and 5.25 s | 11.6 and 11.5 s | 10.8 and 9.9 s |
+| Both | 5.02, 5.01 and 5.07 s | 11.7, 10.7 and 11.3 s | 11.1, 10.3 and 10.2 s |
+
+The batches alone would explain those 0.2 s, and the totals overlap. So the exchange is shown to help only beside other work, and 9 s
+is missed: the nodes' CPU time is too high for it. In two of the five runs, 99% served the model only 0.5 and 0.8 s after it was saved,
+which is not diagnosed.
+
+The exchange also made comparisons precise: two fleets of 2 nodes run side by side, and exchange cores with each other.
 
 | Change | Gain by itself | Kept |
 |---|---|---|
