@@ -63,6 +63,10 @@ when 1,000 devices split off. The last rule is for rollouts, where booting devic
 for up to 369 s. With it, the longest took 219 s. `bridges` with 2,000 devices and seed 630 had taken 2,917 s
 to a model, and took 240 s with both.
 
+**Not solved:** `feeders` with 20,000 devices and seed 1, whose tree is 240 to 290 hops high. With both rules, it
+decided its first epoch at 3,103 s, under its third root. The next proposal failed after 479 s, and a census then
+reached 8,573 devices, so it had no model 2,100 s after the last boot. Why the root changed was not traced.
+
 Sums are still sent once, since a second copy would count members twice. Not built: holding replies while the
 parent's link is stalled, and repeating those that never left the queue. Neither can duplicate a sum.
 
