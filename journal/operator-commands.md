@@ -77,6 +77,8 @@ scenario took 34 batches. Now only nodes that connect two components are dropped
 | Plan for 404,000 one-device nodes | 11 batches in 23 s; 2 devices have no second route |
 | `benchmarks/batched_restart.py --devices 1000 --sealed` (simulated, `wisun-150`) | 10 batches in 1.0 h; at most 1,005 s between a cluster's rounds |
 | `--devices 3125 --concurrency 2`, the ratio of 400,000 to 256; 7 clusters; no seals | 11 batches in 7.0 h; at most 914 s |
+| The same, repeated with markers and the member table | 11 batches in 7.2 h; at most 907 s |
+| `--devices 12500 --concurrency 8`, the same ratio | 10 batches in 7.5 h; at most 907 s |
 | 400,000 devices: 26 minutes of restarts and up to 18 of waiting per batch (computed) | 7 to 8.5 h |
 
 The simulation costs 0.1 s of CPU per device, so 400,000 would take 11 core-hours. It was not run.

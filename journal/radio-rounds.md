@@ -121,3 +121,14 @@ and 3.2 times at 200. Noticing a silent root takes about 16 s at any size.
 On wisun-50 with 400,000 devices, round 1 was saved at 992 s, and the next decision followed after 446 s. An
 earlier run there had not reached 99% of the devices after 3,300 s. That is undiagnosed. A guess: with
 rounds this long, the devices that returned from churn and await confirmation are about 1% at all times.
+
+## Runs of release 0.2.0 that were not repeated
+
+Simulated with `benchmarks/radio.py`, one seed each.
+
+| Arguments | Time to model | Floor | Round | Mean kB | Busiest over mean |
+|---|---|---|---|---|---|
+| `--devices 4000 --link-profile wisun-150-interference --intervals 4` | 61 s | 18 s | 27 to 28 s | 5.6 to 7.7 | 5.0 to 8.1 |
+| `--devices 20000 --link-profile wisun-50 --scenario many-groups --set horizon=96 --intervals 1` | 685 s | 56 s | 241 s; about 500 s in rounds 1 to 3 | 15.7 | 17 |
+| `--devices 20000 --fault proposer` | 86 s | 34 s | 37 s; 85 s with the death | 5.5; 8.1 | 9; 11 |
+| `--devices 4000 --scenario bridges --fault cut --intervals 5` | 59 s | 25 s | 26 to 34 s; 284 s across the heal | 4.8 to 11.2 | 8 to 10; 24 during the cut |
