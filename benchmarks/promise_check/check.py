@@ -1,6 +1,6 @@
 """Checks a load client's record against each promise. Exits 0, 1 (violated) or 2 (incomplete).
 
-python -m benchmarks.promise_check.check RECORD LOG_DIRECTORY
+python -m benchmarks.promise_check.check RECORD LOG_DIRECTORY [--settling-seconds S]
 """
 
 import argparse
@@ -52,9 +52,10 @@ def main():
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("record_path", type=Path)
     parser.add_argument("log_directory", type=Path, help="holds fault logs and stored readings")
-    arguments = parser.parse_args()
-    results = check_files(arguments.record_path, arguments.log_directory)
-    sys.exit(results.get_exit_code())
+    parser.add_argument(
+        "--settling-seconds", type=float, default=SETTLING_SECONDS, help="90 for field links"
+    )
+    sys.exit(check_files(**vars(parser.parse_args())).get_exit_code())
 
 
 if __name__ == "__main__":
