@@ -302,6 +302,72 @@ In the crash loops at 85a493a, 10 devices that restarted on other nodes served o
 their cluster was on the crashing node. One gap between versions was 16.7 s, 5.4 times the normal one. A collect
 wave timed out at a load average of about 70 while the returned node was unconfirmed, and two clusters skipped a version.
 
+## After the standby root, marker lists and the member table on field links
+
+Checked by someone who wrote none of the code, with the 23 checks and their limits unchanged. Three fleets ran at once on
+9 two-core virtual machines, so each fault hit all of them. Their clients had a four-core machine, and used TLS. The MTU
+was 60,000, and links had no delay or loss outside the faults. Processor speeds can differ by a factor of 2.
+
+| Fleet | Transport | Devices / nodes | Round interval | Settling time | Posts a second per node, at most |
+|---|---|---|---|---|---|
+| S | `stream` | 1,800 / 9 | 1 s | 15 s | 30 |
+| D | `dtls` | 630 / 9, so the member table has to fill | 5 s | 90 s | 30 |
+| O | `dtls` | 45 / 45 | 10 s | 90 s | 2 |
+
+| Run | Commit | Faults | Requests: S / D / O | Verdict |
+|---|---|---|---|---|
+| 26, a rehearsal | 6db0d50 | A kill of the proposer, a backup, a full disk, a cut of 5 s, a blackout | 60,484 / 61,429 / 30,685 | Incomplete, no violation: 21 / 18 / 18 checks exercised |
+| 27 | bf38310 | See below | 434,693 / 449,210 / 234,666 | **S failed `member_count`**; D and O passed |
+| 28 | 762a441 | A kill of the proposer, a blackout | 68,306 / 70,016 / 37,535 | Incomplete, no violation: no cut, so 21 checks exercised |
+
+`meshfl verify` passed for all nine, in runs 27 and 28 with `--faults-end-time`. Run 28 followed five changes to field
+links (c7ee1ab to 4659ace), and was shortened to 2 minutes for lack of machine time. So those changes were not checked under a cut.
+
+Run 27 cut off 3 machines with all proposers for 120 s. After 120 s without faults, a fixed list of 35 followed in 350 s:
+
+- power loss on one machine (5, one with a slow disk) and on all (1), a crash loop, 3 kills and 3 pauses of the proposer,
+  a pause of a machine, and 5 planned restarts, two of them inside a bare majority;
+- a three-way, a bridged and a one-way cut of 8 to 10 s, a 5/4 cut of 44 s, 5% loss on all links, and 2 bursts of posts;
+- disks at 10 and 20 IOPS, a full disk, and on two machines 2 old disks (one sealed), 2 backups and 2 empty disks.
+
+Then came 120 s without faults, a power loss on all machines, and another 120 s. The posted readings caused
+repartitions, also among the faults.
+
+| Run 27 | S | D | O |
+|---|---|---|---|
+| Saved versions that a client saw, none lost | 6,790 | 1,264 | 459 |
+| Changes of the set of clusters; movers | 6; 90 | 10; 104 | 4; 38 |
+| Acknowledged readings on surviving disks, all present | 129,753 | 140,477 | 32,508 |
+| Until the whole minority stopped saying `training` | 0.3 s | 13 s | 14 s |
+| Time until within 3 rounds: after the long cut / the faults / the blackout | 0.8 / 4.9 / 8.4 s | 0.4 / 7.2 / 17 s | No lag / 9.5 / 13 s |
+| Longest gap between epochs | 11 s | 43 s | **126 s** |
+
+**S failed `member_count`** in 2 of 7,210 counts: 111 devices reported a cluster that counted 110, and 8 one that counted 7.
+Both were in the epoch of a repartition, which committed no version, and the next epoch had the right count. In each,
+a device entered the cluster and left it two epochs later, as one with a drifting signature does.
+The likely cause is the bound of [one radius around a supernode](member-counts.md), which was measured only on static
+fleets. The surveys were not kept, so they could not be replayed. But `compute_ratios` of `benchmarks/survey_counts.py` shows the
+defect without any fault: with 60 of 1,800 signatures moved a random part of the way to one new point, 7 of 420 clusters in
+40 trials were undercounted at 1 radius, 1 at 2, and none at 3. A larger multiple would be no proof either, and overcounts
+more. **It is not fixed**, and the manual now lists it. Whether a version can be decided under such a count was not examined.
+
+**O's majority did not train during the long cut,** which no check requires. Its 30 nodes formed trees of 10 and 20.
+The only links between them were two of one node, which had never been up. That node had 14 absent neighbors, and
+tried 4 of them in 120 s, all behind the cut. The first epoch came 2 s after the heal. D resumed 17 s after the cut
+began. **It is not fixed.**
+
+| Recent change | What these runs show |
+|---|---|
+| Standby root | Only its effect: S had no gap over 5 s at a kill or pause of the proposer |
+| Vouched votes | S's bare majority went on through both planned restarts, with gaps of 5.4 and 5.8 s. No check requires that |
+| Marker lists | Restarted devices caught up. Whether a proposal listed a nonce is not visible from outside |
+| Member table on field links | D and O passed `one_cluster` and `member_count`. A table that needs several epochs, above 1,024 devices, was not run |
+| Detection of truncated logs | No false report after any power loss. No log was truncated on purpose |
+
+Besides the full disk's errors, the only warning in runs 27 and 28 was `deleting the corrupt cache`, after a power loss. Still not checked from
+outside: forks and copies of a node, enrollment, revocation and `recover`, fleet control, suspension of a starved node,
+training samples (all fleets were smaller than the default sample), clock skew, corrupt files, and P5 on the wire.
+
 ## Found by review instead
 
 - A retried POST rewrites an identical row, which SQLite need not sync. After a kill between write
