@@ -32,6 +32,12 @@ With the first two changes alone, 400,000 devices took 316 s to a model, 146 s f
 P4 held. 49 devices never served; that run did not yet say of which kind. With all changes, 40,000 devices are level
 with 0.2.0: 109 against 116 s to a model, rounds of 47 to 49 s in both, and 5.4 to 5.6 against 5.6 to 6.8 kB.
 
+The same command gives 0.2.0 a first model in 294 s, and then rounds of 123, 163 and 262 s with 5.8, 6.4 and
+9.5 kB. So its 113 s and 5.9 kB were good rounds, and one round says little at this size.
+
+**Open.** At 6db0d50, the run at 400,000 devices with `--intervals 3` had not reached its first interval after 41
+minutes on 8 cores, and was ended. It printed no waves. Further short-interval rounds or a stall would both explain it.
+
 ### Fragments
 
 A fragment now searches in every long pause unless it grows by 1% of the roster, and tries all absent neighbors
@@ -66,6 +72,10 @@ to a model, and took 240 s with both.
 **Not solved:** `feeders` with 20,000 devices and seed 1, whose tree is 240 to 290 hops high. With both rules, it
 decided its first epoch at 3,103 s, under its third root. The next proposal failed after 479 s, and a census then
 reached 8,573 devices, so it had no model 2,100 s after the last boot. Why the root changed was not traced.
+
+400,000 devices on imperfect links ran once, before both rules, and decided no epoch in 3,600 s. The mean device
+sent 6.7 kB of proposals and 11.8 kB of votes per interval. Probably a proposal listed the many unsurveyed
+devices and failed, and every later promise then carried that record (not traced).
 
 Sums are still sent once, since a second copy would count members twice. Not built: holding replies while the
 parent's link is stalled, and repeating those that never left the queue. Neither can duplicate a sum.
