@@ -86,6 +86,25 @@ At b1ddfa4, radio seeds 0 to 499 pass. Seed 489, with 1,164 devices, takes about
 is 3 times that of a larger fleet and is not explained.
 With message priority forced on for small hosts, 1,000 stream schedules pass.
 
+## Independent review of changed tests
+
+A reviewer (a model that wrote none of the changes) read every edit to an existing test between 20e1398 and de3a28e.
+A replacement counts as equally strict only if it rejects the regressions that the original rejects, so each changed
+limit was run against a weakened protocol. Figures are simulated.
+
+| Test | Change | Finding | Result |
+|---|---|---|---|
+| `test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted` | Under 0.6 times the first proposal became under 0.7 times a run without a sweep | The old ratio is 0.52 to 0.61 on 6 seeds, so its limit was inside the spread. A run without a sweep takes 0.93 times the first proposal on average, so 0.6 corresponds to 0.65, and **0.7 was weaker** | The limit is 0.65. The protocol gives 0.60 to 0.63, and a sweep of 72% of the height 0.71 to 0.76 |
+| `test_retries_of_a_whole_subtree_are_merged_and_expire` | Under 580 messages in all became under 29 per relay | **Weaker:** with a pause that never grows, 706 to 808 messages pass, at 24 to 27 per relay. **The protocol fails the old limit on the test's seed,** with 609. That limit was inside the spread: 8 seeds give 537 to 609, and gave 477 to 582 when it was written | Both limits apply: the new one to each of seeds 0 to 7, and the old one to their mean. The mean is 556, up from 525; the constant pause gives 773 |
+| `test_the_promises_hold_on_imperfect_links` | A model within 900 s became 600 s again | Stricter. The time is now exact instead of rounded up to 30 s, which decides no case: they take 124 to 203 s | Accepted |
+| `test_round_trips_of_an_orphan_whose_neighbors_all_refuse` | Exactly 3 round trips on stream links and 20 on field links became exactly 4 on both | Still exact, but the schedule changed: **on stream links, a search of 20 neighbors takes one more round trip.** The fault behind it, seed 8765, stays in `tests/simulator/failed_seeds.txt` | Accepted as a [change of design](mesh-rules.md) |
+| `test_a_neighbor_that_started_after_the_flood_gets_an_answer_to_its_own` | Deleted | The flood and its message field were removed | Accepted |
+| `test_an_interrupted_append_is_no_damage` | Uses the commit count of the previous commit | That is what an interrupted commit leaves. A new test covers the other count | Accepted |
+| The 24 schedules without a member table, and `test_membership.py` | The roll call is disabled instead of the table | Same seeds and checks; no device has an entry | Accepted |
+| `test_a_long_history_is_indexed_once_and_searched_in_pages`, `test_a_death_on_a_reversed_path_causes_no_election`, and those of preloading, garbage collection, parent choice and import errors | Follow renamed or extracted code | Equal or stricter | Accepted |
+
+Doubling the relay's pause, instead of adding a hop time, was expected to lower the retry messages. It gave 652 on the test's seed.
+
 ## With markers, the member table and the rules on stalls
 
 Simulated. Each cell gives the failed schedules.

@@ -1,6 +1,8 @@
 """Devices that start late, restart or miss waves on field links."""
 
 from collections import Counter
+from dataclasses import replace
+from statistics import mean
 
 import pytest
 
@@ -229,12 +231,11 @@ def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypat
     assert [wave.kind for wave in waves if wave.reply_count > 1][:2] == ["collect", "propose"]
 
 
-def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
-    plan, add_answer, forward_retry = (
-        plan_line(160),
-        CollectTask.add_answer,
-        JoinRelay.forward_retry,
-    )
+def measure_retry_share(monkeypatch, seed):
+    """Return the retry messages per joiner and hop. Assert that they are merged and expire."""
+    plan = plan_line(160)
+    plan = replace(plan, options=replace(plan.options, seed=seed))
+    add_answer, forward_retry = CollectTask.add_answer, JoinRelay.forward_retry
     path, received = list_longest_path(plan), []
     joiners = [index for index in range(160) if path[14] in list_ancestors(plan, index)]
 
@@ -258,11 +259,22 @@ def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
         wait_until_served(simulation, 4, 3 * 900)
         # The relay that receives most is on every joiner's path.
         assert 0 < max(Counter(received).values()) < len(joiners)
+        retry_share = len(received) / (len(joiners) * len(path))
         simulation.run_for(2 * 900)
         received.clear()
         set_running(simulation, path[-5], False)
         simulation.run_for(900)
     assert not received
+    return retry_share
+
+
+def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
+    # The share differs by a tenth between seeds.
+    retry_shares = []
+    for seed in range(8):
+        with monkeypatch.context() as seed_patch:
+            retry_shares.append(measure_retry_share(seed_patch, seed))
+    assert mean(retry_shares) < 1 / 2
 
 
 def test_a_child_that_was_dropped_in_a_shortened_pause_returns_in_the_next_early_round(monkeypatch):

@@ -181,7 +181,7 @@ def test_a_tall_tree_decides_a_proposal_before_its_deepest_devices_have_voted(mo
     swept_seconds = measure_shortest_proposal()
     monkeypatch.setattr("meshfl.device.tasks.sweep.MIN_SWEEP_HEIGHT", 200)
     # The sweep covers 62% of the line.
-    assert swept_seconds < 0.7 * measure_shortest_proposal()
+    assert swept_seconds < 0.65 * measure_shortest_proposal()
 
 
 def test_a_leaf_gets_its_model_in_the_packet_of_the_commit(monkeypatch):
