@@ -30,3 +30,17 @@ Recording the log's size instead was rejected on paper: a reused log keeps its s
 
 **Left.** `state.sqlite` has no counter: its commits are on a round's critical path, and consensus tolerates an
 older state. A power loss together with a truncation can hide the commits of the last seconds.
+
+## A truncated store
+
+Both stores were deleted or cut to 11 sizes, after a clean stop and after a kill, and then opened, exported and backed up.
+
+| Case | Before | Now |
+|---|---|---|
+| `state.sqlite` of 0 or 1 bytes, or deleted | SQLite takes it for a new database: 40 of 40 versions vanished without a log line, and `backup` succeeded | Logged, since `readings.sqlite` names an owner and it does not. `export` warns and `backup` refuses |
+| The same for either store, with a log | SQLite deleted the log and its intact rows | The store counts as corrupt, so the log is kept and salvaged |
+| A store too large to verify, cut inside its last page | SQLite pads the page with zeros, and the node exited at the first read of it | A size that is no multiple of a page triggers the verification |
+| A large `readings.sqlite` whose first reads fail | The error preceded the handler that requests a verification, so each start failed alike | The handler covers those reads |
+
+An empty file without a log is not set aside: a first start on a full disk leaves one too. If the whole directory is
+lost, nothing distinguishes it from a replacement disk.

@@ -15,6 +15,11 @@ PRIVATE_FILE_MODE = 0o600
 PRIVATE_DIRECTORY_MODE = 0o700
 
 
+def read_file_size(path: Path) -> int:
+    """Return 0 if `path` does not exist."""
+    return path.stat().st_size if path.exists() else 0
+
+
 def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:

@@ -13,12 +13,17 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from meshfl.errors import InputError, StorageError
+from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.backups import mark_backup
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
 from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.write_ahead_log import LOG_HEADER_BYTES, find_log_damage, get_log_path
+from meshfl.node.storage.write_ahead_log import (
+    LOG_HEADER_BYTES,
+    find_log_damage,
+    get_log_path,
+    is_database_empty,
+)
 
 # Attempts end when both limits are passed. A node looks for the lock every 2 s.
 MIN_COPY_ATTEMPT_COUNT = 5
@@ -39,6 +44,8 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
     with tempfile.TemporaryDirectory(prefix="incomplete-", dir=output_directory) as staging_path:
         staging_directory = Path(staging_path)
         for name in names:
+            if is_database_empty(data_directory / name):
+                raise CorruptStoreError(f"{data_directory / name} is empty; start the node first")
             copy_database(data_directory / name, staging_directory)
             with SqliteStore(
                 staging_directory / name, verify_last_commit=name == READINGS_FILE

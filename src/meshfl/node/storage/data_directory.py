@@ -20,11 +20,22 @@ from meshfl.host.archive import (
     select_complete_versions,
 )
 from meshfl.host.store import Store
-from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_directory, sync_path
+from meshfl.node.files import (
+    PRIVATE_DIRECTORY_MODE,
+    create_file,
+    read_file_size,
+    sync_directory,
+    sync_path,
+)
 from meshfl.node.files import lock_directory as lock_directory
 from meshfl.node.storage.salvage import salvage_rows
 from meshfl.node.storage.store import KEY_SUFFIX_BOUND, SqliteStore, encode_store
-from meshfl.node.storage.write_ahead_log import find_log_damage, get_log_path, is_log_truncated
+from meshfl.node.storage.write_ahead_log import (
+    PAGE_BYTES,
+    find_log_damage,
+    get_log_path,
+    is_log_truncated,
+)
 from meshfl.protocol.records import Epoch
 
 # Format 1 differs in its posted readings, which reading_migration.py converts.
@@ -107,8 +118,9 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
     suspect_path = path / SUSPECT_FILE
 
     def needs_verification(store_path: Path, max_bytes: int) -> bool:
-        size_bytes = store_path.stat().st_size if store_path.exists() else 0
-        return size_bytes <= max_bytes or suspect_path.exists()
+        size_bytes = read_file_size(store_path)
+        # SQLite pads a truncated last page with zeros, without an error.
+        return size_bytes <= max_bytes or size_bytes % PAGE_BYTES > 0 or suspect_path.exists()
 
     verify = needs_verification(state_path, MAX_VERIFIED_STATE_BYTES)
     with _create_and_lock(path), open_store(state_path, identity, verify=verify) as state:
@@ -117,12 +129,18 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
             readings_path, identity, _read_generations(state), verify=verify
         ) as readings:
             suspect_path.unlink(missing_ok=True)
-            readings.limit_log_size(READINGS_LOG_BYTES)
-            _report_lost_commits(readings)
-            for store in (state, readings):
-                if read_identity(store) != identity:
-                    store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
             try:
+                readings.limit_log_size(READINGS_LOG_BYTES)
+                _report_lost_commits(readings)
+                if read_identity(readings) and not read_identity(state):
+                    logger.error(
+                        "%s was damaged, emptied or deleted; the node rejoins without votes, "
+                        "and fetches its saved versions from other nodes",
+                        state_path,
+                    )
+                for store in (state, readings):
+                    if read_identity(store) != identity:
+                        store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
                 yield Stores(state, readings)
             except CorruptStoreError:
                 with suppress(OSError):
@@ -246,7 +264,7 @@ def _quarantine_files(data_directory: Path, paths: Iterable[Path]) -> Path:
     """Return a new directory with durable copies of `paths`."""
     prefix = time.strftime(f"{QUARANTINE_PREFIX}%Y%m%dT%H%M%SZ-", time.gmtime())
     directory = Path(tempfile.mkdtemp(prefix=prefix, dir=data_directory))
-    for path in paths:
+    for path in filter(Path.exists, paths):
         sync_path(shutil.copyfile(path, directory / path.name))
     sync_directory(directory)
     return directory

@@ -16,6 +16,7 @@ from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE
 from meshfl.node.storage.salvage import salvage_rows
 from meshfl.node.storage.store import SqliteStore
+from meshfl.node.storage.write_ahead_log import is_database_empty
 from meshfl.protocol.records import Version, compute_hash
 
 logger = logging.getLogger(__name__)
@@ -82,6 +83,8 @@ def open_snapshot(data_directory: Path, file_name: str = STATE_FILE) -> Iterator
             f"{data_directory} has no {file_name}; "
             "pass a node's data directory, such as STATE/node-0/data"
         )
+    if is_database_empty(data_directory / file_name):
+        logger.warning("%s is empty; it may have been truncated", data_directory / file_name)
     with ExitStack() as stack:
         copy_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="meshfl-")))
         copy_database(data_directory / file_name, copy_directory)

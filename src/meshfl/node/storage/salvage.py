@@ -6,12 +6,14 @@ import sys
 from contextlib import closing, suppress
 from pathlib import Path
 
-from meshfl.node.storage.store import SCHEMA, SELECT_ROWS, is_row_intact
+from meshfl.node.files import PRIVATE_FILE_MODE, create_file
+from meshfl.node.storage.store import SCHEMA, SELECT_ROWS, encode_store, is_row_intact
 from meshfl.node.storage.write_ahead_log import (
     PAGE_BYTES,
     apply_frames,
     find_log_damage,
     get_log_path,
+    is_database_empty,
 )
 
 MIN_ROW_BYTES = 32
@@ -47,7 +49,10 @@ def salvage_rows(path: Path) -> dict[bytes, bytes]:
 
 def _copy_database_file(path: Path, copy_path: Path) -> None:
     _delete_database(copy_path)
-    shutil.copy(path, copy_path)
+    if is_database_empty(path):
+        create_file(copy_path, encode_store({}), PRIVATE_FILE_MODE)
+    else:
+        shutil.copy(path, copy_path)
 
 
 def _delete_database(path: Path) -> None:

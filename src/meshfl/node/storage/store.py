@@ -13,9 +13,14 @@ from typing import Self
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import WriteBatch
-from meshfl.node.files import sync_directory, sync_path
+from meshfl.node.files import read_file_size, sync_directory, sync_path
 from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter
-from meshfl.node.storage.write_ahead_log import PAGE_BYTES, find_log_damage, get_log_path
+from meshfl.node.storage.write_ahead_log import (
+    PAGE_BYTES,
+    find_log_damage,
+    get_log_path,
+    is_database_empty,
+)
 
 # Inserting into the view `changes` writes or deletes rows, so that a batch is one statement.
 # Every call into SQLite releases the GIL, and regaining it from the event loop takes a while.
@@ -82,6 +87,8 @@ class SqliteStore:
         # After a crash, the log can hold a commit that is readable but was never synced.
         with suppress(FileNotFoundError):
             sync_path(get_log_path(path))
+        if is_database_empty(path) and read_file_size(get_log_path(path)):
+            raise CorruptStoreError(f"{path} is empty or missing, but has a write-ahead log")
         if (damage := find_log_damage(path)) and (
             damage.is_before_last_commit or verify_last_commit
         ):

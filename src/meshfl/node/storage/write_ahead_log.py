@@ -13,6 +13,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.node.files import read_file_size
+
 PAGE_BYTES = 4096
 LOG_HEADER_BYTES = 32
 _RESTART_COUNT_OFFSET = 12
@@ -46,6 +48,14 @@ class DamagedLog(NamedTuple):
 
 def get_log_path(database_path: Path) -> Path:
     return database_path.with_name(f"{database_path.name}-wal")
+
+
+def is_database_empty(database_path: Path) -> bool:
+    """Return whether SQLite takes the file for a new database, and so deletes its log.
+
+    Its Unix file layer reports a size of 1 byte as 0.
+    """
+    return read_file_size(database_path) <= 1
 
 
 def find_log_damage(database_path: Path) -> DamagedLog | None:
