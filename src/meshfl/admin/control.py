@@ -28,6 +28,7 @@ from meshfl.protocol.policy import (
     StartFleet,
     restarts_training,
 )
+from meshfl.readings.identifiers import resolve_identifiers
 
 # meshfl.api imports this module, and the operator's modules would add 0.3 s to every client.
 if TYPE_CHECKING:
@@ -135,7 +136,9 @@ def start_fleet(
     def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
         if fleet.epoch != 0:
             raise InputError(f"the fleet is at epoch {fleet.epoch}, and only epoch 0 needs a start")
-        installed = BitMap(map(FleetIndex(registry).find_device, installed_ids))
+        index = FleetIndex(registry)
+        device_ids = resolve_identifiers(installed_ids, index.devices)
+        installed = BitMap(map(index.find_device, device_ids))
         roster = build_first_roster(registry.count_initial_devices(), registry.first_roster)
         if 2 * len(installed := installed & roster) <= len(roster):
             raise InputError(

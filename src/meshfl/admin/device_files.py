@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from meshfl.admin.life_cycle import NewDevice
 from meshfl.errors import FieldError, InputError
+from meshfl.readings.identifiers import map_spellings, normalize_identifier
 
 
 class _Row(NamedTuple):
@@ -92,11 +93,7 @@ def _read_rows(path: Path, required_names: list[str], optional_names: list[str])
 
 def _resolve_identifiers(rows: list[_Row], existing_ids: Iterable[str | None]) -> list[_Row]:
     """Split the neighbors, and give equivalent identifiers the fleet's spelling or a normal one."""
-    from meshfl.readings.cells import normalize_identifier
-
-    spellings = {device_id: device_id for device_id in existing_ids if device_id}
-    for device_id in list(spellings):
-        spellings.setdefault(normalize_identifier(device_id), device_id)
+    spellings = map_spellings(filter(None, existing_ids))
 
     def resolve_spelling(text: str) -> str:
         normalized = normalize_identifier(text)

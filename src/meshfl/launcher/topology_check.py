@@ -9,6 +9,7 @@ from meshfl.errors import InputError
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.readings.components import label_components
 from meshfl.readings.fleet import Fleet
+from meshfl.readings.identifiers import resolve_identifiers
 
 
 def check_topology(fleet: Fleet, *, requires_quorum: bool = True) -> None:
@@ -39,7 +40,8 @@ def select_first_voters(
     """Return the rows of the largest island of installed devices, and a warning about others."""
     rows, links = np.arange(len(fleet.device_ids)), np.asarray(fleet.links).reshape(-1, 2)
     if installed_ids is not None:
-        if unknown_ids := (installed_ids := set(installed_ids)).difference(fleet.device_ids):
+        installed_ids = set(resolve_identifiers(installed_ids, fleet.device_ids))
+        if unknown_ids := installed_ids.difference(fleet.device_ids):
             raise InputError(f"the installed device {min(unknown_ids)!r} is not in {fleet.path}")
         if len(installed_ids) < WITNESS_COUNT:
             raise InputError(f"at least {WITNESS_COUNT} devices must be installed")

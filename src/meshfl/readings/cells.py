@@ -1,6 +1,5 @@
 """Converts columns of a table to text, numbers and instants."""
 
-import unicodedata
 from contextlib import suppress
 from datetime import datetime
 
@@ -19,16 +18,6 @@ NULL_WORDS = (
 NO_TIMESTAMP = np.iinfo(np.int64).min
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
-
-# NUL, soft hyphen, zero-width space, direction marks, word joiner and byte-order mark.
-_INVISIBLE_CHARACTERS = dict.fromkeys([0, 0xAD, 0x200B, 0x200E, 0x200F, 0x2060, 0xFEFF])
-# Unicode's hyphen and non-breaking hyphen look like the ASCII one.
-_REPLACEMENTS = _INVISIBLE_CHARACTERS | dict.fromkeys([0x2010, 0x2011], "-")
-
-
-def normalize_identifier(text: str) -> str:
-    """Return one spelling for texts that differ only in white space, hyphens or composition."""
-    return " ".join(unicodedata.normalize("NFC", text.translate(_REPLACEMENTS)).split())
 
 
 def parse_text(column: pa.Array) -> pa.Array:

@@ -12,6 +12,7 @@ from meshfl.errors import InputError
 from meshfl.readings.averaging import Cadence, History
 from meshfl.readings.decoded_file import open_decoded_file
 from meshfl.readings.file_errors import redact_error
+from meshfl.readings.identifiers import resolve_identifiers
 from meshfl.readings.series import EMPTY_SERIES, STEP_CHOICES_SECONDS, Series
 from meshfl.readings.time_zones import load_zone
 from meshfl.synthetic.recipe import Recipe, RecipeSource
@@ -77,7 +78,7 @@ class FileSource:
         names = self._list_file_names()
         return [
             tuple(self._directory / name for name in names.get(device_id, ()))
-            for device_id in device_ids
+            for device_id in resolve_identifiers(device_ids, names)
         ]
 
     def read_file_versions(self, device_ids: Sequence[str]) -> list[FileVersion]:

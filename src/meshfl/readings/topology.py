@@ -14,7 +14,8 @@ import pyarrow.compute as compute
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.cells import encode_text, normalize_identifier, parse_numbers, parse_text
+from meshfl.readings.cells import encode_text, parse_numbers, parse_text
+from meshfl.readings.identifiers import normalize_identifier, resolve_identifiers
 from meshfl.readings.tables import PARSER_THREAD_COUNT, TableFile, open_named_columns, write_csv
 
 _SUMMARY_LABEL = re.compile(
@@ -40,7 +41,7 @@ def refuse_summary_row(unused_device_ids: Iterable[str], missing_data: str) -> N
 
 
 def parse_normalized_identifiers(column: pa.Array) -> pa.Array:
-    """Parse the identifiers of a file to import. Those of a fleet directory are read verbatim."""
+    """Parse the identifiers of a file to import. A fleet directory keeps its spellings."""
     texts, indexes = encode_text(column)
     return pa.array(map(normalize_identifier, texts), pa.string()).take(indexes)
 
@@ -82,15 +83,18 @@ def read_links(
     table, columns = open_named_columns(path, "source", "target")
     endpoints = table.read_chunked_columns(columns)
     sources, targets = rows = _find_rows(endpoints, device_ids, parse_ids)
-    lower, upper = np.minimum(sources, targets), np.maximum(sources, targets)
-    if len(unresolved := np.flatnonzero(lower < 0)):
+    if len(unresolved := np.flatnonzero(np.minimum(sources, targets) < 0)):
         cells = [parse_ids(column.take(unresolved).combine_chunks()) for column in endpoints]
+        for side_rows, texts in zip(rows, cells, strict=True):
+            spellings = resolve_identifiers(texts.to_pylist(), device_ids)
+            side_rows[unresolved] = find_identifiers(spellings, device_ids)
         is_blank = np.all([compute.equal(texts, "") for texts in cells], axis=0)
         if len(unknown := np.argwhere((rows[:, unresolved] < 0) & ~is_blank)):
             side, index = unknown[0]
             raise table.build_value_error(
                 cells[side][index].as_py(), "is not a listed device; add it or remove the link"
             )
+    lower, upper = np.minimum(sources, targets), np.maximum(sources, targets)
     # The last element absorbs the -1 of blank lines.
     is_linked = np.zeros(len(device_ids) + 1, bool)
     is_linked[rows] = True
@@ -159,7 +163,9 @@ def read_labels(
     # The last element absorbs the -1 of a device without a row.
     names = np.array([name or None for name in encoded.dictionary.to_pylist()] + [None], object)
     codes = np.append(encoded.indices.to_numpy(), -1)
-    rows = find_identifiers(device_ids, identifiers)
+    if ((rows := find_identifiers(device_ids, identifiers)) < 0).any():
+        spellings = resolve_identifiers(device_ids, identifiers.to_pylist())
+        rows = find_identifiers(spellings, identifiers)
     found_labels: list[str | None] = names[codes[rows]].tolist()
     return found_labels
 

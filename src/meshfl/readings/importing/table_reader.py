@@ -12,9 +12,9 @@ from meshfl.readings.cells import (
     NO_TIMESTAMP,
     check_present,
     encode_text,
-    normalize_identifier,
     parse_text,
 )
+from meshfl.readings.identifiers import normalize_identifier
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.layouts import detect_layout
 from meshfl.readings.importing.numbers import NumberParser
