@@ -72,6 +72,16 @@ def test_nodes_outlive_a_killed_launcher_until_the_next_up(state, start_up):
     assert verify_histories([state]).passed
 
 
+def test_up_does_not_suggest_restarting_a_revoked_node(state, start_up):
+    up = start_up()
+    up.wait_for_output("round 3 served")
+    device_id = connect_fleet(state).nodes[0].list_devices()[0].device_id
+    result = run_command("device", "replace", device_id, "--whole-node", "--state", state)
+    assert result.exit_code == 0
+    up.wait_for_output("exit code 5")
+    assert "to restart it" not in up.read_output()
+
+
 def test_defaults_of_an_evaluation_run_end_with_it(uniform_fleet, state, start_up):
     start_up("--rounds", 2, "--report", "report.json").wait_for_exit()
     config_path = read_node_list(state)[0].config

@@ -28,3 +28,12 @@ def test_other_files_may_spell_a_listed_device_differently(tmp_path, listed_id, 
 def test_an_exact_match_takes_precedence():
     known_ids = ["a\xa0b", "a b"]
     assert resolve_identifiers([*known_ids, "a  b", "c"], known_ids) == [*known_ids, "a b", "c"]
+
+
+def test_a_command_escapes_an_identifier_that_stdout_cannot_encode(
+    tmp_path, monkeypatch, start_command
+):
+    (tmp_path / "Z\xfcrich.csv").write_text("timestamp,load_kw\n" + format_series([1, 2, 3]))
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    command = start_command("import", tmp_path / "Z\xfcrich.csv", "--output", tmp_path / "fleet")
+    assert r"Z\xfcrich" in command.wait_for_exit()

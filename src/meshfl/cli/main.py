@@ -3,6 +3,7 @@
 import gc
 import importlib
 import sys
+from io import TextIOWrapper
 from typing import Annotated
 
 import typer
@@ -81,5 +82,8 @@ def build_application(command_names: tuple[str, ...] = COMMAND_NAMES) -> typer.T
 
 def main() -> None:
     gc.set_threshold(GC_THRESHOLD)
+    if isinstance(sys.stdout, TextIOWrapper):
+        # The locale's encoding may lack a character of a device identifier.
+        sys.stdout.reconfigure(errors="backslashreplace")
     invoked = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
     build_application(invoked or COMMAND_NAMES)(prog_name="meshfl")

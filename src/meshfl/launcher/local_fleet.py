@@ -22,6 +22,7 @@ from meshfl.launcher.preloading import PreloadedProcesses
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import read_node_list
 from meshfl.node.files import lock_directory
+from meshfl.node.options import ExitCode
 from meshfl.protocol.history import Entry, Start
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.decoded_file import DECODED_PATH_VARIABLE
@@ -165,7 +166,9 @@ class LocalFleet:
         if is_fatal or node.name not in self._started_nodes:
             raise MeshflError(description)
         self._record_failure(node, exit_code)
-        self.add_annotation(f"{description}; to restart it: meshfl {shlex.join(node.arguments)}")
+        if exit_code != ExitCode.REVOKED:
+            description += f"; to restart it: meshfl {shlex.join(node.arguments)}"
+        self.add_annotation(description)
 
     def _stop_nodes(self) -> None:
         self.request_stop()
