@@ -12,9 +12,9 @@ Liveness: from every state, fault-free steps reach one without messages or timer
 neighbors have one chain, or both report their conflict.
 """
 
+import argparse
 import math
 import pickle
-import sys
 import time
 from collections import defaultdict, deque
 from dataclasses import dataclass, replace
@@ -80,7 +80,7 @@ class ViolationError(Exception):
     pass
 
 
-def freeze_node(exchange):
+def serialize_node(exchange):
     """Encode a node canonically. Time is always 0, and every running timer is due at 1."""
     for peer in exchange.peers.values():
         for timer in (peer.status_timer, peer.request_timer):
@@ -95,8 +95,8 @@ def freeze_node(exchange):
     return output.getvalue()
 
 
-def thaw_node(frozen):
-    exchange = pickle.loads(frozen)
+def deserialize_node(serialized):
+    exchange = pickle.loads(serialized)
     return exchange.chain, exchange
 
 
@@ -111,17 +111,17 @@ class Search:
     def list_neighbors(self, node):
         return [n for n in (node - 1, node + 1) if 0 <= n < len(self.scope.first_chains)]
 
-    def list_timers(self, frozen):
+    def list_timers(self, serialized):
         return [
             (key, name)
-            for key, peer in thaw_node(frozen)[1].peers.items()
+            for key, peer in deserialize_node(serialized)[1].peers.items()
             for name in ("status_timer", "request_timer")
             if getattr(peer, name).deadline < math.inf
         ]
 
-    def step_node(self, node, frozen, event):
+    def step_node(self, node, serialized, event):
         """Return the node after `event`, and the messages that it sends."""
-        chain, exchange = thaw_node(frozen) if frozen else (None, None)
+        chain, exchange = deserialize_node(serialized) if serialized else (None, None)
         changes = []
         match event:
             case ("boot", text):
@@ -148,11 +148,11 @@ class Search:
             if chain.term <= term and after[: len(before)] != before:
                 raise ViolationError(f"node {node} lost a change without a higher term")
         sent = exchange.take_messages(0.0, exchange.peers if self.scope.pushes else ())
-        return freeze_node(exchange), frozenset((node, *pair) for pair in sent)
+        return serialize_node(exchange), frozenset((node, *pair) for pair in sent)
 
     def apply_event(self, state, node, *event):
-        frozen, sent = self.step_node(node, state.nodes[node], event)
-        nodes = (*state.nodes[:node], frozen, *state.nodes[node + 1 :])
+        serialized, sent = self.step_node(node, state.nodes[node], event)
+        nodes = (*state.nodes[:node], serialized, *state.nodes[node + 1 :])
         return State(nodes, state.messages | sent, *state[2:])
 
     def list_fault_free_steps(self, state):
@@ -170,8 +170,8 @@ class Search:
                 yield self.apply_event(posted, node, "post", text, start)
 
     def list_timeouts(self, state):
-        for node, frozen in enumerate(state.nodes):
-            for timer in self.list_timers(frozen):
+        for node, serialized in enumerate(state.nodes):
+            for timer in self.list_timers(serialized):
                 yield self.apply_event(state, node, "timeout", *timer)
 
     def list_faults(self, state):
@@ -189,8 +189,11 @@ class Search:
                     restarted = self.apply_event(restarted, neighbor, "session", node)
                 yield restarted
 
-    def check_pair(self, frozen, neighbor, neighbor_frozen, is_final):
-        (chain, exchange), (other, _) = thaw_node(frozen), thaw_node(neighbor_frozen)
+    def check_pair(self, serialized, neighbor, neighbor_serialized, is_final):
+        (chain, exchange), (other, _) = (
+            deserialize_node(serialized),
+            deserialize_node(neighbor_serialized),
+        )
         pairs = enumerate(zip(chain.signed_changes, other.signed_changes, strict=False))
         expected = next((sequence for sequence, (a, b) in pairs if a != b), None)
         reported = exchange.get_conflict(neighbor)
@@ -214,9 +217,9 @@ class Search:
         while queue:
             state = queue.popleft()
             steps = list(self.list_fault_free_steps(state))
-            for node, frozen in enumerate(state.nodes):
+            for node, serialized in enumerate(state.nodes):
                 for neighbor in self.list_neighbors(node):
-                    self.check_pair(frozen, neighbor, state.nodes[neighbor], not steps)
+                    self.check_pair(serialized, neighbor, state.nodes[neighbor], not steps)
             for successor in (
                 *steps,
                 *(self.list_faults(state) if state.remaining_fault_count else ()),
@@ -243,7 +246,9 @@ def search_scope(name, **overrides):
 
 
 if __name__ == "__main__":
-    for scope_name in sys.argv[1:] or SCOPES:
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("scopes", nargs="*", help=", ".join(SCOPES))
+    for scope_name in parser.parse_args().scopes or SCOPES:
         start_time = time.monotonic()
         state_count = search_scope(scope_name)
         print(

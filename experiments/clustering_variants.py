@@ -6,6 +6,7 @@ Each variant changes one thing in the product. See journal/signature.md and
 journal/stopping-rule.md.
 """
 
+import argparse
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -115,9 +116,12 @@ def run_fleet(seed):
     return scores, {name: measure_form(form, labels, batch) for name, form in forms.items()}
 
 
-def main(fleet_count=150):
+def main():
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("fleet_count", nargs="?", type=int, default=150)
+    fleet_count = parser.parse_args().fleet_count
     with ProcessPoolExecutor(6) as pool:
-        results = list(pool.map(run_fleet, range(FIRST_SEED, FIRST_SEED + int(fleet_count))))
+        results = list(pool.map(run_fleet, range(FIRST_SEED, FIRST_SEED + fleet_count)))
     for name in FORMS:
         means = np.mean([forms[name] for _, forms in results if forms], axis=0)
         print("{:26} 3-NN accuracy {:.3f}, ARI given k {:.3f}, {:.0f} µs".format(name, *means))
@@ -134,4 +138,4 @@ def main(fleet_count=150):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()

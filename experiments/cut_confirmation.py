@@ -7,6 +7,7 @@ what two models gain over one for each pair of true groups, and for each true gr
 along its principal component. A loss test works only if the two ranges do not overlap.
 """
 
+import argparse
 import sys
 from itertools import combinations
 from pathlib import Path
@@ -71,5 +72,7 @@ def report_fleet(fleet):
 
 
 if __name__ == "__main__":
-    for path in sys.argv[1:] or sys.exit(__doc__):
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("fleets", nargs="+")
+    for path in parser.parse_args().fleets:
         report_fleet(open_fleet(path))

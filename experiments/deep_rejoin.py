@@ -5,6 +5,7 @@
 The fleet is a 100:1 strip of 20,000 devices with a trivial model. See journal/rejoining.md.
 """
 
+import argparse
 import gc
 import sys
 from pathlib import Path
@@ -35,4 +36,8 @@ def main(seed, round_count, churn_per_hour):
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]), int(sys.argv[2]), float(sys.argv[3]))
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("round_count", type=int)
+    parser.add_argument("churn_per_hour", type=float)
+    main(**vars(parser.parse_args()))

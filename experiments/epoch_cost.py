@@ -3,8 +3,8 @@
 Run it with and without experiments/sparse_collect.patch. See journal/one-convergecast.md.
 """
 
+import argparse
 import gc
-import sys
 import time
 from dataclasses import replace
 
@@ -40,6 +40,10 @@ def measure_epochs(profile, device_count, interval_seconds):
 
 
 if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("profile", type=str)
+    parser.add_argument("device_count", type=int)
+    parser.add_argument("interval_seconds", type=float)
     gc.disable()
-    result = measure_epochs(sys.argv[1], int(sys.argv[2]), float(sys.argv[3]))
+    result = measure_epochs(**vars(parser.parse_args()))
     print("{:.0f} us and {:.0f} bytes per device-epoch; {:.3f} s per epoch".format(*result))

@@ -6,6 +6,7 @@ The variants run at the same time on 5 cores, since other load changes the level
 is the product's order on ordinary pages. See journal/round-time.md.
 """
 
+import argparse
 import gc
 import multiprocessing
 import os
@@ -98,6 +99,7 @@ def measure_variant(position, name, barrier):
 
 
 def main():
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with multiprocessing.Manager() as manager, multiprocessing.Pool(len(VARIANTS)) as pool:
         barrier = manager.Barrier(len(VARIANTS))
         results = pool.starmap(measure_variant, [(*item, barrier) for item in enumerate(VARIANTS)])

@@ -6,6 +6,7 @@ its subtree. This replaces vote batches, survey batches, the sweep and pipelined
 python experiments/idle_forwarding.py SHARE --devices 3000 --line-reach 8 --nodes 400
 """
 
+import argparse
 import sys
 from functools import partial
 from pathlib import Path
@@ -40,7 +41,10 @@ def forward_if_idle(task, share):
 
 
 def main():
-    share = float(sys.argv.pop(1))
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("share", type=float)
+    arguments, sys.argv[1:] = parser.parse_known_args()
+    share = arguments.share
 
     def take_partial_answers(task, *_):
         forward_if_idle(task, share)

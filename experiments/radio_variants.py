@@ -3,6 +3,7 @@
 python experiments/radio_variants.py flat-tree --devices 2000 --degree 200 --intervals 0
 """
 
+import argparse
 import sys
 from contextlib import ExitStack
 from pathlib import Path
@@ -38,10 +39,11 @@ VARIANTS = {
 
 
 def main():
-    if len(sys.argv) < 2 or sys.argv[1] not in VARIANTS:
-        sys.exit(f"the first argument must be one of {', '.join(VARIANTS)}")
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("variant", choices=VARIANTS)
+    arguments, sys.argv[1:] = parser.parse_known_args()
     with ExitStack() as stack:
-        for name, value in VARIANTS[sys.argv.pop(1)].items():
+        for name, value in VARIANTS[arguments.variant].items():
             stack.enter_context(patch(f"meshfl.{name}", value))
         # A worker process would import the unchanged constants.
         sys.argv += ["--workers", "1"]

@@ -5,6 +5,7 @@
 Each FLEET is a fleet directory or the name of a generator scenario.
 """
 
+import argparse
 import sys
 import tempfile
 import time
@@ -94,9 +95,11 @@ def compare_variants(fleet):
 
 
 def main():
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("fleets", nargs="+")
     threadpool_limits(1)
     with tempfile.TemporaryDirectory() as directory:
-        for name in sys.argv[1:]:
+        for name in parser.parse_args().fleets:
             print(name)
             compare_variants(open_or_generate_fleet(name, directory, DEVICE_COUNT, 0))
 

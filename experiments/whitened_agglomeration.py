@@ -7,6 +7,7 @@ upper bound for any stopping rule: a fleet passes if some step of the agglomerat
 journal/tree-independent-groups.md.
 """
 
+import argparse
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache
@@ -74,11 +75,14 @@ def has_passing_step(seed):
         parts = [*(part for part in parts if part not in pair), pair[0] + pair[1]]
 
 
-def main(fleet_count=150):
+def main():
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("fleet_count", nargs="?", type=int, default=150)
+    fleet_count = parser.parse_args().fleet_count
     with ProcessPoolExecutor(2) as pool:
-        pass_count = sum(pool.map(has_passing_step, range(3000, 3000 + int(fleet_count))))
+        pass_count = sum(pool.map(has_passing_step, range(3000, 3000 + fleet_count)))
     print(f"some step passes in {pass_count} of {fleet_count} fleets")
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()
