@@ -57,7 +57,7 @@ def plan_cluster_uplinks(offsets: Integers, neighbors: Integers, parents: Intege
             if len(links := np.flatnonzero(is_backup)):
                 best = links[find_minima(sources[links], costs[links])]
                 backups[sources[best]], is_backup[best] = neighbors[best], False
-        _relieve_relays(parents, backup_columns[0], loads)
+        _rebalance_relays(parents, backup_columns[0], loads)
         shares = _compute_shares(parents)
         used_shares = shares[sources] * (parents[sources] == neighbors)
         used_shares += shares[neighbors] * (parents[neighbors] == sources)
@@ -67,7 +67,7 @@ def plan_cluster_uplinks(offsets: Integers, neighbors: Integers, parents: Intege
     return uplinks
 
 
-def _relieve_relays(parents: Integers, backups: Integers, other_loads: Floats) -> None:
+def _rebalance_relays(parents: Integers, backups: Integers, other_loads: Floats) -> None:
     """Swap parent and backup where that balances their loads. Shortest paths ignore fan-out."""
     for _ in range(SWAP_PASS_COUNT):
         shares = _compute_shares(parents)

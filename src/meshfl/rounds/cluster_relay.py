@@ -28,7 +28,7 @@ HOLD_TICK_COUNT = 2
 # probe costs 0.3 kB; a longer interval loses more sums to parents that have just died.
 PROBE_TICK_COUNT = 4
 # A subtree with this share of the cluster's members is worth a hold, or a second sum.
-MAJOR_SHARE = 0.02
+LARGE_SUBTREE_SHARE = 0.02
 # So is one with this share of the updates that the relay has sent. Less loses fewer late updates.
 LATE_SHARE = 1 / 16
 
@@ -59,7 +59,7 @@ class ClusterRelay:
         "_is_hub",
         "_is_ticking",
         "_join_tick",
-        "_major_count",
+        "_large_subtree_count",
         "_parent",
         "_parts",
         "_pending",
@@ -86,7 +86,7 @@ class ClusterRelay:
         self.reset_wave()
 
     def reset_wave(self) -> None:
-        self.wave_id = self._sent_count = self._hold_tick = self._major_count = 0
+        self.wave_id = self._sent_count = self._hold_tick = self._large_subtree_count = 0
         self._pending: set[int] = set()
         self._parts: list[ClusterSum] = []
         self._failed_parents: tuple[int, ...] = ()
@@ -105,7 +105,10 @@ class ClusterRelay:
 
     def open_wave(self, wave_id: int, member_count: int, *, is_member: bool) -> None:
         """If `is_member`, the relay waits for add_own_sum or for the end of the training."""
-        self.wave_id, self._major_count = wave_id, max(2, int(MAJOR_SHARE * member_count))
+        self.wave_id, self._large_subtree_count = (
+            wave_id,
+            max(2, int(LARGE_SUBTREE_SHARE * member_count)),
+        )
         if is_member:
             self._pending.add(_OWN_UPDATE)
         for child in self.children:
@@ -168,7 +171,11 @@ class ClusterRelay:
         self._port.send(child, SumRequest(self._cluster_index, self.wave_id))
 
     def _remove_child(self, child: int, *, is_lost: bool) -> None:
-        if self.children.pop(child, 0) >= self._major_count and is_lost and child in self._pending:
+        if (
+            self.children.pop(child, 0) >= self._large_subtree_count
+            and is_lost
+            and child in self._pending
+        ):
             self._hold_tick = self._tick + HOLD_TICK_COUNT
         self._pending.discard(child)
 
@@ -177,8 +184,10 @@ class ClusterRelay:
         is_waiting = bool(self._pending) or self._tick < self._hold_tick
         update_count = sum(part.update_count for part in self._parts)
         update_count += sum(self.children.get(child, 1) for child in self._pending)
-        is_worthwhile = update_count >= min(LATE_SHARE * self._sent_count, self._major_count)
-        is_open = (is_waiting or bool(self._parts)) and is_worthwhile
+        has_enough_updates = update_count >= min(
+            LATE_SHARE * self._sent_count, self._large_subtree_count
+        )
+        is_open = (is_waiting or bool(self._parts)) and has_enough_updates
         parent = self._choose_parent(self._parent) if is_open else NO_DEVICE
         self._decline_requests(parent)
         was_hub, self._is_hub = self._is_hub, is_open and parent == NO_DEVICE

@@ -166,7 +166,7 @@ class Restorer:
                 self._handle_listing(lacking.holder_counts[own_hash])
             elif is_covered and self.has_reported:
                 self._is_blank &= not self._unsupplied_count
-                self._rule_out()
+                self._cancel_restoration()
         if witness_filter is not None:
             self.handle_filter(witness_filter, head_epoch)
 
@@ -179,7 +179,7 @@ class Restorer:
             # The peers of its newer versions cannot show that it has the older ones.
             holder_count = _UNKNOWN_HOLDER_COUNT
         elif position and not holder_count:
-            self._rule_out()
+            self._cancel_restoration()
             return
         self._holder_count, self._is_pass_due = holder_count, True
         self.continue_restoration()
@@ -220,7 +220,7 @@ class Restorer:
         bits = int.from_bytes(witness_filter)
         is_recent = first_version >= compute_first_recent_version(head_epoch)
         if not may_contain(bits, self.search.device_id, recent_only=is_recent):
-            self._rule_out()
+            self._cancel_restoration()
         elif self._replica.is_confirmed:
             rate = estimate_false_positive_rate(bits, recent_only=is_recent)
             is_selective = rate * len(self._replica.head.roster) <= MAX_FALSE_POSITIVE_COUNT
@@ -263,7 +263,7 @@ class Restorer:
             if self._tree.parent >= 0:
                 self._port.send(self._tree.parent, RoundRequest(self._replica.head.number))
 
-    def _rule_out(self) -> None:
+    def _cancel_restoration(self) -> None:
         self._holder_count, self._is_pass_due = 0, False
         if self._pass is None:
             self._replica.first_unrestored_version = None
