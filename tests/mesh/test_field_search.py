@@ -1,0 +1,73 @@
+"""The search for absent devices on field links."""
+
+from collections import Counter
+
+import pytest
+
+from meshfl.host.packet_exchange import PacketExchange
+from meshfl.mesh.tree import Tree
+from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import list_served_rounds, wait_until, wait_until_served
+
+# By device index. No part has a quorum, and parts 0 and 1 together have one.
+PARTS = [0] * 10 + [1] * 20 + [2] * 15
+
+
+def create_simulation(seed, round_seconds=10):
+    fleet = LightFleet(len(PARTS), 5, 1, round_interval_seconds=round_seconds)
+    return Simulation(plan_light_fleet(fleet, SimulationOptions(seed, LINK_PROFILES["wisun-150"])))
+
+
+def cut_mesh(simulation, monkeypatch, *, has_bridge):
+    """Run 4 rounds, and then cut all links between PARTS.
+
+    With `has_bridge`, keep the unused link of parts 0 and 1 whose ends have the most neighbors.
+    """
+    send_packet, used_links, cut_links = PacketExchange._send_packet, set(), set()
+
+    def send_unless_cut(exchange, source, target, *arguments):
+        link = min(source, target), max(source, target)
+        used_links.add(link)
+        if link not in cut_links:
+            send_packet(exchange, source, target, *arguments)
+
+    monkeypatch.setattr(PacketExchange, "_send_packet", send_unless_cut)
+    wait_until_served(simulation, 4, 2000)
+    hosts = simulation.get_hosts().values()
+    neighbors = {index: spec.neighbors for host in hosts for index, spec in host.specs.items()}
+    cut_links.update((a, b) for a in neighbors for b in neighbors[a] if PARTS[a] < PARTS[b])
+    if has_bridge:
+        bridges = sorted(link for link in cut_links - used_links if PARTS[link[1]] == 1)
+        cut_links.remove(max(bridges, key=lambda link: sum(len(neighbors[end]) for end in link)))
+
+
+@pytest.mark.parametrize("seed", [3, 6, 10])
+def test_a_majority_that_only_an_unused_link_connects_trains_during_a_cut(monkeypatch, seed):
+    with create_simulation(seed) as simulation:
+        cut_mesh(simulation, monkeypatch, has_bridge=True)
+        # The next round may have been decided before the cut.
+        expected_round = max(list_served_rounds(simulation)) + 2
+        wait_until(simulation, lambda: max(list_served_rounds(simulation)) >= expected_round, 120)
+
+
+def test_each_outage_of_10_minutes_contacts_each_cut_link_twice(monkeypatch):
+    contact_absent, contact_counts = Tree._contact_absent, Counter()
+
+    def count_contact(tree, census_time, neighbor):
+        contact_counts[tree.neighbors.spec.index, neighbor] += 1
+        contact_absent(tree, census_time, neighbor)
+
+    with create_simulation(0) as simulation:
+        for _ in range(2):
+            wait_until_served(simulation, max(list_served_rounds(simulation)) + 2, 600)
+            contact_counts.clear()
+            cut_mesh(simulation, monkeypatch, has_bridge=False)
+            monkeypatch.setattr(Tree, "_contact_absent", count_contact)
+            simulation.run_for(600)
+            monkeypatch.undo()
+            specs = [s for host in simulation.get_hosts().values() for s in host.specs.values()]
+            links = [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
+            assert {contact_counts[a, b] for a, b in links if PARTS[a] != PARTS[b]} == {2}
