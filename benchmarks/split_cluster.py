@@ -1,11 +1,12 @@
 """A mesh cut under churn: the simple design forks the clusters' models, and meshfl does not.
 
-    python benchmarks/split_cluster.py --devices 4000
+    python benchmarks/split_cluster.py --devices 1000
 
 Both designs train real models in the simulator, with 5% churn per hour, through a 60/40 cut.
 """
 
 import argparse
+import logging
 import sys
 import tempfile
 from collections import defaultdict
@@ -23,11 +24,11 @@ from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.synthetic.generator import generate_fleet
 
-# The cut separates 4 of the 10 nodes.
-CUT = Partition(sides=((0, 1, 2, 3),), at_round=3, duration_rounds=4)
-FINAL_ROUND = 10
 # For churn, one round stands for 15 minutes whatever the interval.
 ROUND_INTERVAL_SECONDS = 10
+# The cut separates 4 of the 10 nodes. With a duration in rounds, the early rounds of one side could
+# end it before a round is due on the other.
+CUT = Partition(sides=((0, 1, 2, 3),), at_round=3, duration_seconds=4 * ROUND_INTERVAL_SECONDS)
 
 
 def simulate_cut(fleet, seed, worker_count):
@@ -36,7 +37,8 @@ def simulate_cut(fleet, seed, worker_count):
         seed, faults=FaultSchedule((CUT,)), churn_per_hour=0.05, worker_count=worker_count
     )
     with FleetSimulation(fleet, settings, options, node_count=10) as simulation:
-        simulation.run_rounds(FINAL_ROUND)
+        simulation.run_rounds(CUT.at_round)
+        simulation.run_for(CUT.duration_seconds + 3 * ROUND_INTERVAL_SECONDS)
     return simulation.entries
 
 
@@ -54,10 +56,12 @@ def count_forks(entries):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--devices", type=int, default=4000)
+    parser.add_argument("--devices", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--workers", type=int, default=1)
     arguments = parser.parse_args()
+    # Each halted device logs the fork.
+    logging.disable()
     with tempfile.TemporaryDirectory() as directory:
         fleet = generate_fleet(Path(directory, "fleet"), arguments.devices, seed=arguments.seed)
         for design, apply_design in (("simple design", remove_quorums), ("meshfl", nullcontext)):

@@ -54,6 +54,11 @@ is the product with its quorums and its conflict detection patched out.
 
 The forks are 3 rounds of 8 clusters at both sizes, so 400,000 devices were not run.
 
+The benchmark later broke unnoticed: it patched a method that fork detection had removed. Detection now stays on, and
+halts one side after the heal. At 20,000 devices it then showed no fork, because the minority's four early rounds ended the
+cut before a round was due on the other side. The cut now lasts 4 round intervals. With 1,000 devices, 48 of 168 names
+fork in the simple design and 0 of 86 in meshfl. With 4,000, 48 of 551 fork; a timeout of 200 s ended meshfl's run.
+
 **Cost per tag.** The audit's time grew with bytes times tags, in two places. Order codes with two
 lags matched so many windows by chance that 6 MB took 1.0 s for 4,000 tags and 4.4 s for 40,000; with
 four lags both take 1.3 to 1.5 s (measured, on a loaded machine). The value search visited its whole

@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from benchmarks.split_cluster import CUT, ROUND_INTERVAL_SECONDS, count_forks
 from experiments import unsafe_variants
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.schedule import Crash, FaultSchedule, Partition
@@ -92,3 +93,12 @@ def test_seeded_bug_is_caught(seed_bug, build_plan, expected_rules):
     with seed_bug():
         verdict = verify_plan(build_plan())
     assert expected_rules <= {violation.rule for violation in verdict.violations}
+
+
+def test_a_cut_forks_the_simple_design():
+    fleet = LightFleet(100, 10, round_interval_seconds=ROUND_INTERVAL_SECONDS)
+    plan = plan_light_fleet(fleet, SimulationOptions(faults=FaultSchedule((CUT,))))
+    with unsafe_variants.remove_quorums(), Simulation(plan) as simulation:
+        simulation.run_for(CUT.duration_seconds)
+    _, forked_count, _ = count_forks(simulation.entries)
+    assert forked_count
