@@ -1,11 +1,16 @@
 """The search for absent devices on field links."""
 
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
+from pyroaring import BitMap
 
 from meshfl.host.packet_exchange import PacketExchange
+from meshfl.mesh.neighbors import is_absent
+from meshfl.mesh.pacing import Pacer
 from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import Waves
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -71,3 +76,22 @@ def test_each_outage_of_10_minutes_contacts_each_cut_link_twice(monkeypatch):
             specs = [s for host in simulation.get_hosts().values() for s in host.specs.values()]
             links = [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
             assert {contact_counts[a, b] for a, b in links if PARTS[a] != PARTS[b]} == {2}
+
+
+def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
+    present = BitMap(index for index in range(1500, 2000) if index % 4)
+    port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock()
+    waves, plans = Waves(port, hop_seconds=0.065), []
+    pacer = Pacer(port, Mock(is_successor=False), waves, runner, 900, plans.append, Mock())
+    tally = Mock(present=present, roster_size=2000, has_quorum=lambda: False)
+    tally.get_shortfall.return_value = len(present), 1001
+    for _ in range(8):
+        pacer.start_next_wave()
+        waves.sequence += 1
+        pacer.add_tally(tally)
+    unlisted = [
+        BitMap(index for index in range(2000) if not is_absent(plan.absent_bounds, index))
+        for plan in plans
+        if plan.pause_seconds > 200
+    ]
+    assert unlisted == [present] * 3

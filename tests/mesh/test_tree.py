@@ -10,10 +10,9 @@ from pyroaring import BitMap
 from meshfl.admin.placement import Placement
 from meshfl.faults.actions import SetCuts
 from meshfl.host.packet_exchange import PacketExchange
-from meshfl.mesh.pacing import choose_absent_ranges
+from meshfl.mesh.pacing import PACKET_RANGE_COUNT, choose_absent_ranges
 from meshfl.protocol.frames import decode_message
 from meshfl.protocol.history import WaveEnd
-from meshfl.protocol.mesh_messages import MAX_ABSENT_RANGES
 from meshfl.protocol.round_messages import Certification, CommitNotice, ModelPush
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.simulator.simulation import Simulation
@@ -150,7 +149,7 @@ def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
     assert choose_absent_ranges(BitMap([0, 1, 5]), 1) == (2, 5, 6, MAX_DEVICE_COUNT)
     present = BitMap([*range(0, 200, 2), 1000])
     choices = [choose_absent_ranges(present, sequence) for sequence in range(100)]
-    assert all(199 in bounds[::2] and len(bounds) <= 2 * MAX_ABSENT_RANGES for bounds in choices)
+    assert all(199 in bounds[::2] and len(bounds) <= 2 * PACKET_RANGE_COUNT for bounds in choices)
     assert {start for bounds in choices for start in bounds[::2]} == {*range(1, 200, 2), 1001}
 
 
