@@ -6,10 +6,12 @@ import pytest
 
 from meshfl.mesh.field_neighbors import FieldNeighbors
 from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, RETRY_COST, LinkQuality
+from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.repair import Repair
 from meshfl.mesh.reparenting import Reparenting
+from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.mesh_messages import PathRequest, Reply
+from meshfl.protocol.mesh_messages import Beacon, PathRequest, Reply
 from meshfl.protocol.settings import DeviceSpec
 
 UPLINK, BACKUP, OTHER = 1, 2, 3
@@ -82,3 +84,30 @@ def test_the_center_replaces_a_root_whose_link_keeps_stalling(
     Reparenting(port, waves, neighbors, tree).handle_parent_stall(is_stalled=True)
     assert tree.take_over_root.called == takes_over
     assert port.send.called != takes_over
+
+
+@pytest.mark.parametrize(("stall_count", "is_damped"), [(1, False), (2, True)])
+def test_a_poor_link_that_returns_is_used_only_after_a_search(stall_count, is_damped):
+    def build_beacon(tree_id):
+        return Beacon(tree_id, 0, 0, 5.0, OTHER, 0, 1, 0, 1, 0, 0, (), False, 0, PARENT_PATH_COST)
+
+    port = Mock(has_field_links=True, index=0, get_time=lambda: 0.0)
+    port.compute_link_cost.return_value = HOP_COST + stall_count * RETRY_COST
+    waves = Waves(port, hop_seconds=0.065)
+    listener = Mock(get_head=lambda: Mock(number=1, roster=range(100)))
+    tree = Tree(port, waves, listener, DeviceSpec(0, "d0", (UPLINK,), 9, uplinks=(UPLINK,)), 100)
+    tree.start([UPLINK])
+    tree.handle_beacon(UPLINK, build_beacon(TREE_ID))
+    tree.handle_link_down(UPLINK)
+    tree.handle_link_up(UPLINK)
+    assert isinstance(port.send.call_args.args[1], PathRequest) != is_damped
+    tree.become_root(0)
+    tree.handle_beacon(UPLINK, build_beacon(TREE_ID + 1))
+    assert waves.position.is_root == is_damped
+    if is_damped:
+        _, repeat_beacon = port.call_later.call_args.args
+        port.get_time, port.send = lambda: FIELD_REPAIR_SECONDS, Mock()
+        repeat_beacon()
+        assert port.send.call_args.args[0] == UPLINK
+        tree.handle_beacon(UPLINK, build_beacon(TREE_ID + 1))
+    assert waves.position.parent == UPLINK

@@ -7,7 +7,7 @@ device estimates what it has not measured, and there the planned uplinks serve a
 
 from collections.abc import Container, Sequence
 
-from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST
+from meshfl.mesh.link_quality import HALF_LIFE_SECONDS, HOP_COST, RETRY_COST
 from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
 from meshfl.mesh.position import ATTACHED
 from meshfl.mesh.waves import Waves
@@ -36,6 +36,10 @@ class FieldNeighbors(Neighbors):
     def enter_tree(self, parent: int, path_cost: int) -> None:
         self._path_costs.clear()
         self.record_path_cost(parent, path_cost)
+
+    def has_poor_link(self, neighbor: int) -> bool:
+        """Return whether the link costs more than two stalls do."""
+        return (self._port.compute_link_cost(neighbor) or 0) > 2 * RETRY_COST
 
     def compute_path_cost(self) -> int:
         position = self._waves.position
