@@ -67,7 +67,8 @@ Both appeared in 16 runs of 200 devices after these changes. Each has a test.
 ## Ablation
 
 `python -m experiments.mesh_ablation --seeds 12`, at f303f76. Cells give the means of the median round in seconds, the kB per
-interval and the percentage of the fleet in each update. Differences of 3 s, 1.5 kB or 1 point are noise.
+interval and the percentage of the fleet in each update. Differences of 3 s, 1.5 kB or 1 point are noise. The run on
+`feeders` ended before the empty cells.
 
 | Without | `feeders` | `line` | `flapping` | `storm` | Verdict |
 |---|---|---|---|---|---|
@@ -94,7 +95,55 @@ Found in 120 runs of 300 devices and in 32 fleets of 2,000, which had no lagging
 | `feeders`, 300, seed 214 | A tree in a pause of 900 s absorbed most of the fleet, and only one wake reached its root. Probably the connecting device had seen the last census before, so nobody below it got one | A device that has had no wave for 160 s after entering a tree wakes the root | 608 s; then a first model before the last boot |
 | `bridges`, 2,000, seed 630 | The root's only link to the fleet carried censuses and lost collect answers. The device below it had only descendants as candidates, and returned after each stall | A device with two thirds of the fleet becomes the root at its link's second stall | 2,917 s; then 75 s |
 
-A poor link with half of the fleet behind it is still kept, unless one of its lower end's neighbors has a better path.
+At e086ab2, five runs of the real testbed took 52 to 71 s (measured). The runs on 20 seeds then missed two targets, and the
+check on separate machines found a third fault. The next two sections cover them.
+
+## The search for absent neighbors
+
+| Fault | Cause | Change |
+|---|---|---|
+| On [9 machines](promise-check.md), a majority did not train during a cut of 120 s (measured) | Only unused links joined its two trees. A device tried one absent neighbor per census, and 3 after 160 s without a wave, which a short round interval never allows | Batches of 3 start after 10 s. The delay triples with each pass, up to 160 s, and a census only interrupts a pass |
+| `bridges`, 2,000 devices, seed 114, storm and cut: one device 7 rounds behind, in 1 of 320 runs | A tree of 380 devices stayed apart for over 720 s after a good link joined it to the quorum. The storm had left more gaps in its indexes than the 24 ranges of a census, and the only useful neighbor was in an omitted one | A census lists one range per second of its pause, 24 to 256 |
+
+The benchmark hid most of the second fault: it counts a device after 900 s of connection, and 379 merged just before that. The
+last missed the merge while its link flapped. So the table below also has the longest time of each run that a connected device
+spent outside the largest tree, sampled every 30 s by a script that is not committed.
+
+Means of 24 runs (`benchmarks.radio_field --devices 200 --first-seed 1001 --seeds 6 --conditions boot+churn+storm+cut`):
+
+| Code | kB in the rollout | kB per 15 minutes | Time to model | Longest time outside; its worst | Worst lag |
+|---|---|---|---|---|---|
+| Before | 53.3 | 15.5 | 130 s | 158 s; 660 s | 2 |
+| The backoff | 52.0 | 15.3 | 106 s | 102 s; 600 s | 2 |
+| More ranges too | 52.6 | 16.0 | 150 s | 115 s; 420 s | 1 |
+
+Any change alters all later draws of a run, so these differences are near the noise. With both changes, seed 114 has a lag of 1, and 330
+instead of 1,080 s outside. For the same reason, that run alone proves little.
+
+| Option | Why not |
+|---|---|
+| One fast scan per outage, beside the slow search (built) | Two mechanisms for one job |
+| Ranges that cover short runs of present devices too (not built) | Each falsely listed neighbor costs a handshake, and in a storm most would be |
+| Always probe links that are down (not built) | It omits links that were never used, and 8% of all links are dead for good |
+
+Two limits remain. A tree with over 256 gaps still lists a sample. And a device whose path breaks during a pause misses a change of
+tree until its check-in: the two longest times outside after the first change, 570 and 600 s, were devices in a former tree.
+
+## A poor link with half of the fleet behind it
+
+`bridges`, 500 devices, seed 102, took 458 s to a first model without a plan, against a worst run of 276 s with one. The two halves
+first met over a link that carried censuses and lost collect answers. It went down repeatedly, and came up again within 3 s. Its lower
+end found no other parent, so it returned each time. The rule for two thirds of the fleet did not apply.
+
+The change is route flap damping. An orphan ignores the return of a link that costs more than two stalls, and a fragment
+searches for 22 s before it joins a tree over such a link. Where that link is the only one, each failure thus costs an election and 22 s more.
+
+| Seeds 101 to 120, with the backoff above | Without a plan: mean; worst; kB in 10 minutes | With a plan | Ratio of the worst |
+|---|---|---|---|
+| Before | 172 s; 470 s; 36.0 | 179 s; 283 s; 36.1 | 1.66 |
+| With damping | 162 s; 297 s; 37.2 | 178 s; 283 s; 36.0 | 1.05 |
+
+Seed 102 is the only one that gains notably, and it prompted the rule.
 
 ## Failures and wrong guesses
 
@@ -115,8 +164,16 @@ The first three rows were run together and reverted one at a time, so one bad ru
 
 | Aim | First design | Second design | Now |
 |---|---|---|---|
-| 48 constants | [A class per link type](imperfect-radio.md#not-reached), and the removal of rules that did not pay: 83 | Formulas and shared rules, as above | 60, and 6 attributes of the cadences. 8 of them are sizes of the wire format, units or names |
+| 48 constants | [A class per link type](imperfect-radio.md#not-reached), and the removal of rules that did not pay: 83 | Formulas and shared rules, as above | 62, and 6 attributes of the cadences. 8 of them are sizes of the wire format, units or names |
 | 25 lines that name the link type | A class per link type: 42 | One rule for both link types. It removed 7 lines, while failover and the member table added others | 39, of which 15 in `mesh/` |
+
+```sh
+grep -E '^_?[A-Z][A-Z_0-9]*(: .*)? = ' src/meshfl/mesh/*.py | wc -l
+grep -r --include='*.py' has_field_links src/meshfl/mesh src/meshfl/device | wc -l
+grep -E 'monitor (is|and)' src/meshfl/mesh/*.py | wc -l
+```
+
+The third command counts 20 more lines. They test for the failure detector, which only field links have, so they branch on the link type too.
 
 Most of those in `device/` trade bytes for processor time: a compact encoding pays on a radio, and costs time on a node
 with 12,500 devices.

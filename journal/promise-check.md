@@ -354,7 +354,8 @@ more. **It is not fixed**, and the manual now lists it. Whether a version can be
 **O's majority did not train during the long cut,** which no check requires. Its 30 nodes formed trees of 10 and 20.
 The only links between them were two of one node, which had never been up. That node had 14 absent neighbors, and
 tried 4 of them in 120 s, all behind the cut. The first epoch came 2 s after the heal. D resumed 17 s after the cut
-began. **It is not fixed.**
+began. The [search is now faster](mesh-rules.md#the-search-for-absent-neighbors). A simulated test reproduces the case; the
+machines did not run again.
 
 | Recent change | What these runs show |
 |---|---|
