@@ -1,5 +1,7 @@
 import asyncio
+import sqlite3
 import time
+from contextlib import closing
 from unittest.mock import Mock
 
 from meshfl.node import heap
@@ -22,3 +24,11 @@ def test_the_heap_is_trimmed_once_after_work(monkeypatch):
         return counts
 
     assert asyncio.run(count_trims()) == [0, 0, 1, 1]
+
+
+def test_the_sqlite_limit_applies_to_connections_that_are_already_open():
+    with closing(sqlite3.connect(":memory:")) as connection:
+        heap.limit_sqlite_heap()
+        limit_bytes = connection.execute("PRAGMA soft_heap_limit").fetchone()[0]
+        connection.execute("PRAGMA soft_heap_limit=0")
+    assert limit_bytes == heap.SQLITE_HEAP_BYTES

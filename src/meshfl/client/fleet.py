@@ -3,7 +3,6 @@
 import math
 from collections.abc import Callable, Iterator, Sequence
 from http import HTTPStatus
-from multiprocessing.pool import ThreadPool
 from typing import TypeVar
 
 from meshfl.client.node import NodeClient, NodeError
@@ -46,6 +45,9 @@ class FleetClient:
                 return node, request(node)
             except NodeError as error:
                 return node, error
+
+        # A node imports this module for its version listings, and never needs the pool.
+        from multiprocessing.pool import ThreadPool
 
         # Unlike ThreadPoolExecutor, this pool does not wait for pending requests on exit.
         with ThreadPool(min(len(self.nodes), MAX_CONCURRENT_REQUESTS)) as pool:

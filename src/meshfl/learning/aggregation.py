@@ -32,7 +32,8 @@ class ModelAggregation:
             name: np.ascontiguousarray(tensor) for name, tensor in model.create_parameters().items()
         }
         self._initial_model = codec.encode_model(self._initial_parameters)
-        self.decode_model = lru_cache(maxsize=128)(self._decode_model)
+        # An entry takes up to 10 kB. A batch of devices decodes its model once, in under 0.1 ms.
+        self.decode_model = lru_cache(maxsize=32)(self._decode_model)
 
     def _decode_model(self, model: bytes | None) -> Parameters:
         encoded = self._initial_model if model is None else model

@@ -60,9 +60,10 @@ class BaselineTerms:
         """Return the baseline for `blend`, which is [BLEND_SIZE] or [device, BLEND_SIZE]."""
         return self.mean + (blend[..., None, :] @ self.deviations)[:, 0]
 
-    def stack_blend(self, blend: Floats, window: LoadWindow) -> Floats:
-        """Return the baseline for `blend` as [device, lead from 0, origin]."""
-        return self.stack_leads(lambda terms: terms.apply_blend(blend), window)
+    def stack_blends(self, blend: Floats, window: LoadWindow) -> list[Floats]:
+        """Return the baseline for `blend`, and any distant one: [device, lead from 0, origin]."""
+        all_terms = [self, self.distant] if self.distant else [self]
+        return [stack_shifts(terms.apply_blend(blend), window.horizon + 1) for terms in all_terms]
 
     def stack_leads(
         self, build_series: Callable[["BaselineTerms"], Floats], window: LoadWindow

@@ -128,15 +128,13 @@ class CorrectionInputs:
         return blend, autoregression.solve_filters(autocovariances)
 
     def apply_autoregression(self, blend: Floats, filters: Floats) -> Floats:
-        # Not stack_blend, whose copy would double the memory of a fit with distant terms.
-        expected_loads = stack_shifts(self._terms.apply_blend(blend), self.window.horizon + 1)
+        expected_loads, *distant_baselines = self._terms.stack_blends(blend, self.window)
         anomalies = baseline.compute_anomalies(self._series, expected_loads[:, 0])
         lags = stack_lags(anomalies, autoregression.ORDER)[:, :, self._origins].copy()
         forecasts: Floats = filters.astype(np.float32) @ lags
         split = self.window.calendar.slot_count
         forecasts[:, :split] += expected_loads[:, 1 : split + 1, self._origins]
-        if distant := self._terms.distant:
-            distant_loads = distant.stack_blend(blend, self.window)
+        for distant_loads in distant_baselines:
             forecasts[:, split:] += distant_loads[:, split + 1 :, self._origins]
         return forecasts
 

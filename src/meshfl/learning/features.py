@@ -45,23 +45,27 @@ def select_leads(values: NDArray[Scalar], blocks: list[slice]) -> NDArray[Scalar
 class FeatureBuilder:
     """Combines two forecasts with the recent state of the load.
 
-    `baseline` is [device, lead from 0, origin]. `anomalies` is the load minus the
-    baseline, and `anomaly_forecasts` is [device, horizon, origin].
+    `baselines` holds the baseline, [device, lead from 0, origin], and that of the leads of over a
+    day if there are any. `anomalies` is the load minus the baseline, and `anomaly_forecasts` is
+    [device, horizon, origin].
     """
 
     def __init__(
-        self, segment: Segment, baseline: Floats, anomalies: Floats, anomaly_forecasts: Floats
+        self,
+        segment: Segment,
+        baselines: list[Floats],
+        anomalies: Floats,
+        anomaly_forecasts: Floats,
     ) -> None:
         device_count, step_count = segment.series.loads.shape
         self.anomaly_forecasts = anomaly_forecasts
-        self._forecasts = [
-            (baseline[:, 0], baseline[:, 1:]),
-            (anomalies, anomaly_forecasts),
-        ]
+        self._baselines = baselines
+        self._origins = baselines[0][:, 0], anomalies
+        self._slot_count = segment.window.calendar.slot_count
         shape = (device_count, count_features(segment.series.horizon), step_count)
         self._features = np.empty(shape, np.float32)
         state = self._features[:, -STATE_FEATURE_COUNT:]
-        _write_state_features(state, segment, baseline[:, 0], anomalies)
+        _write_state_features(state, segment, *self._origins)
 
     def build_features(self, blocks: list[slice]) -> Floats:
         """Return [device, feature, origin] for select_leads(blocks), valid until the next call.
@@ -71,11 +75,20 @@ class FeatureBuilder:
         """
         features = self._features
         size = blocks[0].stop - blocks[0].start
-        for start, (origins, all_leads) in zip((0, size), self._forecasts, strict=True):
-            leads = select_leads(all_leads, blocks)
+        forecasts = self._select_baseline(blocks), select_leads(self.anomaly_forecasts, blocks)
+        for start, origins, leads in zip((0, size), self._origins, forecasts, strict=True):
             np.subtract(leads[:, 0], origins, out=features[:, start])
             np.subtract(leads[:, 1:], leads[:, :-1], out=features[:, start + 1 : start + size])
         return features
+
+    def _select_baseline(self, blocks: list[slice]) -> Floats:
+        # The baselines are strided views. Joining them before the selection would copy up to 2 MB.
+        near, distant = self._baselines[0][:, 1:], self._baselines[-1][:, 1:]
+        if len(self._baselines) == 1:
+            return select_leads(near, blocks)
+        is_near = np.arange(near.shape[1])[:, None] < self._slot_count
+        is_near = select_leads(np.broadcast_to(is_near, near.shape[1:]), blocks)
+        return np.where(is_near, select_leads(near, blocks), select_leads(distant, blocks))
 
 
 def create_default_weights(horizon: int) -> Floats:

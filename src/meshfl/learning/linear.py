@@ -51,7 +51,7 @@ _CORRELATIONS = slice(_BLEND.stop, None)
 @dataclass(frozen=True, slots=True)
 class _Stages:
     segment: Segment
-    expected_loads: Floats
+    baselines: list[Floats]
     anomalies: Floats
     filters: Floats
     # Of the blend and the autoregression; empty in a forecast with a trained model.
@@ -59,7 +59,7 @@ class _Stages:
 
     def create_builder(self) -> FeatureBuilder:
         anomaly_forecasts = autoregression.apply_filters(self.filters, self.anomalies)
-        return FeatureBuilder(self.segment, self.expected_loads, self.anomalies, anomaly_forecasts)
+        return FeatureBuilder(self.segment, self.baselines, self.anomalies, anomaly_forecasts)
 
 
 class LinearModel(ForecastModel):
@@ -218,15 +218,15 @@ def _run_stages(
         )
         if is_initial:
             blend = baseline.solve_blend(gram, products)
-    expected_loads = terms.stack_blend(blend, segment.window)
-    anomalies = baseline.compute_anomalies(series, expected_loads[:, 0])
+    baselines = terms.stack_blends(blend, segment.window)
+    anomalies = baseline.compute_anomalies(series, baselines[0][:, 0])
     if secret_weights is not None:
         tapered = anomalies * series.observed * autoregression.compute_taper(secret_weights)
         own = autoregression.compute_autocovariances(tapered, series.horizon)
         statistics.append(clip_rows(own * device_weights, MAX_AUTOCOVARIANCE_NORM))
         if is_initial:
             filters = autoregression.solve_filters(own)
-    return _Stages(segment, expected_loads, anomalies, filters, statistics)
+    return _Stages(segment, baselines, anomalies, filters, statistics)
 
 
 def decode_profile(parameters: Parameters) -> Floats:

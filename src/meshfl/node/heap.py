@@ -2,7 +2,9 @@
 
 import asyncio
 import ctypes
+import sqlite3
 import time
+from contextlib import closing
 
 # Up to this size, the 5 MB of temporary arrays of a fit exceed the state of all devices. A larger
 # node reuses them so often that it would only pay the page faults.
@@ -10,6 +12,8 @@ MAX_TRIMMED_DEVICE_COUNT = 100
 TRIM_POLL_SECONDS = 2.0
 # About one fit. Requiring this much work between trims keeps them off an idle node.
 TRIM_CPU_SECONDS = 0.01
+# By default each of a node's connections caches 2 MB of pages, which the kernel also caches.
+SQLITE_HEAP_BYTES = 256 << 10
 
 _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 
@@ -17,6 +21,12 @@ _malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
 def trim_heap() -> None:
     if _malloc_trim:
         _malloc_trim(0)
+
+
+def limit_sqlite_heap() -> None:
+    """Make all connections of this process recycle cached pages beyond SQLITE_HEAP_BYTES."""
+    with closing(sqlite3.connect(":memory:")) as connection:
+        connection.execute(f"PRAGMA soft_heap_limit={SQLITE_HEAP_BYTES}")
 
 
 async def trim_heap_after_work() -> None:

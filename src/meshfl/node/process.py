@@ -21,7 +21,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.background_fits import run_background_fits
 from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config, read_provisioning
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
-from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, trim_heap_after_work
+from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, limit_sqlite_heap, trim_heap_after_work
 from meshfl.node.http.api import serve_api
 from meshfl.node.neighbor_contact import contact_neighbors
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
@@ -108,6 +108,11 @@ async def _serve(
         _install_signal_handlers(node)
         if prepare_node:
             prepare_node(node)
+        is_small = len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT
+        if is_small:
+            limit_sqlite_heap()
+            # The imports leave cycles, which would otherwise be frozen.
+            gc.collect()
         enable_collection()
         logger.info(
             "%s hosts %d devices; mesh on %s, API on %s",
@@ -123,7 +128,7 @@ async def _serve(
             asyncio.create_task(node.run_maintenance()),
             asyncio.create_task(collect_frozen_garbage(has_started)),
         ]
-        if len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT:
+        if is_small:
             tasks.append(asyncio.create_task(trim_heap_after_work()))
         if len(node.host.specs) >= huge_pages.MIN_DEVICE_COUNT:
             tasks.append(asyncio.create_task(huge_pages.collapse_heap(has_started)))

@@ -12,12 +12,15 @@ from numpy.typing import NDArray
 
 from meshfl.protocol.records import Model, open_model
 from meshfl.protocol.round_messages import ModelTransfer
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 # A safetensors header is padded to this size. The bitmap then takes 1/64 of the model's length.
 BLOCK_BYTES = 8
+# Covers two commits, whose deltas reach every device. Those of a validation reach few.
+CACHED_DELTA_COUNT = 2 * MAX_CLUSTER_COUNT
 
 
-@lru_cache(maxsize=512)
+@lru_cache(maxsize=CACHED_DELTA_COUNT)
 def build_transfer(model: Model, base: Model | None) -> ModelTransfer:
     """Return the shorter of the delta from `base` and the whole model."""
     if base is not None and len(base.data) == len(model.data):
@@ -29,7 +32,7 @@ def build_transfer(model: Model, base: Model | None) -> ModelTransfer:
     return ModelTransfer(model.data)
 
 
-@lru_cache(maxsize=512)
+@lru_cache(maxsize=CACHED_DELTA_COUNT)
 def apply_delta(delta: bytes, base: Model) -> Model:
     """Raise ValueError if `delta` is malformed."""
     blocks, values = _split_blocks(base.data).copy(), np.frombuffer(delta, np.uint8)

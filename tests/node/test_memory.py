@@ -1,0 +1,38 @@
+"""Allocations that a one-device node avoids to stay within its memory limit."""
+
+import subprocess
+import sys
+import tracemalloc
+import weakref
+
+from meshfl.protocol.records import open_model
+from tests.learning.support import create_buffer, create_workload, generate_loads, train_model
+
+
+def test_a_model_is_shared_exactly_while_it_is_referenced():
+    model = open_model(b"referenced model")
+    for number in range(1000):
+        open_model(b"%d" % number)
+    assert open_model(b"referenced model") is model
+    reference = weakref.ref(model)
+    del model
+    assert reference() is None
+
+
+def test_a_node_does_not_import_multiprocessing():
+    code = "import sys, meshfl.node.process; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert "multiprocessing" not in modules
+
+
+def test_scoring_two_days_ahead_allocates_one_array_of_all_leads():
+    horizon, loads = 192, generate_loads(1, days=28)
+    workload = create_workload(create_buffer(loads), horizon=horizon)
+    model = train_model(workload, [0])
+    tracemalloc.start()
+    try:
+        workload.score_models([0], [model])
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 2 * horizon * loads.nbytes
