@@ -108,6 +108,21 @@ Peak memory was 34.9 kB per device. In a separate run of seven rounds, most slic
 residual layer. These two nodes hold three times the contributors that each of 32 does (computed).
 Storing a window as two planes, for an aligned read, took 7.3 µs instead of 4.1.
 
+## At full size
+
+One run at de3a28e, with 400,000 devices on 32 nodes of an otherwise idle machine. The column for 0.2.0 is an earlier run.
+
+| Figure | 0.2.0 | de3a28e |
+|---|---|---|
+| Cycles at 200 requests a second | 20.0 and 13.6 s | 9.15 and 8.98 s |
+| Their single forecasts, p99 | 25.5 ms | 23.4 ms; by cycle, 27.2 and 19.5 |
+| Cycles at 32 connections | 19.5 and 19.1 s | 13.34 and 13.13 s |
+| Their single forecasts, p99 | 28.9 ms | 22.8 ms; by cycle, 24.2 and 21.7 |
+| The first cycle after a restart | 148 s | 7.93 s |
+
+The cycle still **misses** 8 s. The round fell to 3.2 s, but the forecasts only from 6.1 to 5.6 s. The cycle takes 771 µs of CPU time per
+device, against the 640 µs that 8 s allow. The shortcuts above would save about 1 s (computed) for up to 18% more error, and stay rejected.
+
 ## Memory
 
 Peak RSS per device, on nodes of 12,500 devices whose histories have left the window:

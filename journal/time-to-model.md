@@ -202,7 +202,7 @@ The faults are first touches of memory that stays in use, mostly readings and de
 pinned to each of four virtual CPUs took 340 to 700 µs, and kept either speed for seconds, probably with the load of the
 core's other hardware thread. Linux never moves a process that has a core to itself, so the survey ran at the slowest core's speed.
 
-The launcher now exchanges the cores of random pairs of running nodes every 0.1 s. With the profiler on, on a busy machine:
+In `experiments/core_exchange.patch`, the launcher exchanges the cores of random pairs of running nodes every 0.1 s. With the profiler on, on a busy machine:
 
 | Run | CPU time of the nodes at their last signature | Survey ends | Time to model |
 |---|---|---|---|
@@ -222,8 +222,8 @@ touched, compared the exchange and the larger batches below with neither. They d
 | Neither | 5.23 and 5.25 s | 11.6 and 11.5 s | 10.8 and 9.9 s |
 | Both | 5.02, 5.01 and 5.07 s | 11.7, 10.7 and 11.3 s | 11.1, 10.3 and 10.2 s |
 
-The batches alone would explain those 0.2 s, and the totals overlap. So the exchange is shown to help only beside other work, and 9 s
-is missed: the nodes' CPU time is too high for it. In two of the five runs, 99% served the model only 0.5 and 0.8 s after it was saved,
+The batches alone would explain those 0.2 s, and the totals overlap. So the exchange is shown to help only beside other work, and
+was removed from the launcher. The target of 9 s is missed: the nodes' CPU time is too high for it. In two of the five runs, 99% served the model only 0.5 and 0.8 s after it was saved,
 which is not diagnosed.
 
 The exchange also made comparisons precise: two fleets of 2 nodes run side by side, and exchange cores with each other.
@@ -240,3 +240,28 @@ The exchange also made comparisons precise: two fleets of 2 nodes run side by si
 
 Wrong guess: that the kernels wait for memory. Chunks that fit the L2 cache lose more to NumPy's calls than they gain.
 Not tried: omitting the markers at a first boot, because a device cannot tell that boot from one after the loss of its disk.
+
+## Ratios to the first two versions
+
+400,000 devices on 32 nodes of an otherwise idle machine, `--rounds 1 --sample 400`, three alternating runs each.
+Every run passed the accuracy gate and P1 to P4.
+
+| Seed | Earlier commit | Later commit | Ratio of the medians |
+|---|---|---|---|
+| 167 | d512fb0: 31.8, 24.6 and 39.8 s | 6de16b4, every device training: 16.0, 15.2 and 13.7 s (the last with `--rounds 20`) | 0.48 |
+| 173 | 838f9b3: 42.6, 45.4 and 35.2 s | The changes of a6e2a33 on 0ff6f6e, with samples: 13.1, 11.0 and 11.1 s | 0.26 |
+
+The first ratio is too favorable: d512fb0 had a slow bootstrap in one run, and changed its proposer in another. Against its
+usual 25 s, the ratio is 0.61. Across the two rows, samples give 0.35 of d512fb0, or 0.45 of 25 s, and training every device gives
+0.36 of 838f9b3 (computed).
+
+## 3,000,000 devices
+
+One run at 6de16b4 took 114.7 s, and misses 100 s. The model was saved at 99.7 s. The first epoch, at 53.7 s, had only 2.19 million
+members. Round 1 then took two epochs and 55.7 s to reach 99%, and 230 kB per device instead of 4.4.
+
+The cause is inferred, not traced. A node of 93,750 devices needs about 41 s for the survey (computed from 5.5 s for 12,500),
+and the first collect wave's timeout is 30 s plus 20 traversals of the tree. The other 810,000 devices must then join by
+name, in records that every device receives. With a complete survey, time to model would be about 85 s (computed).
+A larger constant would only move the limit. Extending the first wave while its answers still grow was not built, so this row has
+no design of its own, only those for 400,000 devices above.
