@@ -14,7 +14,6 @@ import psutil
 
 from meshfl.admin.settings import read_run_config
 from meshfl.errors import MeshflError
-from meshfl.launcher.core_rotation import CoreRotation
 from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
@@ -69,7 +68,6 @@ class LocalFleet:
         # One message for each node that exited with an error.
         self.failures: list[str] = []
         self._preloaded_processes = preloaded_processes
-        self._core_rotation = CoreRotation()
         self._tails: list[HistoryTail] = []
         self._log_tails = [LogTail(node.log_path) for node in self.nodes]
         self._started_nodes: set[str] = set()
@@ -121,7 +119,6 @@ class LocalFleet:
     def poll_nodes(self) -> None:
         """Observe new entries and exits. Raise MeshflError if the run cannot go on."""
         exit_codes = [node.poll_exit_code() for node in self.nodes]
-        self._core_rotation.rotate_cores([node.pid for node in self.nodes if node.pid])
         self._read_histories()
         for node, log_tail, exit_code in zip(self.nodes, self._log_tails, exit_codes, strict=True):
             node.flush_commands()
