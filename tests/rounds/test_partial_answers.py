@@ -5,7 +5,7 @@ from itertools import chain
 import pytest
 from msgspec.structs import replace
 
-from meshfl.device.tasks.partial_answers import MAX_ANSWER_BYTES, is_worth_sending, split_answer
+from meshfl.device.tasks.partial_answers import MAX_PART_BYTES, is_worth_sending, split_answer
 from meshfl.protocol.answers import ClusterSum, CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.votes import Votes
@@ -34,7 +34,7 @@ def test_sums_share_replies_of_one_packet(update_sizes, vote_bytes, expected_sum
     assert [len(part.sums) for part in parts] == expected_sum_counts
     assert replace(parts[-1], sums=tuple(chain(*(part.sums for part in parts)))) == answer
     assert all(part.votes is None for part in parts[:-1])
-    assert all(len(encode_message(part)) <= MAX_ANSWER_BYTES for part in parts if part.sums)
+    assert all(len(encode_message(part)) <= MAX_PART_BYTES for part in parts if part.sums)
 
 
 def test_short_sums_wait_for_the_final_reply():

@@ -8,6 +8,7 @@ from meshfl.clustering.membership import Membership
 from meshfl.clustering.survey import Surveyor
 from meshfl.device.chain_peer import ChainPeer
 from meshfl.device.cluster_trees import ClusterTrees
+from meshfl.device.proposal_parts import ProposalRelay
 from meshfl.device.tasks.base import WaveTask
 from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.collect import CollectTask
@@ -42,6 +43,7 @@ class WaveParticipant(ChainPeer):
         "_member_counts",
         "_member_distances",
         "_platform",
+        "_proposal_relay",
         "_surveyor",
         "_task",
         "membership",
@@ -54,6 +56,8 @@ class WaveParticipant(ChainPeer):
     _cluster_trees: ClusterTrees | None
     _device_id: str
     _platform: Platform
+    # Set between the first part of a proposal and the last.
+    _proposal_relay: ProposalRelay | None
     _surveyor: Surveyor
     # The device's part in the newest wave.
     _task: WaveTask[Any] | None
@@ -144,7 +148,24 @@ class WaveParticipant(ChainPeer):
             )
         )
 
-    def _handle_propose(self, source: int, request: Propose) -> None:
+    def _handle_proposal_part(self, source: int, part: round_messages.ProposalPart) -> None:
+        if source != self.waves.position.parent:
+            if part.is_last:
+                self.tree.send_beacon(source)
+            return
+        relay = self._proposal_relay if part.index else self._create_proposal_relay()
+        self._proposal_relay = None if part.is_last else relay
+        if relay is not None and relay.add_part(part) and part.is_last:
+            self._handle_propose(source, relay.join_parts(), relay)
+        elif part.is_last:
+            self.waves.release_parent(part.wave_id)
+
+    def _create_proposal_relay(self) -> ProposalRelay:
+        return ProposalRelay(self.port, reversed(self.waves.children))
+
+    def _handle_propose(
+        self, source: int, request: Propose, relay: ProposalRelay | None = None
+    ) -> None:
         if self.tree.admit_wave(source, request.header):
             self.stall_reasons = request.stall_reasons
             if request.marker_list is not None and not self.replica.is_confirmed:
@@ -159,10 +180,13 @@ class WaveParticipant(ChainPeer):
                 create_task = create_sweep_task
                 if self._cluster_trees is None:
                     self.models.defer_pushes()
+                if self.waves.position.is_root:
+                    relay = self._create_proposal_relay()
+                    relay.split_proposal(request)
             task = create_task(
                 request=request, port=self.port, waves=self.waves, replica=self.replica
             )
-            self._start_task(source, task)
+            self._start_task(source, task, relay=relay)
 
     def _handle_certification(self, source: int, request: Certification) -> None:
         if not self.tree.admit_wave(source, request.header):
@@ -192,7 +216,11 @@ class WaveParticipant(ChainPeer):
             self.replica.commit_accepted(notice.number, notice.epoch_hash)
 
     def _start_task(
-        self, source: int, task: WaveTask[Any], routes: Iterable[tuple[int, Request]] | None = None
+        self,
+        source: int,
+        task: WaveTask[Any],
+        routes: Iterable[tuple[int, Request]] | None = None,
+        relay: ProposalRelay | None = None,
     ) -> None:
         request, models = task.request, self.models
         self._task = task
@@ -203,7 +231,7 @@ class WaveParticipant(ChainPeer):
             self._commit_relay.start_wave(is_proposal=type(request) is Propose)
         if models.requests:
             models.repeat_requests()
-        self.waves.open_wave(request, task, routes)
+        self.waves.open_wave(request, task, routes, relay.send_proposal if relay else None)
         self.replica.follow_head(request.header, source)
         if request.header.head_epoch < self.replica.head.number:
             self.tree.announce_head()

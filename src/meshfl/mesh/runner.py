@@ -1,8 +1,8 @@
 """Runs one wave at a time from the root: its header, its timeout and its end.
 
-A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and so
-limits the time that each device spends on its own answer, whatever its depth. On stream links, a
-probe takes the same way earlier. Each awaited device confirms its state, and relays forward votes.
+A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and
+leaves each device one repair time for its own answer. On stream links, a probe takes the same way
+earlier. Each awaited device confirms its state, and relays forward votes.
 """
 
 import math
@@ -79,6 +79,8 @@ class WaveRunner:
         self._timeouts: dict[WaveKind, float] = {}
         # From the newest collect wave alone.
         self._collect_timeout_seconds = math.inf
+        # The tree's height when those were last reset.
+        self._measured_height = 0
         # Increases whenever the pending timer becomes obsolete.
         self._step = 0
         self._kind = WaveKind.CENSUS
@@ -152,7 +154,17 @@ class WaveRunner:
         if self._on_answer is not None and (
             is_complete or (self._is_decided and self._is_decided())
         ):
-            self.schedule_step(0, self._close_wave)
+            self.schedule_step(self._compute_close_delay(), self._close_wave)
+
+    def _compute_close_delay(self) -> float:
+        """In a fleet's first wave, a lost subtree's size is unknown, so no relay waits for it."""
+        head = self.get_head()
+        if head.partition or self._kind is not WaveKind.COLLECT or self._waves.monitor is None:
+            return 0.0
+        missing_share = 1 - self._waves.measure_subtree()[0] / (len(head.roster) or 1)
+        if not AWAITED_UPDATE_SHARE < missing_share < AWAITED_VOTE_SHARE:
+            return 0.0
+        return min(FIELD_REPAIR_SECONDS, self._waves.measure_subtree()[1] * self._hop_seconds)
 
     def _probe_wave(self) -> None:
         """It repeats at doubling intervals until the timeout."""
@@ -199,6 +211,10 @@ class WaveRunner:
         duration_seconds = self._port.get_time() - self.start_time
         self.busy_seconds += duration_seconds
         device_count, height, *_ = self._waves.measure_subtree()
+        if height > 2 * self._measured_height:
+            # A first wave may have reached only the root's neighbors.
+            self._timeouts, self._collect_timeout_seconds = {}, math.inf
+            self._measured_height = height
         kind, timeout_seconds = self._kind, self._get_timeout()
         self._port.record(WaveEnd(kind.value, device_count, duration_seconds, self._is_flushed))
         # A wave outlasts its timeout without a flush if the process was paused.

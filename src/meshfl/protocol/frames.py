@@ -16,6 +16,8 @@ MAX_FRAME_BYTES = 16 << 20
 # The largest frame on a field link: IPv6's least MTU of 1,280, less 48 for the IPv6 and UDP
 # headers and 42 for the transport's record.
 MAX_DATAGRAM_BYTES = 1190
+# The content of a message that fills one datagram, with the headers of both.
+MAX_PART_BYTES = MAX_DATAGRAM_BYTES - 90
 # Deflating a shorter message saves under 10 bytes.
 MIN_DEFLATED_BYTES = 200
 # MessagePack never uses this byte.

@@ -9,16 +9,13 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from meshfl.protocol.answers import ClusterSum, CollectAnswer
-from meshfl.protocol.frames import MAX_DATAGRAM_BYTES, encode_message
-
-# Leaves room for the headers of the packet and of the reply.
-MAX_ANSWER_BYTES = MAX_DATAGRAM_BYTES - 90
+from meshfl.protocol.frames import MAX_PART_BYTES, encode_message
 
 
 def is_worth_sending(cluster_parts: Iterable[Sequence[ClusterSum]]) -> bool:
     """Return whether the sums of these parts, one sum per cluster, fill half of a packet."""
     size_bytes = sum(max(len(part.update or b"") for part in parts) for parts in cluster_parts)
-    return size_bytes >= MAX_ANSWER_BYTES / 2
+    return size_bytes >= MAX_PART_BYTES / 2
 
 
 def split_answer(answer: CollectAnswer) -> Sequence[CollectAnswer]:
@@ -29,12 +26,12 @@ def split_answer(answer: CollectAnswer) -> Sequence[CollectAnswer]:
     batch_bytes = 0
     for total in answer.sums:
         size_bytes = len(encode_message(total))
-        if batches[-1] and batch_bytes + size_bytes > MAX_ANSWER_BYTES and total.update:
+        if batches[-1] and batch_bytes + size_bytes > MAX_PART_BYTES and total.update:
             batches.append(())
             batch_bytes = 0
         batches[-1] += (total,)
         batch_bytes += size_bytes
-    fits = batch_bytes + rest_bytes <= MAX_ANSWER_BYTES or batch_bytes < MAX_ANSWER_BYTES / 2
+    fits = batch_bytes + rest_bytes <= MAX_PART_BYTES or batch_bytes < MAX_PART_BYTES / 2
     if fits or rest == CollectAnswer():
         rest = replace(rest, sums=batches.pop())
     return *map(CollectAnswer, batches), rest
