@@ -51,7 +51,7 @@ class ClusterValidationDriver(ValidationDriver):
             if has_aggregators
             and collect.uses_cluster_trees
             and total.member_count >= WITNESS_COUNT
-            and index not in (*collect.substitutes, *inputs.dictated_hashes)
+            and index not in (*collect.substitutes, *inputs.forced_hashes)
         }
 
         def handle_answer(answer: Answer) -> None:

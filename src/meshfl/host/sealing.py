@@ -93,11 +93,11 @@ class SealExchange:
         if (port := self._ports.get(target)) is None:
             return
         if message.step is SealStep.DEPOSIT:
-            self._holder.deposit_seal(message.seal_nonce)
+            self._holder.register_seal(message.seal_nonce)
             step = SealStep.DEPOSITED if target in self._devices else SealStep.REFUSED
             port.send(source, replace(message, step=step))
         elif message.step is SealStep.REDEEM:
-            is_vouched = self._holder.redeem_seal(message.seal_nonce, message.boot_nonce)
+            is_vouched = self._holder.verify_seal(message.seal_nonce, message.boot_nonce)
             step = SealStep.VOUCHED if is_vouched else SealStep.REFUSED
             port.send(source, replace(message, step=step))
         elif message.boot_nonce != self._boot_nonce:

@@ -23,7 +23,7 @@ class RoundInputs(NamedTuple):
     # By cluster identifier; see CandidateSet.rejection_count.
     rejection_counts: Mapping[str, int]
     # For these cluster indexes, the only candidate is this model, if it is cached.
-    dictated_hashes: Mapping[int, bytes]
+    forced_hashes: Mapping[int, bytes]
 
 
 def is_exchange_due(entry: ClusterEntry, cluster_index: int, interval_rounds: int) -> bool:
@@ -40,7 +40,7 @@ def build_candidate_sets(
 
     A blend uses the other clusters' candidates, and the cached heads of those without a sum here.
     """
-    entries, sums, rejection_counts, dictated_hashes = inputs
+    entries, sums, rejection_counts, forced_hashes = inputs
     aggregation, interval_rounds = platform.aggregation, platform.settings.exchange_interval_rounds
     candidate_sets = []
     for cluster_index, entry in enumerate(entries):
@@ -52,8 +52,8 @@ def build_candidate_sets(
         candidate_set = CandidateSet(entry, total, models.get_model(entry.head.model_hash))
         candidate_set.rejection_count = rejection_counts.get(entry.head.cluster_id, 0)
         candidate_sets.append(candidate_set)
-        if cluster_index in dictated_hashes:
-            model = models.get_model(dictated_hashes[cluster_index])
+        if cluster_index in forced_hashes:
+            model = models.get_model(forced_hashes[cluster_index])
             if model is not None and total.member_count >= count_required_members(
                 entry.member_count
             ):
