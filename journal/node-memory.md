@@ -38,3 +38,28 @@ After 1,200 rounds at horizon 4, release 0.3.0 peaks at 100.8 MB, against 96.7 f
 anonymous memory of three one-device nodes on `dtls` rose from 51.5-53.0 MB at round 51 to 57.1-59.4 at round 1,689,
 and was 57.5-60.2 at round 4,567. The guess was SQLite's page caches, but 256 kB per connection saved only about 2 MB
 at round 1,675, and was not adopted. The rest is unexplained.
+
+## The growth was bounded caches
+
+At horizon 192 with holidays, a node peaked at 102.2 MB in round 7, 110.9 in round 607 and 111.1 in round 1,207. Between the first two,
+tracemalloc found 1.8 MB in decoded and encoded models, 0.8 MB in epochs and 0.4 MB in timers. It also caught a validation that held two
+arrays of all leads, of 2 MB each. Peaks in round 607, one run each with compiled bytecode:
+
+| Change, cumulative | Horizon 4 | 192 with holidays |
+|---|---|---|
+| None | | 110.9 MB |
+| On a node of up to 100 devices, one soft heap limit of 256 kB for all SQLite connections | About 101 MB | 108.0 MB |
+| The five changes below, not measured one by one | 97.9 MB | 102.2 MB |
+
+- The table of shared models holds weak references instead of the last 512.
+- 32 decoded models and 128 deltas are cached, instead of 128 and 512. Decoding takes 0.08 ms.
+- The baselines of near and distant leads are joined one block at a time. Models, losses and forecasts stayed
+  bit-identical at seven horizons from 1 to 192.
+- A small node collects the cycles that its imports left, before it freezes its objects.
+- A node does not import `multiprocessing`.
+
+After 1,200 rounds, horizons 4 and 96 stay under the limit by about 1 MB, and 192 **misses** it by up to 2.5 MB. Before the five changes,
+horizon 4 grew by another 0.5 MB until round 2,000, and no further until round 3,000.
+
+Of the rest, 41 MB are clean pages of shared libraries, 9.5 MB of them in `cryptography`. Unmapping those after the start
+would lower the resident size without freeing anything that the kernel cannot already reclaim, so it was not built.

@@ -101,6 +101,16 @@ The tree hardly degrades: over 70 epochs on one host its height stayed between 4
 crossed between nodes about 200 times in each of the traced epochs. Routing validations to previous witnesses was not built: a path of
 100 hops loses a relay in 70% of the rounds (computed).
 
+## 100 rounds at full size
+
+One run at 9ba00aa, seed 149, had a p50 of 6.19 s and a p99 of 15.9 s. P1 to P4 held, no wave timed out, the proposer never changed,
+and all 800 versions were saved. The vCPUs ran for 10,454 s and waited 4,199 s for their host. That was probably in the first half: time to
+model was 31.9 s, and rounds 51 to 100 had a median of 4.95 s and a maximum of 7.03 s. The forecast p99 was 352 ms.
+An earlier run of nearly the same code, on a shared machine, had a p50 of 5.85 s, a p99 of 7.22 s and a forecast p99 of 65 ms. Both miss 4 s.
+
+With every device training, 20 rounds at 6de16b4 on an idle machine had a p50 of 6.19 s and a p99 of 9.60 s. Round 3 took 10.2 s, which is
+not diagnosed, and the others 5.5 to 7.2 s.
+
 ## Left
 
 - The remaining profile is flat: 6,400 bytecode instructions and 140 calls per device and epoch. Protocol, training

@@ -265,3 +265,23 @@ and the first collect wave's timeout is 30 s plus 20 traversals of the tree. The
 name, in records that every device receives. With a complete survey, time to model would be about 85 s (computed).
 A larger constant would only move the limit. Extending the first wave while its answers still grow was not built, so this row has
 no design of its own, only those for 400,000 devices above.
+
+## Against 0.2.0 at 9ba00aa
+
+Seed 179, three alternating runs on an otherwise idle machine, without the core exchange.
+
+| Figure | 3afdbbf | 9ba00aa | 9ba00aa, every device training |
+|---|---|---|---|
+| Time to model | 21.1, 17.3 and 18.5 s | 12.3, 11.3 and 10.9 s | 16.3, 14.6 and 15.0 s |
+| The round in which a node is killed | 8.4, 8.3 and 7.7 s | 4.6, 3.8 and 3.9 s | 9.6, 7.0 and 7.0 s |
+| The whole `meshfl up`, seed 139 | 25.4, 25.1 and 24.1 s | 14.8, 15.1 and 14.4 s | |
+
+### Bytes in later rounds
+
+| Rounds in the run | Mean bytes per device and round |
+|---|---|
+| 1 | 4.3 to 4.5 kB |
+| 3 | 18.2 to 20.5 kB; 3afdbbf sends 5.7 to 5.9 |
+| 100 | 24.7 kB |
+
+**Wrong guess: that filling the member table explains the bytes.** It is full after 13 epochs, but the mean of 100 rounds is no lower.
