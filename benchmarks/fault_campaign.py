@@ -47,6 +47,7 @@ def get_case_options(arguments):
         "min_device_count": arguments.min_devices,
         "on_radio": arguments.radio,
         "aggregation_mode": arguments.aggregation_mode,
+        "partial_drift_share": arguments.partial_drift,
     }
 
 
@@ -149,6 +150,12 @@ def main():
         "--roll-call-count",
         type=int,
         help="fill this many labels of the member table per epoch, as in a large fleet; 0 for none",
+    )
+    parser.add_argument(
+        "--partial-drift",
+        type=float,
+        default=0.0,
+        help="put this share of the signatures between two groups; use --min-devices above 512",
     )
     parser.add_argument("--seed", type=int, help="run and describe only this seed")
     parser.add_argument("--history", type=Path, help="with --seed: write the history here")

@@ -1,4 +1,4 @@
-"""Compare a new partition's member counts, and their upper bounds, with the true counts.
+"""Compare a new partition's member counts, and their high estimates, with the true counts.
 
 python benchmarks/survey_counts.py --devices 3000 20000 --reach 0 0.5 1
 """
@@ -24,7 +24,7 @@ from meshfl.synthetic.generator import generate_fleet
 
 
 def measure_ratios(reaches, case):
-    """Return, by reach and cluster, the upper bound over the true member count."""
+    """Return, by reach and cluster, the high estimate over the true member count."""
     scenario, device_count, seed = case
     with threadpool_limits(1), tempfile.TemporaryDirectory() as directory:
         fleet = generate_fleet(directory, device_count, seed=seed, scenario=scenario)
@@ -40,7 +40,7 @@ def compute_ratios(reaches, signatures, summary):
     ratios = []
     for reach in reaches:
         survey_counts.REACH_RADIUS_COUNT = reach
-        bounds = np.array(survey_counts.bound_surveyed_members(summary, partition))
+        bounds = np.array(survey_counts.estimate_surveyed_members(summary, partition))
         ratios.append(bounds[:, 1] / counts)
     return np.array(ratios)
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from meshfl.checker.verify import verify_entries, verify_histories
 from meshfl.errors import InputError
 from meshfl.protocol import history as events
+from meshfl.protocol.records import encode_indexes
 from tests.checker.scripted_history import (
     DEVICES,
     ROSTER,
@@ -171,6 +172,23 @@ def build_cut_history(absent_cluster_id, *, new_prefix="c", joiners=()):
     ],
 )
 def test_only_absent_members_and_joiners_count_against_a_majority(entries, expected):
+    assert get_rules(verify_entries(entries)) == expected
+
+
+@pytest.mark.parametrize(
+    ("unlabeled", "joiners", "expected"),
+    [
+        (range(9), ((0, 3),), set()),
+        (range(9), ((0, 2),), {"stalled_cluster"}),
+        (range(8), ((0, 3),), {"stalled_cluster"}),
+        (range(1, 9), ((0, 3),), {"stalled_cluster"}),
+    ],
+)
+def test_a_surplus_member_needs_an_unlabeled_joiner_and_an_unlabeled_silent_device(
+    unlabeled, joiners, expected
+):
+    entries = build_cut_history("c2", joiners=joiners)
+    entries = change_events(entries, events.Propose, unlabeled=encode_indexes(unlabeled))
     assert get_rules(verify_entries(entries)) == expected
 
 

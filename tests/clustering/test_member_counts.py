@@ -3,7 +3,10 @@ from random import Random
 from pyroaring import BitMap
 
 from meshfl.clustering.member_counts import Attendance, MemberCounter
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch
+from meshfl.clustering.member_entries import plan_members
+from meshfl.consensus.majority import lacks_majority
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
 
 SMALL_CLUSTER = BitMap(range(50))
 FLEET = BitMap(range(10_000))
@@ -40,3 +43,76 @@ def test_a_roll_call_finds_revoked_members_although_more_devices_are_silent():
 def test_the_count_follows_reported_moves_during_a_cut():
     assert count_small_cluster(1, cut_off=range(46), leavers=BitMap([50, 51, 52])) == [47]
     assert count_small_cluster(1, cut_off=range(46), joining_count=3) == [53]
+
+
+def build_head(table, *entries, unsurveyed=None):
+    encoded = None if unsurveyed is None else encode_indexes(unsurveyed)
+    return build_epoch(
+        5, range(len(table)), b"partition", entries, unsurveyed=encoded, member_table=bytes(table)
+    )
+
+
+def build_entry(cluster_id, member_count, uncertain_count=0, round_number=3):
+    version = Version(cluster_id, round_number, round_number)
+    return ClusterEntry(version, member_count, uncertain_count=uncertain_count)
+
+
+def run_epochs(head, members, silent_sets, has_field_links=False):
+    """Return one successor of `head` per silent set. All but `members` are in cluster 1."""
+    counter, epochs = MemberCounter(has_field_links), []
+    for silent in silent_sets:
+        heard, mask = head.roster - BitMap(silent), counter.get_roll_call_mask(head)
+        groups = {0: heard & BitMap(members), 1: heard - BitMap(members)}
+        counts = {index: len(group) for index, group in groups.items()}
+        roll_calls = {index: group for index, group in groups.items() if mask >> index & 1}
+        attendance = Attendance(head.roster, heard, counts, {}, {}, roll_calls, counts)
+        entries, table = plan_members(head, attendance, counter)
+        head = build_epoch(
+            head.number + 1, head.roster, head.partition, entries, head, member_table=table
+        )
+        epochs.append(head)
+    return epochs
+
+
+def list_first_counts(epochs):
+    return [epoch.record.clusters[0].member_count for epoch in epochs]
+
+
+def test_half_of_a_cluster_is_no_majority_although_a_repartition_underestimated_it():
+    entries = build_entry("c0", 7, 993), build_entry("c1", 993, 7)
+    head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=[])
+    epochs = run_epochs(head, range(8), [range(4)] * 5)
+    assert list_first_counts(epochs) == [8] * 5
+    assert all(lacks_majority(epoch.record.clusters[0]) for epoch in epochs)
+
+
+def test_the_estimate_stays_the_count_until_the_fleet_has_a_model():
+    entries = build_entry("c0", 10, 990, 0), build_entry("c1", 990, 10, 0)
+    head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=[])
+    [epoch] = run_epochs(head, range(10), [range(900, 1000)])
+    entry = epoch.record.clusters[0]
+    assert (entry.member_count, entry.max_member_count) == (10, 110)
+
+
+def test_devices_that_missed_the_survey_do_not_keep_a_count_high():
+    entries = build_entry("c0", 11, 790), build_entry("c1", 989, 10)
+    absent = range(800, 1000)
+    head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=absent)
+    epochs = run_epochs(head, [*range(10), 999], [range(700, 1000), absent, absent])
+    # The second wave shows that a roll call would lower the count.
+    assert list_first_counts(epochs) == [111, 111, 11]
+
+
+def test_a_paused_cluster_gets_a_roll_call_however_small_its_surplus_is():
+    table = [UNKNOWN] * 900 + [1] * 100
+    head = build_head(table, build_entry("c0", 104), build_entry("c1", 900))
+    epochs = run_epochs(head, range(100), [[*range(49), *range(900, 1000)]] * 2)
+    assert list_first_counts(epochs) == [104, 100]
+    assert [lacks_majority(epoch.record.clusters[0]) for epoch in epochs] == [True, False]
+
+
+def test_a_large_cluster_that_trains_gets_no_roll_call_on_field_links():
+    head = build_head([UNKNOWN] * 9000, build_entry("c0", 2500), build_entry("c1", 7000))
+    silent_sets = [range(start, start + 500) for start in range(2000, 4000, 500)]
+    epochs = run_epochs(head, range(2000), silent_sets, has_field_links=True)
+    assert epochs[-1].member_table == head.member_table

@@ -167,3 +167,25 @@ def test_clients_see_a_mover_in_its_new_cluster(monkeypatch):
             bounds = count_serving_members(replace(epoch, member_table=b""))
             assert all(map(operator.ge, bounds, counts.values()))
         assert counts != initial_counts
+
+
+def find_violations_with_partial_drift():
+    fleet = LightFleet(1200, 4, 7, drift_epoch=2, partial_drift_share=0.1)
+    with start_simulation(fleet, seed=5) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(0.001)
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number >= 6, 60)
+    return check.violations
+
+
+@pytest.mark.parametrize("radius_count", [0, 1])
+def test_no_count_is_too_low_however_low_the_estimate_is(radius_count, monkeypatch):
+    monkeypatch.setattr("meshfl.clustering.survey_counts.REACH_RADIUS_COUNT", radius_count)
+    assert not find_violations_with_partial_drift()
+
+
+def test_the_minority_check_finds_an_estimate_that_is_too_low(monkeypatch):
+    monkeypatch.setattr("meshfl.clustering.survey_counts.REACH_RADIUS_COUNT", 0)
+    monkeypatch.setattr("meshfl.device.epoch_builder.bound_surveyed_members", lambda *_: 0)
+    monkeypatch.setattr("meshfl.clustering.member_counts._has_survey_bounds", lambda _: False)
+    assert find_violations_with_partial_drift().keys() == {"undercount"}

@@ -17,7 +17,7 @@ from meshfl.checker.replay import MIN_WAIT_SECONDS, NodeReplay
 from meshfl.checker.verdict import Findings
 from meshfl.checker.versions import REQUIRED_WITNESS_COUNT
 from meshfl.protocol.history import Commit, Propose
-from meshfl.protocol.records import get_cluster_number
+from meshfl.protocol.records import decode_indexes, get_cluster_number
 
 # Exceeds the longest timeout of a first wave.
 MIN_FLEET_STALL_SECONDS = 35.0
@@ -61,11 +61,16 @@ def iterate_skipped_clusters(
     device whose cluster is unknown counts as an absent member of every cluster. No proposer
     can know of a device's move before its next vote, so until then it counts in both clusters,
     whether or not it has committed the move.
+
+    No proposer can rule out that a silent device without a label is a member. That excuses as many
+    surplus members as the partition's first count had, and one more for each device that joined a
+    cluster or was revoked before it had a label.
     """
     voters = evidence.merge_voters("confirmed")
     # By cluster number, so that absent members stay counted across a rename.
     members: dict[str, BitMap] = {}
-    known = BitMap()
+    known, relabeled = BitMap(), BitMap()
+    first_surpluses: dict[str, int] = {}
     for parent, record in pairwise(log.records.values()):
         current = {
             head.cluster_id: evidence.commits.devices.get(
@@ -77,15 +82,23 @@ def iterate_skipped_clusters(
         reported = assigned & voters[record.epoch_hash]
         known |= reported
         former_members, members = members, {}
+        counts = {get_cluster_number(h.cluster_id): h.max_member_count for h in record.heads}
         for head in parent.heads:
             number = get_cluster_number(head.cluster_id)
             absent = (former_members.get(number, BitMap()) | expand_ranges(head.joiners)) - reported
             members[number] = (absent | current[head.cluster_id]) & roster
+            first_surpluses.setdefault(
+                number, max(0, counts.get(number, 0) - len(members[number] & known))
+            )
+        unlabeled = BitMap(decode_indexes(parent.unlabeled))
+        joiners = BitMap().union(*(expand_ranges(head.joiners) for head in record.heads))
+        relabeled |= unlabeled & joiners | (unlabeled - expand_ranges(record.roster))
         if record.parent_hash != parent.epoch_hash:
             members, known = {}, BitMap()
         elif record.partition_hash != parent.partition_hash:
             # A device that answered the survey may be counted in a cluster that it never commits.
             known, current = known - assigned, {}
+            first_surpluses, relabeled = {}, BitMap()
         skips, epoch_hash = {}, record.epoch_hash
         is_unstable = (
             epoch_hash in evidence.unstable_hashes or epoch_hash in evidence.recovered_hashes
@@ -95,7 +108,11 @@ def iterate_skipped_clusters(
             if head.version == record.epoch or number not in members or cluster_id not in current:
                 continue
             present_count = current[cluster_id].intersection_cardinality(voters[epoch_hash])
-            member_count = len(members[number] | (roster - known))
+            possible = members[number] | (roster - known)
+            member_count = min(
+                len(possible | (unlabeled - voters[epoch_hash])),
+                len(possible) + first_surpluses[number] + len(relabeled),
+            )
             has_counted_majority = 2 * present_count > head.member_count
             has_majority = has_counted_majority or 2 * present_count > member_count
             frozen_ids = record.frozen_ids

@@ -9,7 +9,8 @@ from meshfl.clustering.membership import Membership
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.clustering.survey_counts import compute_checksum
 from meshfl.protocol.answers import Survey
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import Epoch, decode_indexes
 from meshfl.protocol.round_messages import Collect
 
 
@@ -33,16 +34,27 @@ class Surveyor:
             summary = summarize_signature(signature, self._device_id, len(head.roster))
             if len(head.roster) <= parameters.SAMPLE_SIZE:
                 checksums = {membership.index: compute_checksum(decode_signatures([signature])[0])}
+        is_surveyed = summary is not None or _is_counted_in_all_clusters(membership.index, head)
         if is_member and request.needs_edges and self.edges.is_measuring:
             cut_weight, volume, _ = self.edges.get_weights(head)
-            totals = {membership.cluster_index: (int(summary is not None), cut_weight, volume)}
-        elif is_member and summary:
+            totals = {membership.cluster_index: (int(is_surveyed), cut_weight, volume)}
+        elif is_member and is_surveyed:
             totals = {membership.cluster_index: (1, 0.0, 0.0)}
         if totals or summary or membership.is_outlier or membership.is_refreshed:
             return Survey(
                 int(membership.is_outlier), int(membership.is_refreshed), totals, summary, checksums
             )
         return None
+
+
+def _is_counted_in_all_clusters(index: int, head: Epoch) -> bool:
+    """See meshfl.clustering.survey_counts."""
+    unsurveyed = head.record.unsurveyed
+    return (
+        unsurveyed is not None
+        and head.get_label(index) == UNKNOWN
+        and index not in decode_indexes(unsurveyed)
+    )
 
 
 def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:

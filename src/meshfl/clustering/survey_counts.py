@@ -1,7 +1,9 @@
 """Bounds on the surveyed devices that choose each cluster of a new partition.
 
 The partition's own counts give each supernode wholly to the cluster of its centroid. Near a
-boundary, its devices choose different clusters, so those counts can be far too low.
+boundary, its devices choose different clusters, so those counts can be far too low. No moment of
+a supernode limits how far one signature lies from the centroid, so the only upper bound counts a
+surveyed device in every cluster until its choice is known.
 """
 
 import zlib
@@ -9,14 +11,16 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.clustering.coarsening import compute_squared_distances
 from meshfl.clustering.encoding import Floats
 from meshfl.clustering.partition import decode_partition
 from meshfl.clustering.summary import decode_summary
+from meshfl.clustering.table_updates import select_labeled
+from meshfl.protocol.member_table import UNKNOWN
 
-# A supernode may have devices beyond a boundary within this many of its root-mean-square radii.
+# The estimate counts a supernode in each cluster within this many of its root-mean-square radii.
 # See journal/member-counts.md for the measurements.
 REACH_RADIUS_COUNT = 1.0
 
@@ -39,8 +43,13 @@ def identify_members(
     return members
 
 
-def bound_surveyed_members(summary: bytes, partition: bytes) -> list[tuple[int, int]]:
-    """Return, by cluster index, the least and the most devices of `summary` that select it."""
+def bound_surveyed_members(table: bytes, cluster_index: int, unsurveyed: AbstractBitMap) -> int:
+    """Return the most surveyed devices that can choose a cluster, given its partition's `table`."""
+    return sum(len(select_labeled(table, label) - unsurveyed) for label in (cluster_index, UNKNOWN))
+
+
+def estimate_surveyed_members(summary: bytes, partition: bytes) -> list[tuple[int, int]]:
+    """Return, by cluster index, a lower bound and a high estimate of its devices in `summary`."""
     rule, (sample, others) = decode_partition(partition), decode_summary(summary)
     nodes = sample.append_rows(others)
     scores = rule.score_landmarks(nodes.centroids)

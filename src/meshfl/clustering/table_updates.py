@@ -37,12 +37,21 @@ def group_by_label(table: bytes) -> Mapping[int, FrozenBitMap]:
     }
 
 
+def select_labeled(table: bytes, label: int) -> FrozenBitMap:
+    return group_by_label(table).get(label, FrozenBitMap())
+
+
+def compute_roll_call_count(head: Epoch, has_field_links: bool) -> int:
+    if has_field_links:
+        return FIELD_ROLL_CALL_COUNT
+    return max(MIN_ROLL_CALL_COUNT, len(head.member_table) // MAX_ROLL_CALL_EPOCH_COUNT)
+
+
 def choose_roll_call_range(head: Epoch, has_field_links: bool) -> tuple[int, int] | None:
     """Return EpochOptions.roll_call_range. It rotates, so that silent devices block no others."""
-    if not (unknown := group_by_label(head.member_table).get(UNKNOWN)):
+    if not (unknown := select_labeled(head.member_table, UNKNOWN)):
         return None
-    count = max(MIN_ROLL_CALL_COUNT, len(head.member_table) // MAX_ROLL_CALL_EPOCH_COUNT)
-    count = FIELD_ROLL_CALL_COUNT if has_field_links else count
+    count = compute_roll_call_count(head, has_field_links)
     first_ranks = range(0, len(unknown), count)
     first_rank = first_ranks[head.number % len(first_ranks)]
     return unknown[first_rank], unknown[min(first_rank + count, len(unknown)) - 1] + 1

@@ -3,8 +3,10 @@
 import numpy as np
 from pyroaring import AbstractBitMap
 
+from meshfl.clustering.table_updates import select_labeled
 from meshfl.protocol.history import Decide, HeadSummary, Propose
-from meshfl.protocol.records import Ballot, Epoch, decode_indexes
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.settings import FleetSettings
 
 
@@ -22,6 +24,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
             entry.head.parent_hash.hex(),
             entry.head.model_hash.hex(),
             _list_ranges(decode_indexes(entry.joiners)) if entry.joiners else (),
+            entry.max_member_count,
         )
         for entry in record.clusters
     )
@@ -35,6 +38,7 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         epoch.number - previous.number - 1,
         tuple(sorted(frozen_ids)),
         policy.override_settings(settings).round_interval_seconds,
+        encode_indexes(select_labeled(epoch.member_table, UNKNOWN)),
     )
 
 

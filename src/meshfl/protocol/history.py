@@ -72,6 +72,8 @@ class HeadSummary(Struct, frozen=True):
     model_hash: str
     # Half-open index ranges of the devices that join the cluster by committing the record.
     joiners: tuple[tuple[int, int], ...] = ()
+    # See ClusterEntry. Releases up to 0.2.0 did not record it.
+    max_member_count: int = 0
 
 
 class Propose(BaseEvent, frozen=True, tag="propose"):
@@ -88,6 +90,8 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     # Clusters that are frozen, or wait for a rollback. Releases up to 0.2.0 recorded neither field.
     frozen_ids: tuple[str, ...] | None = None
     round_interval_seconds: float | None = None
+    # From encode_indexes: the devices whose cluster the member table does not name.
+    unlabeled: bytes = b""
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):

@@ -90,6 +90,7 @@ def draw_case(
     min_device_count: int = 0,
     on_radio: bool = False,
     aggregation_mode: AggregationMode = "shared-tree",
+    partial_drift_share: float = 0.0,
 ) -> Case:
     random = Random(f"{seed}/case")
     [size_range] = random.choices(list(SIZE_SHARES), list(SIZE_SHARES.values()))
@@ -117,6 +118,7 @@ def draw_case(
         round_interval_seconds=round_seconds,
         has_local_steps=seed % 2 == 1,
         aggregation_mode=aggregation_mode,
+        partial_drift_share=partial_drift_share,
     )
     has_duel = random.choice([False, False, True])
     if has_drift:

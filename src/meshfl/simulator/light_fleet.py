@@ -45,6 +45,8 @@ class LightFleet:
     # Members exchange estimates between local steps, as with the mlp model.
     has_local_steps: bool = False
     aggregation_mode: AggregationMode = "shared-tree"
+    # This share of the signatures lies a random part of the way to that new group.
+    partial_drift_share: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -140,6 +142,12 @@ class LightWorkload:
         drawn_groups = random.choices(groups, [len(group) for group in groups], k=len(device_ids))
         self._signatures = dict(zip(device_ids, map(random.choice, drawn_groups), strict=True))
         self._changed_devices: list[int] = []
+        # A separate generator leaves the other signatures of each seed unchanged.
+        random = Random(f"{seed}/partial_drift/{min(device_ids)}")
+        for device, signature in self._signatures.items():
+            if random.random() < fleet.partial_drift_share:
+                target = random.choice(self._drift_signatures)
+                self._signatures[device] = _blend_signatures(signature, target, random.random())
 
     def reveal_readings(self, newest_epoch: Epoch) -> None:
         epoch_count = newest_epoch.record.ancestor_count
@@ -179,6 +187,15 @@ class LightWorkload:
     def take_changed_devices(self) -> list[int]:
         changed_devices, self._changed_devices = self._changed_devices, []
         return changed_devices
+
+
+def _blend_signatures(source: bytes | None, target: bytes | None, weight: float) -> bytes | None:
+    if source is None or target is None:
+        return source
+    blended = (1 - weight) * np.frombuffer(source, np.int8) + weight * np.frombuffer(
+        target, np.int8
+    )
+    return np.rint(blended).astype(np.int8).tobytes()
 
 
 def _encode_update(value: int) -> bytes:

@@ -1,10 +1,10 @@
-"""Checks that no minority trains and no absent cluster is deleted.
+"""Checks that no minority trains, no count is too low, and no absent cluster is deleted.
 
 These rules need what only a simulation knows: which devices were revoked, and the cluster of each
 device that is cut off.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import chain, starmap
 
 from pyroaring import BitMap
@@ -35,6 +35,8 @@ class MinorityCheck:
         self._rosters: dict[str, BitMap] = {}
         # Each device's newest commit as a member.
         self._commits: dict[int, Commit] = {}
+        # By epoch hash and cluster identifier, the devices that committed the epoch as members.
+        self._members: dict[tuple[str, str], BitMap] = defaultdict(BitMap)
         self._newest_epoch = 0
         simulation.entry_listeners.append(self._observe_entry)
 
@@ -56,6 +58,7 @@ class MinorityCheck:
         self._newest_epoch = max(self._newest_epoch, commit.epoch)
         if commit.cluster_id is not None:
             self._commits.update(dict.fromkeys(devices, commit))
+            self._check_count(devices, record, commit.cluster_id)
             if outsiders := BitMap(devices) - self._rosters[commit.epoch_hash] - self._revoked:
                 self.violations.setdefault(
                     "fleet_minority",
@@ -66,6 +69,17 @@ class MinorityCheck:
             if not self._has_partition_of(self._commits[device], record):
                 # The device missed a survey, and has left its cluster to ask for another.
                 del self._commits[device]
+
+    def _check_count(self, devices: list[int], record: Propose, cluster_id: str) -> None:
+        members = self._members[record.epoch_hash, cluster_id]
+        members |= BitMap(devices) & self._rosters[record.epoch_hash]
+        head = next(head for head in record.heads if head.cluster_id == cluster_id)
+        if len(members) > head.max_member_count:
+            self.violations.setdefault(
+                "undercount",
+                f"epoch {record.epoch} counts at most {head.max_member_count} members of cluster "
+                f"{cluster_id}, but {len(members)} committed it",
+            )
 
     def _has_partition_of(self, commit: Commit, record: Propose) -> bool:
         return self._proposals[commit.epoch_hash].partition_hash == record.partition_hash
