@@ -118,3 +118,34 @@ Two thirds of that churn are blank or new devices. No fleet of 400,000 was simul
 | 2 | 0 | 1.00 | 457 |
 
 The excess is stored as `joining_count`, so the first wave's bound removes it before any majority is tested.
+
+## An upper bound instead of the estimate
+
+The [outside check](promise-check.md) found 2 counts too low by one, with drifting signatures.
+
+| Option | Result |
+|---|---|
+| A true maximum radius per supernode | Not built: it grows with each merge, and 2 radii already put 36% of the clusters over 5% too high |
+| Cantelli's inequality on the spreads | Not built: each relay rounds centroids and spreads, so it is no proof |
+| Count each surveyed device in every cluster until it answers in another | Proven. Mean time to model rose from 234 to 321 s |
+| **The same, but the fleet's first models use the estimate** | 233 s. Single runs changed by -103 to +75 s |
+
+Simulated, 24 runs each: `python -m benchmarks.radio_field --devices 800 2000 --conditions churn --seeds 3 --intervals 0`.
+The wrong guess was that few devices miss the first wave. In 4 traced runs, 5% to 21% sent no sum, and the smallest
+cluster had under 5% of the fleet. So a first version can still come from half of a cluster or fewer, if the estimate is too
+low. The other costs: small clusters can skip rounds after a partition on lossy links, and a device that dies between
+the survey and the first wave counts in every cluster until it returns or is revoked.
+
+The campaign's new rule `undercount` compares each epoch's bound with its commits. With the estimate as the bound, it fails
+3 of 8 fleets of 1,800 devices in 7 groups at `partial_drift_share=0.1`.
+
+## Stalls while the table fills
+
+A blank device without a label joins cluster A. If it was in A before, the count is now one too high. If it was in B,
+the count is right, and one more silent device is in A. No reachable device can tell these apart, so no rule removes
+this stall. The checker now excuses that surplus, and the surplus of a partition's first count, up to the number of
+silent devices without a label. Seeds 500 to 999 then pass at `--roll-call-count 0` (simulated); at least 4 failed before.
+Other campaigns were not run on this change.
+
+One stall was avoidable: a surplus under an eighth never got a roll call. Now a paused cluster gets one whenever it can end the
+pause. A cluster that trains gets one only if no more members answer than one epoch fills labels.
