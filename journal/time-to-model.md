@@ -286,7 +286,7 @@ Seed 179, three alternating runs on an otherwise idle machine, without the core 
 
 **Wrong guess: that filling the member table explains the bytes.** It is full after 13 epochs, but the mean of 100 rounds is no lower.
 
-The cause is the proposal's `marker_list`, which names the restarted devices and reaches every device, so it grows with the fleet's churn.
+The cause is the proposal's `marker_list`, which holds the restarted devices' nonces and reaches every device, so it grows with the fleet's churn.
 In `experiments/epoch_cost.py lan DEVICES 0`, the last three proposals' lists had 101 to 211 bytes at 6,000 devices, and 715 to 1,264 at 24,000
 (simulated). No other field of the proposal grew, and the bytes per device-epoch rose by about as much, from 1,258 to 2,075. That is about 17 kB
 at 400,000 devices (computed). Sending each subtree only its own part of the list was not tried here.
