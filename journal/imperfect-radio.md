@@ -49,7 +49,7 @@ differences count. Removed rules were run before their removal.
 | A longer hold and parallel candidates for large subtrees | 38 s, 11.9; 432 instead of 234 s to a model | | | Candidates kept; one formula for holds |
 | Faster polls after a loss of 4% | 67 s, 12.2 | | | Removed with the storm rule. This figure speaks for it, but rounds at 500 devices stayed at 39 to 55 s |
 | Size thresholds for verifying a former tree | | 105 s, 19.7 | 16 s, 13.7 | Removed. Six elections and three root deaths took the same times |
-| The probe before a reply | 44 s, 12.3 | 98 s, 21.3 | 15 s, 13.5 | Removed (`experiments/reply_probe.patch`) |
+| The probe before a reply | 44 s, 12.3 | 98 s, 21.3 | 15 s, 13.5 | Removed, and [later restored](large-radio-fleets.md#the-stall-at-400000-devices) for large subtrees |
 
 The probe before a reply [once saved](sparse-tree.md) up to 20% of a round's updates. A collect wave that
 loses a cluster's majority is now repeated. On a line of 600 with a reach of 6 and 40% churn an hour, 3
