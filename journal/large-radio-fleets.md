@@ -35,9 +35,6 @@ with 0.2.0: 109 against 116 s to a model, rounds of 47 to 49 s in both, and 5.4 
 The same command gives 0.2.0 a first model in 294 s, and then rounds of 123, 163 and 262 s with 5.8, 6.4 and
 9.5 kB. So its 113 s and 5.9 kB were good rounds, and one round says little at this size.
 
-**Open.** At 6db0d50, the run at 400,000 devices with `--intervals 3` had not reached its first interval after 41
-minutes on 8 cores, and was ended. It printed no waves. Further short-interval rounds or a stall would both explain it.
-
 ### Fragments
 
 A fragment now searches in every long pause unless it grows by 1% of the roster, and tries all absent neighbors
@@ -111,12 +108,34 @@ skip children that joined late. It gained nothing:
 | Static model of 400,000 devices: time; vote bytes of the busiest relay | 31.1 s; 8.6 kB | 31.0 s; 8.4 kB |
 | 12,000 devices at 40% churn an hour, 2 seeds of 6 or 7 waves | 7.8 to 11.0 s | 8.0 to 10.1 s |
 
-Not built: forwarding the packets of a long proposal before it is complete. Each further kB costs 8 s at this
-depth (computed), which matters in the bootstrap and after many joins.
-
 ## Signed changes
 
 With 1,000 new devices a day, every device downloads 218 bytes per enrollment, or 2.3 kB per interval. At 2,000
 devices, a batch of 7.0 kB cost 12.5 kB on the wire: 8.0 in chunks, 2.1 in claims and their acknowledgments, 0.8
 in requests and 1.5 in repeats. [Two earlier designs](radio-bytes.md#what-was-made-smaller) made the payload
 that small. Imperfect links alone cost about 11 kB, so 12 kB needs enrollments that reach only the nodes they name.
+
+## The stall at 400,000 devices
+
+At de3a28e, 400,000 devices on good radio decided their first epoch and then none in 1,100 s. A line of the same depth and a
+square of 100,000 both trained. Printing each wave's timeout and size at the root showed a chain of five causes (seed 7):
+
+| Cause | Change | Effect |
+|---|---|---|
+| A first wave among the root's neighbors set all timeouts to 2 s. The flush is shorter than a proposal, caught up with it, and made devices reply before their write | A flush leaves one repair time. Timeouts are discarded when the height doubles | Both together: epoch 2 after 563 s |
+| Each hop stored the whole proposal. I had computed 8 s per kB; it was about 20 | Relays forward each packet | Proposals of 3.2 and 6.5 kB take 58 and 48 s instead of 98 and 181 s. Epoch 2 after 286 s |
+| The first survey missed a subtree of 19,700 by a few seconds, because its size was still unknown. Listing those joiners took 5.5 kB | The root waits one traversal if 1 to 10% are missing | The survey takes 13 s longer, and has 399,848 devices instead of 380,113. The second proposal has 1.1 kB |
+| Sums were sent to dead parents. Removing the probe before a reply had been judged on 300 devices | The probe returns, with 2 constants instead of 6 | Seed 8: sums of 394,128 members instead of 353,098 |
+| A lost sum looked like an overcount, so a large cluster got a roll call, and the proposal had 41 to 47 kB of labels | Only a small or paused cluster gets one | Not seen again in 7 epochs |
+
+The mean of three intervals is now 164 s and 7.3 kB, against 183 s and 7.2 kB with 0.2.0. The first interval alone is still worse.
+On imperfect links with 20,000 devices, all 12 runs now get a model and save every version; before, `feeders` saved 67%.
+
+**Not solved.**
+
+- On imperfect links, the first epoch confirms only 4 to 10% of 400,000 devices, and 45% of 100,000. Probably the markers' replies are
+  lost on the way down, and a repeated request gets a marker newer than the record. That costs a further epoch. Large
+  relays could list their nonces in the first proposal.
+- A moved subtree stays counted on its former path until the next wave. The root counted up to 931,000 of 400,000 devices,
+  which inflates `min_awaited_count`, and may cause needless elections.
+- With seed 8, the first validation took 49 s instead of 5. It was not traced.
