@@ -135,3 +135,10 @@ six types. The seed then passes after 467 s of CPU time on a busy machine. The f
 13,000 s took 324 s before and 344 s after.
 
 The `--no-member-table` rows are continued in [member counts](member-counts.md#large-fleets-on-radio).
+
+## Seed 1804
+
+With the upper bound on a new partition's counts, 19,999 of 20,000 schedules pass. Seed 1804 also fails at 3ed5751, with
+`stalled_cluster`: m4-3 gets no version in epochs 774802 to 774806, although the record counts 5 members and all 5 train and
+vote. It follows a rename, a repartition and a power loss, under a cut that flaps every 1.8 s. It passed at 0112fbb, and
+has not been traced.

@@ -401,3 +401,8 @@ training samples (all fleets were smaller than the default sample), clock skew, 
 - HTTP shows nothing about the wire; P5 is left to `meshfl audit`.
 - gzip's window is smaller than one device listing, so run 1's record took 128 MB; xz takes 32 MB.
   Concurrent probes cut the final sweep from 169 s to 85 s.
+
+## After the fixes
+
+The undercount has since been [replaced by an upper bound](member-counts.md). The check on separate machines has not been
+repeated with that, or with the new search for absent neighbors.
