@@ -161,10 +161,11 @@ class WaveRunner:
         head = self.get_head()
         if head.partition or self._kind is not WaveKind.COLLECT or self._waves.monitor is None:
             return 0.0
-        missing_share = 1 - self._waves.measure_subtree()[0] / (len(head.roster) or 1)
+        device_count, height, *_ = self._waves.measure_subtree()
+        missing_share = 1 - device_count / (len(head.roster) or 1)
         if not AWAITED_UPDATE_SHARE < missing_share < AWAITED_VOTE_SHARE:
             return 0.0
-        return min(FIELD_REPAIR_SECONDS, self._waves.measure_subtree()[1] * self._hop_seconds)
+        return min(FIELD_REPAIR_SECONDS, height * self._hop_seconds)
 
     def _probe_wave(self) -> None:
         """It repeats at doubling intervals until the timeout."""
