@@ -8,6 +8,9 @@ that its stores have a write-ahead log. The private keys protect nothing.
 
 From 0.2.0 on, it also holds an early backup of node-0, and the fleet took a batch of enrollments,
 a new setting, a freeze and a rollback, and was resumed.
+
+From 0.3.0 on, that backup is marked, the epochs have a member table, and the fleet took two
+replacements: of one device on a shared node, and of all of node-1, whose old directory remains.
 """
 
 import json
@@ -29,6 +32,7 @@ from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import Reading
 
 IS_FIRST_RELEASE = version("meshfl") == "0.1.0"
+HAS_REPLACEMENTS = version("meshfl") not in ("0.1.0", "0.2.0")
 # Runs the command line with certificates that are valid for 7,000 years.
 COMMAND_SCRIPT = f"""
 import runpy
@@ -100,20 +104,35 @@ def change_fleet(client):
         run_command(f"{arguments} --state state")
 
 
+def start_node(node_index):
+    entry = json.loads(Path("state/nodes.json").read_text())[node_index]
+    arguments = [entry["config"], "--history", f"{entry['name']}.jsonl"]
+    return subprocess.Popen([sys.executable, "-m", "meshfl", "node", *arguments])
+
+
+def replace_devices(clients, processes):
+    run_command(f"device replace {clients[2].list_devices()[0].device_id} --state state")
+    wait_for_round(clients, clients[0].get_fleet().clusters[0].round + 3)
+    device_id = clients[1].list_devices()[0].device_id
+    run_command(f"device replace {device_id} --state state --whole-node")
+    processes[1].wait()
+    processes[1] = start_node(1)
+    wait_for_round(clients, clients[0].get_fleet().clusters[0].round + 3)
+
+
 def run_fleet():
     """Return the content of expected.json."""
     run_command("generate fleet --devices 12 --days 7 --scenario uniform")
     run_command("init fleet --state state --nodes 3 --round-interval 1")
     entries = json.loads(Path("state/nodes.json").read_text())
     clients = [NodeClient(entry["api_url"], name=entry["name"]) for entry in entries]
-    processes = []
-    for client in clients:
-        arguments = f"state/{client.name}/node.toml --history {client.name}.jsonl".split()
-        processes.append(subprocess.Popen([sys.executable, "-m", "meshfl", "node", *arguments]))
+    processes = [start_node(node_index) for node_index in range(len(entries))]
     try:
         wait_for_round(clients, 3)
         if not IS_FIRST_RELEASE:
             change_fleet(clients[0])
+        if HAS_REPLACEMENTS:
+            replace_devices(clients, processes)
         neighbors = "d0000000,d0000001,d0000002"
         run_command(f"device enroll enrolled --state state --node node-1 --neighbors {neighbors}")
         run_command("device revoke d0000011 --state state")
@@ -133,14 +152,18 @@ def make_paths_relative():
     def convert_text(text):
         return text.replace(f"{Path.cwd()}/fleet", "../../fleet").replace(f"{Path.cwd()}/", "")
 
+    def convert_value(value):
+        if isinstance(value, dict):
+            return {key: convert_value(item) for key, item in value.items()}
+        if isinstance(value, list):
+            return list(map(convert_value, value))
+        return convert_text(value) if isinstance(value, str) else value
+
     for path in (Path("state/nodes.json"), *Path("state").glob("*/node.toml")):
         path.write_text(convert_text(path.read_text()))
     registry_path = Path("state/operator/registry.msgpack")
     registry = msgspec.msgpack.decode(registry_path.read_bytes())
-    for record in registry["nodes"]:
-        for table, key in ((record["config"], "fleet_directory"), (record["entry"], "config")):
-            table[key] = convert_text(table[key])
-    registry_path.write_bytes(msgspec.msgpack.encode(registry))
+    registry_path.write_bytes(msgspec.msgpack.encode(convert_value(registry)))
 
 
 def remove_owner(member):
