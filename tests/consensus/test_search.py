@@ -19,6 +19,7 @@ from experiments import unsafe_consensus, unsafe_variants
         ("seal_reuse", {"vouched"}),
         ("old_versions", {"new_record"}),
         ("sealed_versions", {"sealed_version"}),
+        ("replacement", {"confirmed_successor"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -36,6 +37,8 @@ def test_no_state_has_a_violation(scope, expected_outcomes):
         (unsafe_consensus.count_unconfirmed_majority, "old_disks"),
         (unsafe_consensus.count_backups_in_full, "earlier_roster"),
         (unsafe_consensus.vouch_for_every_boot, "seal_reuse"),
+        (unsafe_consensus.keep_replaced_vote, "replacement"),
+        (unsafe_consensus.confirm_unrecorded_incarnation, "replacement"),
     ],
 )
 def test_seeded_bug_gives_a_fork(seed_bug, scope):

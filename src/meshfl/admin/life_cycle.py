@@ -49,6 +49,7 @@ from meshfl.node.changes import (
 )
 from meshfl.node.config import NodeEntry, Provisioning
 from meshfl.node.files import write_file
+from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 
 # In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 25,000 enrollments.
@@ -160,6 +161,7 @@ def replace_device(
         minimum_serial=record.serial,
         has_successor=True,
         new_address=new_address,
+        devices=encode_indexes([*range(*record.initial_devices), *record.enrolled_devices]),
     )
     _provision_nodes(state, [record], build_change)
     state.save_registry()

@@ -4,11 +4,17 @@
     UNCONFIRMED            a voucher that lists the head       VOUCHED
     VOUCHED                a head that the seal does not list  UNCONFIRMED
     any                    assign_cluster with a fresh head    CONFIRMED
+    CONFIRMED              a head with a later incarnation     UNCONFIRMED
 
 Any restart may have brought an old disk, so a replica starts UNCONFIRMED, or EMPTY on a blank disk.
 A record is fresh if it was created after this boot, which a marker proves (see
 meshfl.consensus.freshness). Whatever an earlier boot promised, accepted or served belongs to a
 fresh record's epoch or to an older one.
+
+A replacement gives a device a higher *incarnation*, while the former one may still run. Each record
+names one incarnation per device, and is fresh only for that one. An earlier one has no vote on the
+record's successor, and a later one stays empty or unconfirmed. So two incarnations are never
+confirmed voters for the same epoch.
 
 A version's number is that of the epoch that committed it. A replica serves only the head of its
 durable cluster, and only from `version_floor` on. So the served number never falls, across moves
@@ -34,8 +40,8 @@ MAX_MARKER_COUNT = 4
 class ReplicaCore(Acceptor):
     __slots__ = ("_markers", "_sealed_bound", "_sealed_hashes", "version_floor")
 
-    def __init__(self, index: int, state: DurableState) -> None:
-        super().__init__(index, state)
+    def __init__(self, index: int, state: DurableState, incarnation: int = 0) -> None:
+        super().__init__(index, state, incarnation)
         # The replies to this boot's requests, the newest first.
         self._markers: tuple[int, ...] = ()
         self._sealed_hashes: tuple[bytes, ...] = ()
@@ -109,10 +115,15 @@ class ReplicaCore(Acceptor):
         return head if head.round and head.version >= self.version_floor else None
 
     def _is_fresh(self, epoch: Epoch) -> bool:
-        return any(is_later_nonce(epoch.record.nonce, marker) for marker in self._markers)
+        return epoch.incarnations.get(self.index, 0) == self.incarnation and any(
+            is_later_nonce(epoch.record.nonce, marker) for marker in self._markers
+        )
 
     def _advance_head(self, epoch: Epoch) -> Ready:
         ready = Acceptor._advance_head(self, epoch)
+        if epoch.incarnations and self.status is VoterStatus.CONFIRMED and self.is_replaced():
+            self._set_status(VoterStatus.UNCONFIRMED)
+            self.cluster_id = None
         if self._sealed_hashes:
             self._apply_seal()
         return ready

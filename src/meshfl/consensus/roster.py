@@ -5,6 +5,7 @@ device. So only a signed revocation removes a voter, and no sequence of cuts and
 a quorum to a minority of the devices that were admitted and not revoked.
 """
 
+from collections.abc import Mapping
 from dataclasses import replace
 
 from pyroaring import AbstractBitMap
@@ -31,3 +32,9 @@ def plan_roster(
 ) -> AbstractBitMap:
     """Return the successor of `roster`, which is never empty."""
     return (roster | admitted) - revoked or roster
+
+
+def plan_incarnations(recorded: Mapping[int, int], signed: Mapping[int, int]) -> Mapping[int, int]:
+    """Return each device's highest incarnation. A proposer may lack a recorded replacement."""
+    raised = {index: value for index, value in signed.items() if value > recorded.get(index, 0)}
+    return {**recorded, **raised} if raised else recorded

@@ -115,6 +115,8 @@ class Node:
         while True:
             self.credentials.log_expiry()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+            if self.host.is_replaced():
+                self.request_stop(self._build_revocation_error())
             self.credentials.reload_certificate()
             for store in self._stores:
                 store.are_checkpoints_paused = is_being_copied(store.path)
@@ -184,6 +186,7 @@ class Node:
             self._follow_new_term(now)
         for single_change in split_change(change, self.config.name):
             self._apply_change(single_change, now)
+        self.host.request_roster_update(self.changes.incarnations, now)
         self.driver.schedule_slice()
         if error := self._find_own_revocation():
             self.request_stop(error)
@@ -242,8 +245,10 @@ class Node:
         return list(find_stale_causes(status, sensor, self.config.settings, time.time()))
 
     def _find_own_revocation(self) -> RevokedError | None:
-        if not self.changes.is_revoked(self.credentials.certificate):
-            return None
+        is_revoked = self.changes.is_revoked(self.credentials.certificate)
+        return self._build_revocation_error() if is_revoked else None
+
+    def _build_revocation_error(self) -> RevokedError:
         return RevokedError(
             f"the operator revoked this certificate of {self.config.name}; "
             "if the node was replaced, start its new directory instead"
@@ -319,6 +324,7 @@ class Node:
             field_links=self.transport.field_links,
             revoked_devices=self.changes.revoked_devices,
             directives=self.changes.directives,
+            incarnations=self.changes.incarnations,
             load_workload=self.forecasting.replace_workload if self.forecasting else None,
             record=history.record_event if history else None,
             capture=capture.write_message if capture else None,

@@ -25,6 +25,7 @@ from meshfl.node.changes import (
 from meshfl.node.config import parse_node_number
 from meshfl.node.credentials import NodeCertificate
 from meshfl.protocol.policy import LinkedDirective
+from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
 
@@ -63,6 +64,8 @@ class ChangeLog(ChangeChain):
         self._enrolled_indexes, self._enrolled_nodes = array("I"), array("I")
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
         self.revoked_devices: set[int] = set()
+        # By device index, the serial number of the key that its last replacement issued.
+        self.incarnations: dict[int, int] = {}
         self.directives: dict[int, LinkedDirective] = {}
         self.initial_devices: dict[str, tuple[int, int]] = {}
 
@@ -144,5 +147,7 @@ class ChangeLog(ChangeChain):
                 self.revoked_devices.add(change.index)
             case CertificateRevocation():
                 self._minimum_serials[change.node] = change.minimum_serial
+                for index in decode_indexes(change.devices):
+                    self.incarnations[index] = change.minimum_serial
                 if change.new_address or not change.has_successor:
                     self._new_addresses[change.node] = change.new_address

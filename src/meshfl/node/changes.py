@@ -79,6 +79,9 @@ class CertificateRevocation(BaseChange, frozen=True, tag="certificate-revocation
     new_address: str | None = None
     # Encoded by meshfl.admin for other copies of the operator's directory. Nodes ignore it.
     new_nodes: bytes = b""
+    # From encode_indexes: the devices whose incarnation becomes `minimum_serial`. Releases up to
+    # 0.3 list none.
+    devices: bytes = b""
 
 
 class LinkChange(BaseChange, frozen=True, tag="link"):

@@ -117,3 +117,6 @@ class Platform:
     apply_policy: Callable[["Platform", Policy], None]
     # The verified directives, by ascending sequence number.
     directives: Mapping[int, LinkedDirective]
+    # By device index: the incarnations that this process runs, and the newest verified ones.
+    own_incarnations: Mapping[int, int]
+    incarnations: Mapping[int, int]
