@@ -108,3 +108,13 @@ print(get_window(buffer)[1], {"pyarrow", "scipy"} & set(sys.modules))
 """
     command = [sys.executable, "-c", script, tmp_path]
     assert subprocess.check_output(command, cwd=pytestconfig.rootpath) == b"[1. 2.] set()\n"
+
+
+@pytest.mark.parametrize("index", [1234, 70_001, ROW_COUNT - 999])
+def test_one_corrected_row_counts_although_the_file_also_grew(history_path, load_history, index):
+    loads = np.random.default_rng(0).integers(100, 900, ROW_COUNT + 900).astype(float)
+    write_history(history_path, loads[:ROW_COUNT])
+    load_history()
+    loads[index] = 999
+    expected = write_history(history_path, loads)
+    assert_allclose(load_history()[0], expected, rtol=1e-6)

@@ -20,6 +20,7 @@ from meshfl.readings.history_cache import Averagers, HistoryCache
 from meshfl.readings.tables import PARQUET_BATCH_ROWS, TableFile, open_named_columns
 
 _LINE_ENDINGS = (b"\n", b"\r")
+_TAIL_BLOCK_BYTES = 4096
 
 
 def open_reading_file(path: Path) -> tuple[TableFile, list[int]]:
@@ -28,14 +29,35 @@ def open_reading_file(path: Path) -> tuple[TableFile, list[int]]:
     An unterminated last CSV line that does not parse is excluded: a logger is still writing it.
     """
     table, columns = open_named_columns(path, "timestamp", "load_kw")
-    if table.delimiter is not None:
-        *_, tail = b"\n", *table.read_blocks(max(table.data_offset, table.end_offset - 1024))
-        if not tail.endswith(_LINE_ENDINGS):
-            try:
-                parse_readings(table, *table.parse_block(tail, columns))
-            except InputError:
-                table = replace(table, end_offset=table.end_offset - len(tail))
+    if table.delimiter is None:
+        _check_column_types(table, columns)
+    elif (offset := _find_last_line_end(table)) < table.end_offset:
+        try:
+            for line in table.read_blocks(offset):
+                parse_readings(table, *table.parse_block(line, columns))
+        except InputError:
+            table = replace(table, end_offset=offset)
     return table, columns
+
+
+def _check_column_types(table: TableFile, columns: list[int]) -> None:
+    schema = table.metadata.schema.to_arrow_schema()
+    for field in map(schema.field, columns):
+        if pa.types.is_nested(field.type):
+            raise InputError(
+                f"{table.display_name}: column {field.name!r} has a nested type; "
+                "it needs one value per row"
+            )
+
+
+def _find_last_line_end(table: TableFile) -> int:
+    """Return the byte offset after the last terminated CSV line, or `data_offset` without one."""
+    with table.path.open("rb") as file:
+        for stop in range(table.end_offset, table.data_offset, -_TAIL_BLOCK_BYTES):
+            start = file.seek(max(stop - _TAIL_BLOCK_BYTES, table.data_offset))
+            if (index := max(map(file.read(stop - start).rfind, _LINE_ENDINGS))) >= 0:
+                return start + index + 1
+    return table.data_offset
 
 
 def read_histories(
@@ -64,19 +86,18 @@ def _scan_csv(
     table: TableFile, columns: list[int], averager: StepAverager, cache: HistoryCache
 ) -> None:
     offset = cache.restore_checkpoint() or table.data_offset
-    unterminated_line = b""
+    line_end = max(_find_last_line_end(table), offset)
+    with cache.create_checkpoint(line_end):
+        _add_csv_rows(replace(table, end_offset=line_end), columns, averager, offset)
+    # An unterminated line may still grow, so it stays out of the checkpoint.
+    _add_csv_rows(table, columns, averager, line_end)
+
+
+def _add_csv_rows(
+    table: TableFile, columns: list[int], averager: StepAverager, offset: int
+) -> None:
     for block in table.read_blocks(offset):
-        if block.endswith(_LINE_ENDINGS):
-            averager.add_readings(*parse_readings(table, *table.parse_block(block, columns)))
-            offset += len(block)
-        else:
-            unterminated_line = block
-    cache.save_checkpoint(offset)
-    # This line may still grow, so it stays out of the checkpoint.
-    if unterminated_line:
-        averager.add_readings(
-            *parse_readings(table, *table.parse_block(unterminated_line, columns))
-        )
+        averager.add_readings(*parse_readings(table, *table.parse_block(block, columns)))
 
 
 def _scan_parquet(
@@ -89,9 +110,9 @@ def _scan_parquet(
         groups = [group for group in groups if _find_group_end(table, group) > offset]
     # Rewriting a file with more rows usually extends its last row group: checkpoint before it too.
     for part in filter(None, (groups[:-1], groups[-1:])):
-        for chunk in read_parquet_chunks(table, columns, part):
-            _add_parquet_chunk(table, chunk, averagers)
-        cache.save_checkpoint(_find_group_end(table, part[-1]))
+        with cache.create_checkpoint(_find_group_end(table, part[-1])):
+            for chunk in read_parquet_chunks(table, columns, part):
+                _add_parquet_chunk(table, chunk, averagers)
 
 
 def read_parquet_chunks(

@@ -1,30 +1,29 @@
-"""Checkpoints of the pass over a large reading file, so that the next pass reads only new data.
+"""Checkpoints of the pass over a large reading file, so that the next pass parses only new data.
 
 The cache can always be recomputed: one that is corrupt, outdated or unwritable is ignored.
 """
 
 import hashlib
 import os
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
 from meshfl.readings.averaging import EncodedBlock, StepAverager
 
-CACHE_FORMAT_VERSION = 2
+CACHE_FORMAT_VERSION = 3
 # With fewer readings per device, parsing the file again takes under 20 ms per device.
 MIN_CACHED_READINGS = 100_000
-_FINGERPRINT_BLOCK_COUNT = 64
-_FINGERPRINT_BLOCK_BYTES = 4096
+_HASH_BLOCK_BYTES = 1 << 18
 _CHECKSUM_BYTES = 32
 
 Averagers = dict[str, StepAverager]
 
 
 class _Checkpoint(msgspec.Struct, array_like=True):
-    # The devices' state after the file's first `offset` bytes, which `fingerprint` samples.
+    # The devices' state after the file's first `offset` bytes, whose SHA-256 is `fingerprint`.
     offset: int
     fingerprint: bytes
     # By device_id.
@@ -49,6 +48,8 @@ class HistoryCache:
         self._cache_path = directory / f"{name}.history" if directory else None
         self._path = path
         self._averagers = averagers
+        # The hash of the file's first `_hashed_bytes` bytes.
+        self._digest, self._hashed_bytes = hashlib.sha256(), 0
         status = path.stat()
         self._content = _CacheFile(
             CACHE_FORMAT_VERSION, step_seconds, status.st_size, status.st_mtime_ns, []
@@ -68,8 +69,18 @@ class HistoryCache:
             self._averagers[device_id].add_encoded_blocks(blocks)
         return checkpoints[-1].offset
 
-    def save_checkpoint(self, offset: int) -> None:
-        """Record that the averagers hold the first `offset` bytes. Two checkpoints are kept."""
+    @contextmanager
+    def create_checkpoint(self, offset: int) -> Iterator[None]:
+        """Record that the averagers hold the first `offset` bytes after the block.
+
+        The hash precedes the block, so that an edit during it invalidates the checkpoint.
+        """
+        fingerprint = self._compute_fingerprint(offset) if self._cache_path else b""
+        yield
+        self._save_checkpoint(offset, fingerprint)
+
+    def _save_checkpoint(self, offset: int, fingerprint: bytes) -> None:
+        """Two checkpoints are kept."""
         averagers, checkpoints = self._averagers, self._content.checkpoints
         if self._cache_path is None or (checkpoints and checkpoints[-1].offset >= offset):
             return
@@ -77,7 +88,7 @@ class HistoryCache:
         if reading_count < MIN_CACHED_READINGS * len(averagers):
             return
         devices = {name: averager.encode_blocks() for name, averager in averagers.items()}
-        checkpoints.append(_Checkpoint(offset, self._compute_fingerprint(offset), devices))
+        checkpoints.append(_Checkpoint(offset, fingerprint, devices))
         del checkpoints[:-2]
         body = msgspec.msgpack.encode(self._content)
         with suppress(OSError):
@@ -104,9 +115,12 @@ class HistoryCache:
         return cached.checkpoints if is_valid and not is_edited else []
 
     def _compute_fingerprint(self, offset: int) -> bytes:
-        digest, length = hashlib.sha256(), min(_FINGERPRINT_BLOCK_BYTES, offset)
+        """Hash the first `offset` bytes. Calls with ascending offsets read each byte once."""
+        if offset < self._hashed_bytes:
+            self._digest, self._hashed_bytes = hashlib.sha256(), 0
         with self._path.open("rb", buffering=0) as file:
-            for start in np.linspace(0, offset - length, _FINGERPRINT_BLOCK_COUNT):
-                file.seek(int(start))
-                digest.update(file.read(length))
-        return digest.digest()
+            file.seek(self._hashed_bytes)
+            while block := file.read(min(offset - self._hashed_bytes, _HASH_BLOCK_BYTES)):
+                self._digest.update(block)
+                self._hashed_bytes += len(block)
+        return self._digest.digest()

@@ -3,7 +3,7 @@
 import os
 from collections import defaultdict
 from collections.abc import Iterator
-from concurrent.futures import BrokenExecutor, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -12,7 +12,6 @@ import numpy as np
 from msgspec import msgpack
 from numpy.typing import NDArray
 
-from meshfl.errors import InputError
 from meshfl.readings.averaging import StepAverager
 from meshfl.readings.decoded_file import (
     INDEX_TYPE,
@@ -44,7 +43,7 @@ def decode_fleet_file(fleet: Fleet, step_seconds: int) -> Iterator[Path | None]:
     descriptors: list[int] = []
     try:
         # Each node reports an invalid file by itself.
-        with suppress(InputError, OSError, BrokenExecutor):
+        with suppress(Exception):
             if hasattr(os, "memfd_create") and source_path.exists():
                 for _ in range(1 + len(os.sched_getaffinity(0))):
                     descriptors.append(os.memfd_create("meshfl-readings"))

@@ -35,6 +35,7 @@ class _Reply(msgspec.Struct):
     time_range: tuple[int, int] | None = None
     series: tuple[tuple[int, bytes], ...] = ()
     file_errors: dict[str, str] = {}
+    transient_failures: set[str] = set()
     outliers: dict[str, str] = {}
     cadences: dict[str, Cadence | None] = {}
     error: str | None = None
@@ -50,6 +51,7 @@ class SubprocessFileSource(TolerantFileSource):
         reply = self._run_child(list(device_ids), step_seconds)
         self.clear_errors(device_ids)
         self.errors.update(reply.file_errors)
+        self.transient_failures |= reply.transient_failures
         for device_id in device_ids:
             self._set_cadence(device_id, reply.cadences.get(device_id))
             self.outliers.pop(device_id, None)
@@ -100,7 +102,11 @@ def _answer_request(request: _Request) -> _Reply:
         return _Reply(error=str(error))
     series = tuple((step, values.tobytes()) for step, values in histories)
     return _Reply(
-        series=series, file_errors=source.errors, outliers=source.outliers, cadences=source.cadences
+        series=series,
+        file_errors=source.errors,
+        transient_failures=source.transient_failures,
+        outliers=source.outliers,
+        cadences=source.cadences,
     )
 
 

@@ -11,7 +11,7 @@ import msgspec
 from meshfl.errors import InputError
 from meshfl.readings.averaging import Cadence, History
 from meshfl.readings.decoded_file import open_decoded_file
-from meshfl.readings.file_errors import redact_error
+from meshfl.readings.file_errors import is_system_error, redact_error
 from meshfl.readings.identifiers import resolve_identifiers
 from meshfl.readings.series import EMPTY_SERIES, STEP_CHOICES_SECONDS, Series
 from meshfl.readings.time_zones import load_zone
@@ -20,8 +20,8 @@ from meshfl.synthetic.recipe import Recipe, RecipeSource
 METADATA_FILE_NAME = "fleet.json"
 FLEET_FORMAT_VERSION = 1
 
-# Size in bytes and status change time in nanoseconds of a device's files; None without a file.
-FileVersion = tuple[tuple[int, int], ...] | None
+# The inode, size and status change time of each of a device's files; None without a file.
+FileVersion = tuple[tuple[int, int, int], ...] | None
 
 
 class FleetMetadata(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -61,6 +61,8 @@ class FileSource:
         self.outliers: dict[str, str] = {}
         # By device_id, for the files that had readings finer than the step at the latest read.
         self.cadences: dict[str, Cadence | None] = {}
+        # The devices whose latest read failed for another cause than the file's content.
+        self.transient_failures: set[str] = set()
         self._decoded_path = decoded_path
         self._fleet_file = fleet_path / "readings.parquet"
         self._directory = fleet_path / "readings"
@@ -152,7 +154,7 @@ class FileSource:
 class TolerantFileSource(FileSource):
     """A node's source: an unreadable file counts as empty, so that the other devices run."""
 
-    _ignored_errors = InputError, OSError
+    _ignored_errors = (Exception,)
 
     def __init__(
         self,
@@ -172,6 +174,7 @@ class TolerantFileSource(FileSource):
     def clear_errors(self, device_ids: Iterable[str]) -> None:
         for device_id in device_ids:
             self.errors.pop(device_id, None)
+            self.transient_failures.discard(device_id)
 
     def _read_series(
         self, paths: tuple[Path, ...], device_ids: Sequence[str], step_seconds: int
@@ -179,7 +182,11 @@ class TolerantFileSource(FileSource):
         try:
             histories = super()._read_series(paths, device_ids, step_seconds)
         except self._ignored_errors as error:
-            self.errors.update(dict.fromkeys(device_ids, redact_error(error)))
+            self.errors.update(dict.fromkeys(device_ids, redact_error(error, paths[0])))
+            if is_system_error(error) or isinstance(error, MemoryError):
+                self.transient_failures.update(device_ids)
+            else:
+                self.transient_failures.difference_update(device_ids)
             return [EMPTY_SERIES] * len(device_ids)
         self.clear_errors(device_ids)
         return histories
@@ -190,9 +197,9 @@ def _read_file_version(paths: Iterable[Path]) -> FileVersion:
     for path in paths:
         try:
             status = path.stat()
-            version.append((status.st_size, status.st_ctime_ns))
+            version.append((status.st_ino, status.st_size, status.st_ctime_ns))
         except OSError:
-            version.append((0, 0))
+            version.append((0, 0, 0))
     return tuple(version) or None
 
 

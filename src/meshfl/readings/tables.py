@@ -16,7 +16,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as parquet
 
 from meshfl.errors import InputError
-from meshfl.readings.file_errors import ContentError
+from meshfl.readings.file_errors import ContentError, DetailedError, is_system_error
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 100
@@ -77,7 +77,9 @@ class TableFile:
     def require_column(self, name: str) -> int:
         index = self.find_column(name)
         if index is None:
-            raise InputError(f"{self.display_name}: no column {name!r} among {self.names[:12]}")
+            raise DetailedError(
+                f"{self.display_name}: no column {name!r}", f" among {self.names[:12]}"
+            )
         return index
 
     def read_chunks(self, columns: Sequence[int]) -> Iterator[list[pa.Array]]:
@@ -127,7 +129,10 @@ class TableFile:
                         for name in names
                     ]
         except (pa.ArrowException, OSError) as error:
-            raise InputError(f"{self.display_name}: unreadable Parquet data: {error}") from None
+            if is_system_error(error):
+                raise
+            summary = f"{self.display_name}: unreadable Parquet data"
+            raise DetailedError(summary, f": {error}") from None
 
     def read_blocks(self, offset: int) -> Iterator[bytes]:
         """Yield whole CSV lines from byte `offset`. An unterminated last line is its own block."""
@@ -227,7 +232,7 @@ class TableFile:
         """Return an error that names the first line that has `value` as a cell."""
         location = self.display_name
         if self.delimiter is not None and value:
-            with self.path.open(encoding="utf-8", errors="replace") as file:
+            with suppress(csv.Error), self.path.open(encoding="utf-8", errors="replace") as file:
                 for number, line in enumerate(islice(file, MAX_SEARCHED_LINES), 1):
                     if str(value) in line and value in split_line(line, self.delimiter):
                         location += f", line {number}"
@@ -250,7 +255,7 @@ def open_table(
     except UnicodeDecodeError:
         raise _build_encoding_error(name) from None
     except (pa.ArrowException, csv.Error) as error:
-        raise InputError(f"{name} is not a readable table: {error}") from None
+        raise DetailedError(f"{name} is not a readable table", f": {error}") from None
     if table is None:
         raise MissingHeaderError(
             f"{name}: the first {MAX_HEADER_LINE} lines have no header {expected}"

@@ -3,17 +3,20 @@
 from collections.abc import Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from meshfl.errors import InputError
 from meshfl.readings.cells import (
     NO_TIMESTAMP,
     encode_text,
     parse_instant,
     parse_instants,
 )
+from meshfl.readings.file_errors import redact_error
 from meshfl.readings.files import group_indexes, open_reading_file
 from meshfl.readings.outliers import MIN_PLAUSIBLE_TIMESTAMP, get_future_limit
 from meshfl.readings.series import choose_step, measure_interval
@@ -25,29 +28,50 @@ SAMPLES_PER_FILE = 9
 CSV_SAMPLE_BYTES = 4096
 
 
+class _FileSurvey(NamedTuple):
+    intervals: list[int | None]
+    instants: list[datetime]
+    declared_zone: str | None
+
+
 def infer_step_and_zone(paths: Sequence[Path]) -> tuple[int, str]:
+    """Skip invalid files, which their nodes report, unless no sampled file is valid."""
+    surveys, errors = [], []
+    for index in _spread_indexes(len(paths), SAMPLE_FILE_COUNT):
+        try:
+            surveys.append(_survey_file(paths[index]))
+        except Exception as error:
+            errors.append(redact_error(error, paths[index]))
+    if errors and not surveys:
+        raise InputError(f"cannot infer the step and the time zone: {errors[0]}")
+    zones = [survey.declared_zone for survey in surveys if survey.declared_zone]
+    instants = [instant for survey in surveys for instant in survey.instants]
+    step_seconds = choose_step([interval for survey in surveys for interval in survey.intervals])
+    return step_seconds, zones[-1] if zones else infer_zone(instants)
+
+
+def _survey_file(path: Path) -> _FileSurvey:
     intervals: list[int | None] = []
     instants: list[datetime] = []
     declared_zone = None
-    for index in _spread_indexes(len(paths), SAMPLE_FILE_COUNT):
-        table, columns = open_reading_file(paths[index])
-        del columns[1:]
-        if (device_column := table.find_column("device_id")) is not None:
-            columns.append(device_column)
-        for column, *identifiers in read_samples(table, columns, SAMPLES_PER_FILE):
-            seconds = parse_instants(table, column)
-            codes = encode_text(identifiers[0])[1] if identifiers else np.zeros(len(column), int)
-            rows = _select_rows(seconds)
-            intervals += [
-                _measure_sample_interval(seconds[rows[i]]) for _, i in group_indexes(codes[rows])
-            ]
-            zone = (column.type.tz or "UTC") if pa.types.is_timestamp(column.type) else ""
-            if zone[:1].isalpha():
-                declared_zone = zone
-            else:
-                texts, _ = encode_text(column.take(rows[_spread_indexes(len(rows), 200)]))
-                instants += [parse_instant(table, text) for text in texts]
-    return choose_step(intervals), declared_zone or infer_zone(instants)
+    table, columns = open_reading_file(path)
+    del columns[1:]
+    if (device_column := table.find_column("device_id")) is not None:
+        columns.append(device_column)
+    for column, *identifiers in read_samples(table, columns, SAMPLES_PER_FILE):
+        seconds = parse_instants(table, column)
+        codes = encode_text(identifiers[0])[1] if identifiers else np.zeros(len(column), int)
+        rows = _select_rows(seconds)
+        intervals += [
+            _measure_sample_interval(seconds[rows[i]]) for _, i in group_indexes(codes[rows])
+        ]
+        zone = (column.type.tz or "UTC") if pa.types.is_timestamp(column.type) else ""
+        if zone[:1].isalpha():
+            declared_zone = zone
+        else:
+            texts, _ = encode_text(column.take(rows[_spread_indexes(len(rows), 200)]))
+            instants += [parse_instant(table, text) for text in texts]
+    return _FileSurvey(intervals, instants, declared_zone)
 
 
 def _select_rows(seconds: NDArray[np.int64]) -> NDArray[np.intp]:
