@@ -11,7 +11,7 @@ from meshfl.errors import ProtocolError
 from meshfl.protocol.messages import Message
 from meshfl.protocol.packets import Packet
 
-WIRE_FORMAT_VERSION = 3
+WIRE_FORMAT_VERSION = 4
 MAX_FRAME_BYTES = 16 << 20
 # The largest frame on a field link: IPv6's least MTU of 1,280, less 48 for the IPv6 and UDP
 # headers and 42 for the transport's record.
