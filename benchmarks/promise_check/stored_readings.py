@@ -13,9 +13,10 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.promise_check.record import Exchange
-from meshfl.node.config import read_config, read_provisioning
+from meshfl.node.config import read_config
 from meshfl.node.storage.data_directory import READINGS_FILE
 from meshfl.node.storage.export import open_snapshot
+from meshfl.node.storage.reading_owners import read_slots
 from meshfl.readings.log import ReadingLog
 
 
@@ -26,9 +27,9 @@ def record_stored_readings(log_directory, config_path, data_directory):
         lzma.open(log_directory / f"{node}.stored", "wb", preset=1) as file,
     ):
         log = ReadingLog(store)
-        for spec in read_provisioning(config_path).specs:
-            readings = log.read_readings(spec.index).tolist()
-            exchange = Exchange(node, "stored", spec.device_id, now, now, 200, None, readings)
+        for device_id, slot in read_slots(store).items():
+            readings = log.read_readings(slot).tolist()
+            exchange = Exchange(node, "stored", device_id, now, now, 200, None, readings)
             file.write(msgspec.json.encode(exchange) + b"\n")
 
 

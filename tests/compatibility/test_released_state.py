@@ -12,8 +12,9 @@ import msgspec
 import pytest
 
 from meshfl.node.addresses import allocate_ports
-from meshfl.node.storage.data_directory import READINGS_FILE
+from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE
 from meshfl.node.storage.export import open_snapshot
+from meshfl.node.storage.reading_owners import read_slots
 from meshfl.readings.log import ReadingLog
 from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
@@ -32,8 +33,6 @@ class ReleasedFleet(ProcessFleet):
         with tarfile.open(Path(__file__).with_name(f"release-{release}.tar.xz")) as archive:
             archive.extractall(directory, filter="data")
         self.expected = json.loads((directory / "expected.json").read_text())
-        registry = msgspec.msgpack.decode((self.state / "operator/registry.msgpack").read_bytes())
-        self.device_ids = registry["device_ids"]
         replace_ports(self.state)
 
 
@@ -90,8 +89,8 @@ def read_stored_readings(fleet):
     for node in NODES:
         with open_snapshot(fleet.get_directory(node) / "data", READINGS_FILE) as store:
             log = ReadingLog(store)
-            for index, device_id in enumerate(fleet.device_ids):
-                if pairs := log.read_readings(index).tolist():
+            for device_id, slot in read_slots(store).items():
+                if pairs := log.read_readings(slot).tolist():
                     stored[device_id] = [[time_us / 1e6, round(load, 3)] for time_us, load in pairs]
     return stored
 
@@ -142,3 +141,24 @@ def test_a_released_backup_catches_up_and_released_directives_stay_in_effect(fle
     expected_settings = {"gossip_steps": 2, "exchange_interval_rounds": 5}
     wait_until(lambda: client.get_fleet().changed_settings == expected_settings)
     fleet.check_histories()
+
+
+def test_released_readings_keep_their_devices_through_a_backup_and_a_recovery(fleet):
+    for node in NODES:
+        data_directory, backup = fleet.get_directory(node) / "data", fleet.directory / str(node)
+        assert run_command("backup", fleet.get_entry(node).config, "-o", backup).exit_code == 0
+        shutil.rmtree(data_directory)
+        backup.rename(data_directory)
+    assert run_command("recover", "--state", fleet.state).exit_code == 0
+    fleet.start_all()
+    for node in NODES:
+        check_forecasts(fleet, node)
+    assert read_stored_readings(fleet) == fleet.expected["readings"]
+
+
+def test_released_readings_wait_for_an_enrollment_that_a_blank_state_lacks(fleet):
+    (fleet.get_directory(1) / "data" / STATE_FILE).unlink()
+    fleet.start_node(0)
+    fleet.start_node(1)
+    origin = wait_until(lambda: fleet.get_client(1).get_forecast("enrolled")).origin
+    assert origin.timestamp() == fleet.expected["readings"]["enrolled"][-1][0]

@@ -153,8 +153,8 @@ def test_directory_refuses_other_owners_and_a_second_user(tmp_path):
     for other in (Identity("fleet", "node-1"), Identity("other", "node-0")):
         with pytest.raises(InputError, match="belongs to node-0"), open_directory(tmp_path, other):
             pass
-    older = Identity("fleet", "node-0", format_version=1)
-    with pytest.raises(StorageError, match="format version 2"), open_directory(tmp_path, older):
+    older = Identity("fleet", "node-0", format_version=2)
+    with pytest.raises(StorageError, match="format version 3"), open_directory(tmp_path, older):
         pass
     with pytest.raises(InputError, match="already a data directory"):
         format_directory(tmp_path, IDENTITY, [0], build_epoch(0, [0]))

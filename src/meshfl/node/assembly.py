@@ -227,14 +227,13 @@ class Node:
 
     def _register_device(self, spec: DeviceSpec) -> None:
         if self._device_ids.setdefault(spec.index, spec.device_id) != spec.device_id:
-            # The readings and fits in memory are keyed by index.
-            message = (
+            # The windows and fits in memory are keyed by index.
+            raise MeshflError(
                 f"{spec.device_id!r} has the index of a discarded enrollment; start the node again"
             )
-            self.request_stop(MeshflError(message))
+        if self.forecasting and self.device_indexes.get(spec.device_id) != spec.index:
+            self.forecasting.add_device(spec, are_indexes_reused=self.changes.term > 0)
         self.device_indexes[spec.device_id] = spec.index
-        if self.forecasting:
-            self.forecasting.buffer.add_device(spec.index, spec.device_id)
 
     def _has_write_failure(self) -> bool:
         return self.state_writer.is_failing or self.readings_writer.is_failing
@@ -302,6 +301,7 @@ class Node:
             self.readings_writer,
             self.request_stop,
             options.prepared_readings,
+            are_indexes_reused=self.changes.term > 0,
         )
 
     def _create_host(
@@ -358,5 +358,9 @@ class Node:
             for neighbor in self.host.specs.keys() & neighbors:
                 self.host.add_link(neighbor, spec.index, now)
             return
-        self._register_device(spec)
+        try:
+            self._register_device(spec)
+        except MeshflError as error:
+            self.request_stop(error)
+            return
         self.host.add_device(spec, now)

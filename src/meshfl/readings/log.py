@@ -1,8 +1,11 @@
 """The layout of posted readings in a key-value store, and reads of them. It writes nothing itself.
 
 j<sequence>          journal: the entries of one request, for any devices
-c<device><start>     chunk: one device's readings from `start` up to its next chunk, in time order
+c<slot><start>       chunk: one device's readings from `start` up to its next chunk, in time order
 readings/clock       a Unix time that the node's clock had not passed at the last write
+
+Rows name a device by its *slot*, which belongs to its identifier (node.storage.reading_owners). A
+parameter `device` is a device index.
 
 A request costs one journal row, however many devices it names. The journal's content is also in
 memory, as each device's *pending* readings. Compaction merges them into chunks, and then deletes
@@ -57,7 +60,9 @@ class ReadingLog:
 
     def __init__(self, store: RowReader | None = None) -> None:
         self._store = store
-        # By device, READING_TYPE records in order of arrival.
+        # By device, its slot, if that is not its index.
+        self._slots: dict[int, int] = {}
+        # By slot, READING_TYPE records in order of arrival.
         self._pending: dict[int, bytearray] = defaultdict(bytearray)
         self.pending_count = 0
         # Keeps acknowledged readings from lying in the future after the node's clock was set back.
@@ -69,44 +74,72 @@ class ReadingLog:
         if rows := store.scan_prefix(b"j") if store else []:
             first, last = (_JOURNAL_KEY.unpack(rows[index][0])[1] for index in (0, -1))
             self.journal_sequences = range(first, last + 1)
-            self.add_entries(np.frombuffer(b"".join(value for _, value in rows), ENTRY_TYPE))
+            self.add_journal_entries(
+                np.frombuffer(b"".join(value for _, value in rows), ENTRY_TYPE)
+            )
+
+    def set_slot(self, device: int, slot: int) -> None:
+        if slot != self._get_slot(device):
+            self._slots[device] = slot
+
+    def _get_slot(self, device: int) -> int:
+        return self._slots.get(device, device)
+
+    def build_journal_entries(self, entries: Entries) -> Entries:
+        """Return `entries` with each device replaced by its slot."""
+        if self._slots:
+            entries = entries.copy()
+            entries["device"] = list(map(self._get_slot, entries["device"].tolist()))
+        return entries
 
     def add_entries(self, entries: Entries) -> None:
-        for device, records in split_entries(entries):
-            self._pending[device] += records
+        self.add_journal_entries(self.build_journal_entries(entries))
+
+    def add_journal_entries(self, entries: Entries) -> None:
+        for slot, records in split_entries(entries):
+            self._pending[slot] += records
         self.pending_count += len(entries)
 
     def has_readings(self, device: int) -> bool:
-        return device in self._pending or self._find_last_device(device, device + 1) is not None
+        return self.is_slot_used(self._get_slot(device))
+
+    def is_slot_used(self, slot: int) -> bool:
+        return slot in self._pending or self._find_last_slot(slot, slot + 1) is not None
 
     def select_logged_devices(self, devices: Collection[int]) -> list[int]:
         """Return those that have readings. The others take one query together."""
         start, stop = min(devices, default=0), max(devices, default=0) + 1
         stored = set()
-        while (device := self._find_last_device(start, stop)) is not None:
-            stored.add(stop := device)
-        return [device for device in devices if device in stored or device in self._pending]
+        while (slot := self._find_last_slot(start, stop)) is not None:
+            stored.add(stop := slot)
 
-    def _find_last_device(self, start: int, stop: int) -> int | None:
-        """Return the highest index in range(start, stop) that has a chunk."""
-        start_key, stop_key = (_CHUNK_KEY.pack(b"c", index, 0) for index in (start, stop))
+        def is_logged(device: int) -> bool:
+            if device in self._slots:
+                return self.has_readings(device)
+            return device in stored or device in self._pending
+
+        return list(filter(is_logged, devices))
+
+    def _find_last_slot(self, start: int, stop: int) -> int | None:
+        """Return the highest slot in range(start, stop) that has a chunk."""
+        start_key, stop_key = (_CHUNK_KEY.pack(b"c", slot, 0) for slot in (start, stop))
         rows = [] if self._store is None else self._store.scan_backward(start_key, stop_key, 1)
         return _CHUNK_KEY.unpack(rows[0][0])[1] if rows else None
 
     def count_pending_devices(self) -> int:
         return len(self._pending)
 
-    def list_pending_devices(self) -> list[int]:
+    def list_pending_slots(self) -> list[int]:
         return sorted(self._pending)
 
-    def get_pending_readings(self, device: int) -> Readings:
-        return np.frombuffer(bytes(self._pending.get(device, b"")), READING_TYPE)
+    def get_pending_readings(self, slot: int) -> Readings:
+        return np.frombuffer(bytes(self._pending.get(slot, b"")), READING_TYPE)
 
-    def remove_pending_readings(self, device: int, reading_count: int) -> None:
-        """Forget the device's oldest pending readings, once its chunks hold them durably."""
+    def remove_pending_readings(self, slot: int, reading_count: int) -> None:
+        """Forget the oldest pending readings of `slot`, once its chunks hold them durably."""
         self.pending_count -= reading_count
-        if remainder := self._pending.pop(device)[reading_count * READING_TYPE.itemsize :]:
-            self._pending[device] = remainder
+        if remainder := self._pending.pop(slot)[reading_count * READING_TYPE.itemsize :]:
+            self._pending[slot] = remainder
 
     def read_readings(self, device: int) -> Readings:
         """Return all of the device's readings, in time order."""
@@ -114,11 +147,12 @@ class ReadingLog:
 
     def read_backward(self, device: int, start_us: int, stop_us: int) -> Iterator[Readings]:
         """Yield the readings of a half-open time range in ascending runs, the newest run first."""
-        pending = self.get_pending_readings(device)
+        slot = self._get_slot(device)
+        pending = self.get_pending_readings(slot)
         if len(pending):
             timestamps = pending["timestamp_us"]
             pending = _sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
-        for chunk_start_us, chunk in self._iterate_chunks(device, stop_us):
+        for chunk_start_us, chunk in self._iterate_chunks(slot, stop_us):
             readings = _clip_readings(chunk, start_us, stop_us)
             if len(pending) and pending["timestamp_us"][-1] >= chunk_start_us:
                 index = pending["timestamp_us"].searchsorted(chunk_start_us)
@@ -131,12 +165,12 @@ class ReadingLog:
         if len(pending) and len(readings := _merge_readings(pending)):
             yield readings
 
-    def build_chunk_rows(self, device: int, readings: Readings) -> dict[bytes, bytes]:
-        """Return the rows that merge `readings`, in order of arrival, into the device's chunks."""
+    def build_chunk_rows(self, slot: int, readings: Readings) -> dict[bytes, bytes]:
+        """Return the rows that merge `readings`, in order of arrival, into the chunks of `slot`."""
         rows: dict[bytes, bytes] = {}
         readings = _sort_readings(readings)
         while len(readings):
-            chunks = self._iterate_chunks(device, int(readings["timestamp_us"][-1]) + 1)
+            chunks = self._iterate_chunks(slot, int(readings["timestamp_us"][-1]) + 1)
             start_us, chunk = next(chunks, (0, readings[:0]))
             index = readings["timestamp_us"].searchsorted(start_us)
             readings, added = readings[:index], readings[index:]
@@ -151,12 +185,12 @@ class ReadingLog:
                 size = math.ceil(len(merged) / math.ceil(len(merged) / size))
             for offset in range(0, max(len(merged), 1), size):
                 key_us = int(merged["timestamp_us"][offset]) if offset else start_us
-                rows[_CHUNK_KEY.pack(b"c", device, key_us)] = _encode_chunk(merged[offset:][:size])
+                rows[_CHUNK_KEY.pack(b"c", slot, key_us)] = _encode_chunk(merged[offset:][:size])
         return rows
 
-    def _iterate_chunks(self, device: int, stop_us: int) -> Iterator[tuple[int, Readings]]:
+    def _iterate_chunks(self, slot: int, stop_us: int) -> Iterator[tuple[int, Readings]]:
         """Yield the start and content of the chunks that start before `stop_us`, newest first."""
-        start_key, stop_key = (_CHUNK_KEY.pack(b"c", device, bound) for bound in (0, stop_us))
+        start_key, stop_key = (_CHUNK_KEY.pack(b"c", slot, bound) for bound in (0, stop_us))
         # Most callers need one chunk. A whole window of 15-minute readings has four.
         row_count = 1
         while self._store and stop_key != start_key:

@@ -38,8 +38,9 @@ from meshfl.node.storage.write_ahead_log import (
 )
 from meshfl.protocol.records import Epoch
 
-# Format 1 differs in its posted readings, which reading_migration.py converts.
-DATA_FORMAT_VERSION = 2
+# Format 1 differs in its posted readings, which reading_migration.py converts. Format 2 lacks the
+# rows of reading_owners.py.
+DATA_FORMAT_VERSION = 3
 # Readings have their own file, so that damage to the protocol state cannot cost any of them.
 STATE_FILE = "state.sqlite"
 READINGS_FILE = "readings.sqlite"

@@ -62,11 +62,12 @@ class ReadingWriter:
             await self.wait_for_compaction()
         moves_bound = needs_clock_row(self._log, entries, self._buffer.step_seconds, now)
         clock_bound, rows = build_clock_row(now) if moves_bound else (0, {})
-        rows[build_journal_key(self._next_sequence)] = entries.tobytes()
+        journal_entries = self._log.build_journal_entries(entries)
+        rows[build_journal_key(self._next_sequence)] = journal_entries.tobytes()
         self._next_sequence += 1
         commit = self._writer.submit_batch(rows)
         # Callbacks run in the order of the sequence numbers, which is the order after a restart.
-        commit.add_done_callback(partial(self._finish_commit, entries, clock_bound))
+        commit.add_done_callback(partial(self._finish_commit, journal_entries, clock_bound))
         if not await commit:
             raise StorageError("the readings were not stored: the disk is full or failing")
         async with self._window_lock:
@@ -83,14 +84,14 @@ class ReadingWriter:
                 await yield_until_idle()
 
     def _finish_commit(
-        self, entries: Entries, clock_bound: int, commit: asyncio.Future[bool]
+        self, journal_entries: Entries, clock_bound: int, commit: asyncio.Future[bool]
     ) -> None:
         log = self._log
         # A row can be durable although its commit failed, so it is deleted like the others.
         log.journal_sequences = range(log.journal_sequences.start, log.journal_sequences.stop + 1)
         if commit.cancelled() or not commit.result():
             return
-        log.add_entries(entries)
+        log.add_journal_entries(journal_entries)
         log.clock_bound = clock_bound or log.clock_bound
         if self._compaction is None and self._count_excess_readings() >= 0:
             self._compaction = asyncio.create_task(self._compact_journal())
@@ -104,28 +105,28 @@ class ReadingWriter:
         """After a failed write, the next request starts another compaction."""
         log = self._log
         while self._count_excess_readings() >= 0:
-            sequences, devices = log.journal_sequences, log.list_pending_devices()
-            for start in range(0, len(devices), DEVICES_PER_COMMIT):
-                if not await self._write_chunks(devices[start : start + DEVICES_PER_COMMIT]):
+            sequences, slots = log.journal_sequences, log.list_pending_slots()
+            for start in range(0, len(slots), DEVICES_PER_COMMIT):
+                if not await self._write_chunks(slots[start : start + DEVICES_PER_COMMIT]):
                     return
             deletions = dict.fromkeys(map(build_journal_key, sequences))
             if not await self._writer.submit_batch(deletions):
                 return
             log.journal_sequences = range(sequences.stop, log.journal_sequences.stop)
 
-    async def _write_chunks(self, devices: list[int]) -> bool:
+    async def _write_chunks(self, slots: list[int]) -> bool:
         rows: dict[bytes, bytes] = {}
         reading_counts = {}
-        for device in devices:
-            readings = self._log.get_pending_readings(device)
-            rows |= self._log.build_chunk_rows(device, readings)
-            reading_counts[device] = len(readings)
+        for slot in slots:
+            readings = self._log.get_pending_readings(slot)
+            rows |= self._log.build_chunk_rows(slot, readings)
+            reading_counts[slot] = len(readings)
             if len(reading_counts) % DEVICES_PER_SLICE == 0:
                 await asyncio.sleep(0)
         if not await self._writer.submit_batch(rows):
             return False
-        for device, reading_count in reading_counts.items():
-            self._log.remove_pending_readings(device, reading_count)
+        for slot, reading_count in reading_counts.items():
+            self._log.remove_pending_readings(slot, reading_count)
         return True
 
     def _finish_compaction(self, task: asyncio.Task[None]) -> None:

@@ -31,6 +31,7 @@ class StoreWriter:
         self._loop = asyncio.get_running_loop()
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="store-writer")
         self._queued_rows: dict[bytes, bytes | None] = {}
+        self._required_rows: dict[bytes, bytes | None] = {}
         self._queued_results: list[asyncio.Future[bool]] = []
         self._is_busy = self._is_closed = False
 
@@ -44,6 +45,11 @@ class StoreWriter:
         self._queued_results.append(result)
         self._start_commit()
         return result
+
+    def submit_required_batch(self, batch: WriteBatch) -> None:
+        """Write `batch` now or, if that fails, with each later commit until one succeeds."""
+        self._required_rows.update(batch)
+        self.submit_batch(batch)
 
     async def probe_failing_store(self) -> None:
         """Clear `is_failing` once the store accepts a write as large as the one that failed.
@@ -87,6 +93,10 @@ class StoreWriter:
             logger.info("writes succeed again")
         if error:
             self._failed_batch_bytes = sum(len(key) + len(rows[key] or b"") for key in rows)
+            self._queued_rows = self._required_rows | self._queued_rows
+        else:
+            for key in self._required_rows.keys() & rows.keys():
+                del self._required_rows[key]
         self._is_busy, self.is_failing = False, error is not None
         for result in results:
             if not result.cancelled():
