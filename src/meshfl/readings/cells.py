@@ -10,10 +10,9 @@ from numpy.typing import NDArray
 
 from meshfl.readings.tables import FORMULA_TEXT, TableFile
 
-NULL_WORDS = (
-    *("", "null", "na", "n/a", "nan", "none", "-", "--", "?", "\\n"),
-    *("#n/a", "#div/0!", "#value!", "#ref!", "#num!"),
-)
+# Matches a lowercase cell that stands for a gap. In every language, a spreadsheet error is "#" and
+# a word, as in #N/A, #DIV/0! and #WERT!, or LibreOffice's "Err:502".
+NULL_PATTERN = r"^(|null|na|n/a|nan|none|--?|\?|\\n|#[^\s\d#!?]+(0!|[!?])?|err:\d{3})$"
 # Stands for an empty timestamp cell.
 NO_TIMESTAMP = np.iinfo(np.int64).min
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
@@ -42,11 +41,11 @@ def encode_text(column: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
 
 
 def clean_numbers(column: pa.Array) -> pa.Array:
-    """Return numeric cells as lowercase text, with nulls in place of NULL_WORDS."""
+    """Return numeric cells as lowercase text, with nulls for those that match NULL_PATTERN."""
     text = compute.replace_substring(compute.ascii_lower(parse_text(column)), "\u2212", "-")
     # Accounting software writes a negative number as (1.5) or 1.5-.
     text = compute.replace_substring_regex(text, r"^\((\d.*)\)$|^(\d.*)-$", r"-\1\2")
-    return compute.if_else(compute.is_in(text, pa.array(NULL_WORDS)), None, text)
+    return compute.if_else(compute.match_substring_regex(text, NULL_PATTERN), None, text)
 
 
 def find_mismatch(text: pa.Array, pattern: str) -> int | None:

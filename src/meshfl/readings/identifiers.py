@@ -3,14 +3,16 @@
 import unicodedata
 from collections.abc import Collection, Iterable
 
-# NUL, soft hyphen, zero-width space, direction marks, word joiner and byte-order mark.
-_INVISIBLE_CHARACTERS = dict.fromkeys([0, 0xAD, 0x200B, 0x200E, 0x200F, 0x2060, 0xFEFF])
+# Besides Unicode's format characters: NUL, the grapheme joiner and the variation selectors.
+_INVISIBLE_CHARACTERS = dict.fromkeys([0, 0x34F, *range(0xFE00, 0xFE10)])
 # Unicode's hyphen and non-breaking hyphen look like the ASCII one.
 _REPLACEMENTS = _INVISIBLE_CHARACTERS | dict.fromkeys([0x2010, 0x2011], "-")
 
 
 def normalize_identifier(text: str) -> str:
     """Return one spelling for texts that differ only in white space, hyphens or composition."""
+    if not text.isascii():
+        text = "".join(character for character in text if unicodedata.category(character) != "Cf")
     return " ".join(unicodedata.normalize("NFC", text.translate(_REPLACEMENTS)).split())
 
 

@@ -17,6 +17,7 @@ import pyarrow.parquet as parquet
 
 from meshfl.errors import InputError
 from meshfl.readings.file_errors import ContentError, DetailedError, is_system_error
+from meshfl.readings.quoted_cells import find_unclosed_quote, measure_whole_rows, read_header_rows
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 100
@@ -64,6 +65,8 @@ class TableFile:
     metadata: Any = None
     # Whether a CSV row may omit its last cells, which are then empty.
     allows_short_rows: bool = False
+    # Byte offset at which the title lines above the CSV header end.
+    header_offset: int = 0
 
     def find_column(self, name: str) -> int | None:
         key = normalize_name(name)
@@ -135,15 +138,17 @@ class TableFile:
             raise DetailedError(summary, f": {error}") from None
 
     def read_blocks(self, offset: int) -> Iterator[bytes]:
-        """Yield whole CSV lines from byte `offset`. An unterminated last line is its own block."""
+        """Yield whole CSV rows from byte `offset`. An unterminated last row is its own block."""
+        assert self.delimiter is not None
         with self.path.open("rb") as file:
             file.seek(offset)
             remainder = b""
             while data := file.read(max(0, min(CSV_BLOCK_BYTES, self.end_offset - file.tell()))):
                 data = remainder + data
-                length = (data.rfind(b"\n") + 1) or (data.rfind(b"\r") + 1)
+                length = measure_whole_rows(data, self.delimiter)
                 remainder = data[length:]
                 if len(remainder) > MAX_LINE_BYTES:
+                    self._check_quotes(remainder)
                     raise InputError(f"{self.display_name}: a line exceeds {MAX_LINE_BYTES} bytes")
                 if length:
                     yield data[:length]
@@ -151,6 +156,7 @@ class TableFile:
                 yield remainder
 
     def parse_block(self, block: bytes, columns: Sequence[int]) -> list[pa.Array]:
+        self._check_quotes(block)
         try:
             try:
                 return self._parse_rows(block, columns)
@@ -162,6 +168,14 @@ class TableFile:
             location, content = self._find_malformed_row() or (self.display_name, str(error))
             problem = "is malformed; every row needs the header's columns"
             raise ContentError(location, f"the row ({content})", problem) from None
+
+    def _check_quotes(self, block: bytes) -> None:
+        assert self.delimiter is not None
+        if (line := find_unclosed_quote(block, self.delimiter, len(self.names))) is not None:
+            text = line.decode(errors="replace")
+            location = self._locate_line(lambda other: other.rstrip("\n") == text)
+            problem = "opens a quote that encloses the following rows; close or remove the quote"
+            raise ContentError(location, f"the row ({text[:80]})", problem)
 
     def _find_malformed_row(self) -> tuple[str, str] | None:
         """Return the location and the text of the first row whose length cannot be fitted."""
@@ -230,14 +244,20 @@ class TableFile:
 
     def build_value_error(self, value: object, problem: str) -> InputError:
         """Return an error that names the first line that has `value` as a cell."""
-        location = self.display_name
-        if self.delimiter is not None and value:
-            with suppress(csv.Error), self.path.open(encoding="utf-8", errors="replace") as file:
-                for number, line in enumerate(islice(file, MAX_SEARCHED_LINES), 1):
-                    if str(value) in line and value in split_line(line, self.delimiter):
-                        location += f", line {number}"
-                        break
+        location, delimiter = self.display_name, self.delimiter
+        if delimiter is not None and value:
+            location = self._locate_line(
+                lambda line: str(value) in line and value in split_line(line, delimiter)
+            )
         return ContentError(location, repr(str(value)[:80]), problem)
+
+    def _locate_line(self, predicate: Callable[[str], bool]) -> str:
+        """Return the table's name, with the number of the first line that satisfies `predicate`."""
+        with self.path.open(encoding="utf-8", errors="replace") as file:
+            for number, line in enumerate(islice(file, MAX_SEARCHED_LINES), 1):
+                if predicate(line):
+                    return f"{self.display_name}, line {number}"
+        return self.display_name
 
 
 def open_table(
@@ -296,9 +316,9 @@ def _build_write_options(quoting_style: str) -> arrow_csv.WriteOptions:
 
 
 def _find_csv_header(path: Path, name: str, is_header: HeaderPredicate) -> TableFile | None:
-    previous, previous_end, offset = "", 0, 0
+    previous, title_end, previous_end, offset = "", 0, 0, 0
     with path.open(encoding="utf-8", newline="") as file:
-        lines = iter(lambda: file.readline(MAX_LINE_BYTES), None)
+        lines = read_header_rows(file, DELIMITERS, MAX_LINE_BYTES)
         for line in islice(lines, MAX_HEADER_LINE + 1):
             offset += len(line.encode())
             if line and _is_blank(line):
@@ -306,16 +326,17 @@ def _find_csv_header(path: Path, name: str, is_header: HeaderPredicate) -> Table
             for delimiter in sorted(DELIMITERS, key=previous.count, reverse=True):
                 cells = split_line(previous, delimiter)
                 if cells and is_header(cells, split_line(line, delimiter)):
+                    size = path.stat().st_size
                     return TableFile(
-                        path, name, cells, delimiter, previous_end, path.stat().st_size
+                        path, name, cells, delimiter, previous_end, size, header_offset=title_end
                     )
-            previous, previous_end = line.removeprefix("\ufeff"), offset
+            previous, title_end, previous_end = line.removeprefix("\ufeff"), previous_end, offset
     return None
 
 
 def split_line(line: str, delimiter: str) -> list[str]:
     cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-    return [FORMULA_TEXT.sub(r"\1", cell.strip()) for cell in cells]
+    return [FORMULA_TEXT.sub(r"\1", " ".join(cell.strip().splitlines())) for cell in cells]
 
 
 def _is_blank(line: str) -> bool:

@@ -8,7 +8,7 @@ from dataclasses import replace
 import pyarrow as pa
 
 from meshfl.errors import InputError
-from meshfl.readings.cells import NULL_WORDS, encode_text
+from meshfl.readings.cells import NULL_PATTERN, encode_text
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
@@ -26,8 +26,7 @@ class Columns:
     def __init__(self, table: TableFile, options: ImportOptions) -> None:
         self.table = table
         self.names = dict(enumerate(table.names))
-        self._first_chunk = next(table.read_chunks(list(self.names)), None)
-        self._samples: dict[int, list[str]] = {}
+        self._samples = _sample_columns(table)
         for name in (
             *(options.device_column, options.timestamp_column, options.time_column),
             *(*options.value_columns, *options.subtract_columns),
@@ -44,10 +43,6 @@ class Columns:
 
     def get_sample(self, index: int) -> list[str]:
         """Return the column's first distinct cells, without those that stand for a gap."""
-        if index not in self._samples:
-            column = self._first_chunk[index] if self._first_chunk else pa.array([], pa.string())
-            texts = [] if pa.types.is_nested(column.type) else _list_distinct_cells(column)
-            self._samples[index] = [text for text in texts if text.lower() not in NULL_WORDS]
         return self._samples[index]
 
     def take_column(self, given: str | None, patterns: Iterable[str], flag: str) -> int | None:
@@ -96,7 +91,8 @@ def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list
     if table.delimiter is None:
         return table, []
     with table.path.open("rb") as file:
-        title_lines = file.read(table.data_offset).decode().splitlines()[:-1]
+        title_lines = file.read(table.header_offset).decode().splitlines()
+        file.seek(table.data_offset)
         first_line = io.TextIOWrapper(file, "utf-8", newline="").readline()
     return replace(_merge_unit_row(table, first_line), allows_short_rows=True), title_lines
 
@@ -109,6 +105,20 @@ def _merge_unit_row(table: TableFile, line: str) -> TableFile:
     units = dict(enumerate(cell.strip("()[]") for cell in cells))
     names = [f"{name} ({units[i]})" if units.get(i) else name for i, name in enumerate(table.names)]
     return replace(table, names=names, data_offset=table.data_offset + len(line.encode()))
+
+
+def _sample_columns(table: TableFile) -> list[list[str]]:
+    """Return each column's first distinct cells, wherever in the table they are."""
+    samples: list[dict[str, None]] = [{} for _ in table.names]
+    for chunk in table.read_chunks(range(len(samples))):
+        for sample, column in zip(samples, chunk, strict=True):
+            if len(sample) < _SAMPLE_SIZE and not pa.types.is_nested(column.type):
+                sample.update(dict.fromkeys(_list_distinct_cells(column)))
+    return [[cell for cell in sample if not _is_null(cell)] for sample in samples]
+
+
+def _is_null(cell: str) -> bool:
+    return re.match(NULL_PATTERN, cell.lower()) is not None
 
 
 def _list_distinct_cells(column: pa.Array) -> list[str]:
@@ -134,6 +144,7 @@ def _is_header(cells: list[str], following: list[str], timestamp_column: str | N
         and all(cells[1 : len(following)])
         and any(map(is_date_like, following[:20]))
         and any(
-            re.fullmatch(r"[-+\d.,]+", cell) or cell.lower() in NULL_WORDS for cell in following
+            (re.fullmatch(r"[-+\d.,]+", cell) and not is_date_like(cell)) or _is_null(cell)
+            for cell in following
         )
     )

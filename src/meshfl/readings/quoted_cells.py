@@ -1,0 +1,67 @@
+"""Finds the quoted CSV cells that contain a line break, so that a line is not taken for a row."""
+
+import re
+from collections.abc import Iterator
+from typing import IO
+
+# A quote in a title line that stays open for this many lines is plain text.
+_MAX_HEADER_CELL_LINES = 10
+
+
+def find_multiline_cells(data: bytes, delimiters: str) -> list[re.Match[bytes]]:
+    """Return the quoted cells with a line break in `data`, which starts with a row.
+
+    The group `quote` is the closing quote, if any. `end` is None unless the cell ends after it.
+    """
+    boundary = re.escape(delimiters).encode() + rb"\r\n"
+    start = rb'"(?<![^%b]")' % boundary
+    if not re.search(start + rb'[^"\r\n]*(?:""[^"\r\n]*)*[\r\n]', data):
+        return []
+    pattern = rb'%b[^"]*(?:""[^"]*)*(?P<quote>"(?P<end>(?= *(?:[%b]|\Z)))?)?' % (start, boundary)
+    return [cell for cell in re.finditer(pattern, data) if b"\n" in cell[0] or b"\r" in cell[0]]
+
+
+def measure_whole_rows(data: bytes, delimiter: str) -> int:
+    """Return the length of `data` up to its last line break outside a quoted cell."""
+    length = (data.rfind(b"\n") + 1) or (data.rfind(b"\r") + 1)
+    for cell in reversed(find_multiline_cells(data, delimiter)):
+        if cell.start() < length <= cell.end():
+            length = max(data.rfind(byte, 0, cell.start()) for byte in (b"\n", b"\r")) + 1
+    return length
+
+
+def find_unclosed_quote(data: bytes, delimiter: str, column_count: int) -> bytes | None:
+    """Return the first line of `data` with a quote that turns the following rows into one cell."""
+    for cell in find_multiline_cells(data, delimiter):
+        first_line, *lines = cell[0].splitlines()
+        has_row = any(
+            line.count(delimiter.encode()) == column_count - 1 and re.search(rb"\d", line)
+            for line in lines
+        )
+        if cell["end"] is None or (has_row and column_count > 1):
+            return data[: cell.start() + len(first_line)].splitlines()[-1]
+    return None
+
+
+def read_header_rows(file: IO[str], delimiters: str, max_length: int) -> Iterator[str]:
+    """Yield each row with its line breaks, and empty strings after the end of `file`."""
+
+    def read_continuation(text: str) -> str | None:
+        """Return the lines that close the cells that `text` opens, or None if none do."""
+        continuation = ""
+        cells = find_multiline_cells(text.encode(), delimiters)
+        while cells and not cells[-1]["quote"]:
+            continuation += (line := file.readline(max_length))
+            cells = find_multiline_cells(cells[-1][0] + line.encode(), delimiters)
+            is_malformed = cells[0]["quote"] and cells[0]["end"] is None
+            is_too_long = len(cells[0][0].splitlines()) > _MAX_HEADER_CELL_LINES
+            if not line or is_malformed or is_too_long or len(continuation) > max_length:
+                return None
+        return continuation
+
+    while True:
+        line = file.readline(max_length)
+        position = file.tell()
+        if (continuation := read_continuation(line.removeprefix("\ufeff"))) is None:
+            file.seek(position)
+        yield line + (continuation or "")
