@@ -67,7 +67,7 @@ def test_a_full_lineage_adds_few_bytes_to_a_delta():
         return len(child.build_successor_bundle(head).record)
 
     head = extend_chain(FIRST, 2 * MAX_SEGMENT_COUNT, nonce=1, gap_length=700_000)
-    assert len(head.encoded_record) < 900
+    assert len(head.encoded_record) < 900 + 11 * MAX_SEGMENT_COUNT
     assert measure_delta(head) <= measure_delta(extend_chain(FIRST, 1, nonce=1)) + 16
 
 
@@ -100,3 +100,32 @@ def test_a_proposers_second_record_for_one_epoch_starts_another_segment():
     assert abandoned.branch_id == parent.branch_id
     assert is_conflicting(head, abandoned)
     assert not is_conflicting(head, parent)
+
+
+@pytest.mark.parametrize("gap_length", [0, 1000])
+def test_a_fork_by_old_disks_is_located_after_many_proposers_or_restarts(gap_length):
+    snapshot = extend_chain(FIRST, 12, nonce=1)
+    head = extend_chain(snapshot, 2, nonce=1)
+    head = extend_chain(head, 3 * MAX_SEGMENT_COUNT, nonce=1, gap_length=gap_length)
+    forked = extend_chain(snapshot, 1, nonce=2, gap_length=1000)
+    assert is_conflicting(head, forked)
+    resolution = extend_chain(head, 1, nonce=1, gap_length=5000, resolution_voter_count=3)
+    for winner in (head, resolution):
+        assert forked.record.lineage.find_common_number(winner.record.lineage) == snapshot.number
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_a_later_gap_is_not_taken_for_the_origin_of_a_fork_by_copies(has_restart):
+    common = extend_chain(FIRST, 12, nonce=1)
+    winner = extend_chain(common, 2 * MAX_SEGMENT_COUNT + 5, nonce=1)
+    winner = extend_chain(winner, 1, nonce=1, gap_length=5000, resolution_voter_count=3)
+    loser = extend_chain(common, 2 * MAX_SEGMENT_COUNT, nonce=2)
+    loser = extend_chain(loser, has_restart, nonce=2, gap_length=1000)
+    assert loser.record.lineage.find_common_number(winner.record.lineage) <= common.number
+
+
+@pytest.mark.xfail(strict=True, reason="a record lists only its last 32 proposers")
+def test_a_fork_by_copies_is_found_after_many_proposers():
+    common = extend_chain(FIRST, 12, nonce=1)
+    head = extend_chain(common, 2 * MAX_SEGMENT_COUNT, nonce=1)
+    assert is_conflicting(head, extend_chain(common, 1, nonce=2))

@@ -19,7 +19,8 @@ from experiments import unsafe_consensus, unsafe_variants
         ("seal_reuse", {"vouched"}),
         ("old_versions", {"new_record"}),
         ("sealed_versions", {"sealed_version"}),
-        ("replacement", {"confirmed_successor"}),
+        ("unrecorded_key", {"majority"}),
+        ("recorded_key", {"confirmed_successor"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -37,8 +38,8 @@ def test_no_state_has_a_violation(scope, expected_outcomes):
         (unsafe_consensus.count_unconfirmed_majority, "old_disks"),
         (unsafe_consensus.count_backups_in_full, "earlier_roster"),
         (unsafe_consensus.vouch_for_every_boot, "seal_reuse"),
-        (unsafe_consensus.keep_replaced_vote, "replacement"),
-        (unsafe_consensus.confirm_unrecorded_incarnation, "replacement"),
+        (unsafe_consensus.keep_replaced_vote, "recorded_key"),
+        (unsafe_consensus.confirm_unrecorded_incarnation, "unrecorded_key"),
     ],
 )
 def test_seeded_bug_gives_a_fork(seed_bug, scope):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from meshfl.admin.life_cycle import NewDevice, enroll_devices, replace_device
 from meshfl.admin.registry import issue_certificate, open_operator_state
-from meshfl.node.addresses import parse_address
+from meshfl.node.addresses import allocate_ports, parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import TransportName, read_config, read_provisioning
 from meshfl.node.credentials import Credentials
@@ -431,5 +431,44 @@ def test_a_copy_that_dials_from_another_host_is_compared_with_the_idle_node(flee
         await await_condition(lambda: copy.transport.duplicates.is_refused)
         await receiver.deliver_frame(original, b"original")
         assert not original.transport.duplicates.is_refused
+
+    uvloop.run(run_scenario())
+
+
+@with_both_carriers
+def test_the_node_of_a_replacement_is_not_refused_for_the_dialed_old_one(fleet, carrier):
+    old_directory = fleet.get_directory(1)
+    with open_operator_state(fleet.state) as state:
+        address = f"127.0.0.1:{allocate_ports(1)[0]}"
+        replace_device(state, get_device(fleet, 1).device_id, address=address)
+
+    async def run_scenario():
+        neighbor = Endpoint(fleet, 0, carrier)
+        await neighbor.deliver_frame(Endpoint(fleet, 1, carrier, directory=old_directory), b"old")
+        successor = Endpoint(fleet, 1, carrier)
+        successor.transport.send_frame("node-0", b"first")
+        duplicates = successor.transport.duplicates
+        await await_condition(lambda: neighbor.changes.change_count or duplicates.is_refused)
+        assert duplicates.get_reason() is None
+        await neighbor.deliver_frame(successor, b"new")
+
+    uvloop.run(run_scenario())
+
+
+@with_both_carriers
+def test_a_dialed_node_is_refused_once_its_name_resolves_to_a_copy(fleet, monkeypatch, carrier):
+    mock_resolution(monkeypatch, hosts := ["127.0.0.2"])
+
+    async def run_scenario():
+        copy = Endpoint(fleet, 1, carrier)
+        original = Endpoint(fleet, 1, carrier, mesh_listen=f"127.0.0.2:{copy.address[1]}")
+        neighbor = Endpoint(fleet, 0, carrier, peers={"node-1": f"sensor.test:{copy.address[1]}"})
+        await neighbor.deliver_frame(original, b"original")
+        hosts[0] = "127.0.0.1"
+        await copy.deliver_frame(neighbor, b"copy")
+        detectors = original.transport.duplicates, copy.transport.duplicates
+        await await_condition(lambda: any(detector.is_refused for detector in detectors))
+        assert [detector.is_refused for detector in detectors] == [True, False]
+        await neighbor.deliver_frame(copy, b"moved")
 
     uvloop.run(run_scenario())

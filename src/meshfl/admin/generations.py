@@ -1,5 +1,10 @@
-"""The fleet generations that a state directory knows. `meshfl recover` starts each later one."""
+"""The fleet generations that a state directory knows. `meshfl recover` starts each later one.
 
+Both the registry and GENERATIONS_FILE list them. A backup of the operator's directory has only the
+former, and its restoration leaves the latter in place.
+"""
+
+from collections.abc import Container
 from pathlib import Path
 from typing import Literal
 
@@ -7,18 +12,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from meshfl.admin.registry import OperatorState
+from meshfl.admin.registry import Generation, OperatorState
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig
 from meshfl.node.files import sync_directory, write_file
 
 GENERATIONS_FILE = "generations.json"
-
-
-class Generation(Struct, frozen=True):
-    fleet_id: str
-    # In a copy that adopted the generation from the fleet, any of its epochs.
-    first_epoch: int
 
 
 class GenerationList(Struct, frozen=True, kw_only=True):
@@ -29,37 +28,57 @@ class GenerationList(Struct, frozen=True, kw_only=True):
 
 
 def read_generations(operator: OperatorState) -> list[Generation]:
+    """Merge GENERATIONS_FILE into `operator.registry.generations`, and return that list."""
+    registry, listed = operator.registry, []
     if (path := operator.state_directory / GENERATIONS_FILE).exists():
-        return files.decode_file(path, msgspec.json.Decoder(GenerationList).decode).generations
-    return [Generation(operator.registry.nodes[0].config.settings.fleet_id, 0)]
+        listed = files.decode_file(path, msgspec.json.Decoder(GenerationList).decode).generations
+    known = Generation(get_fleet_id(operator), 0), *registry.generations, *listed
+    merged = {generation.fleet_id: generation for generation in known}
+    registry.generations = sorted(merged.values(), key=lambda generation: generation.first_epoch)
+    return registry.generations
 
 
-def write_generations(state_directory: Path, generations: list[Generation]) -> None:
-    content = msgspec.json.encode(GenerationList(generations=generations))
-    write_file(state_directory / GENERATIONS_FILE, msgspec.json.format(content) + b"\n")
-    sync_directory(state_directory)
+def get_fleet_id(operator: OperatorState) -> str:
+    """Return the generation that new nodes would be written for."""
+    return operator.registry.nodes[0].config.settings.fleet_id
 
 
-def read_configs(operator: OperatorState) -> dict[Path, NodeConfig]:
-    """Return the node.toml files that still exist."""
-    config_paths = (Path(entry.config) for entry in operator.entries)
-    return {path: files.read_config(path) for path in config_paths if path.exists()}
+def write_generations(operator: OperatorState) -> None:
+    content = msgspec.json.encode(GenerationList(generations=operator.registry.generations))
+    write_file(operator.state_directory / GENERATIONS_FILE, msgspec.json.format(content) + b"\n")
+    sync_directory(operator.state_directory)
+
+
+def read_configs(
+    operator: OperatorState, required_nodes: Container[str] = ()
+) -> dict[Path, NodeConfig]:
+    """Return the node.toml files that exist, and the registry's for other `required_nodes`."""
+    configs = {}
+    for record in (record for record in operator.registry.nodes if record.entry.device_count):
+        if (path := Path(record.entry.config)).exists():
+            configs[path] = files.read_config(path)
+        elif record.entry.name in required_nodes:
+            configs[path] = record.config
+    return configs
+
+
+def write_configs(configs: dict[Path, NodeConfig], fleet_id: str) -> None:
+    for path, config in configs.items():
+        if config.settings.fleet_id != fleet_id or not path.exists():
+            path.parent.mkdir(exist_ok=True)
+            settings = replace(config.settings, fleet_id=fleet_id)
+            files.write_config(path, replace(config, settings=settings))
+            sync_directory(path.parent)
 
 
 def write_fleet_id(operator: OperatorState, configs: dict[Path, NodeConfig], fleet_id: str) -> None:
     """Update the registry last: its `fleet_id` marks the recovery as complete."""
-
-    def update_config(config: NodeConfig) -> NodeConfig:
-        return replace(config, settings=replace(config.settings, fleet_id=fleet_id))
-
-    for path, config in configs.items():
-        files.write_config(path, update_config(config))
-        sync_directory(path.parent)
-    for record in operator.registry.nodes:
-        record.config = update_config(record.config)
+    write_configs(configs, fleet_id)
+    operator.registry.update_settings({"fleet_id": fleet_id})
     operator.save_registry()
 
 
-def adopt_generation(operator: OperatorState, generations: list[Generation]) -> None:
-    write_fleet_id(operator, read_configs(operator), generations[-1].fleet_id)
-    write_generations(operator.state_directory, generations)
+def adopt_generation(operator: OperatorState, generation: Generation) -> None:
+    operator.registry.generations.append(generation)
+    write_fleet_id(operator, read_configs(operator), generation.fleet_id)
+    write_generations(operator)

@@ -237,16 +237,14 @@ def renew_certificates(
             f"this copy of the state directory lacks the key of {format_names(unknown_names)}; "
             "renew from the copy that created them, or use `meshfl device replace`"
         )
-    for record in records:
-        record.serial = state.registry.allocate_serial()
-    # A certificate whose serial number is not saved could escape a later revocation.
+    renewal_serial = state.registry.allocate_serial()
     state.save_registry()
     directories = [Path(record.entry.config).parent for record in records]
     for directory, record in zip(directories, records, strict=True):
         directory.mkdir(exist_ok=True)
         write_file(
             directory / files.CERTIFICATE_FILE,
-            issue_certificate(state.authority, record, validity_days),
+            issue_certificate(state.authority, record, validity_days, renewal_serial),
         )
     return [directory / files.CERTIFICATE_FILE for directory in directories]
 
@@ -343,6 +341,15 @@ def _plan_sites(
     return sites
 
 
+def _check_directory_unused(directory: Path) -> None:
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise InputError(
+            f"{directory} exists, but {files.OPERATOR_DIRECTORY}/ does not list it, so nothing was "
+            "changed; catch up from a running node with `meshfl device publish`, or remove that "
+            "directory if an interrupted command left it"
+        )
+
+
 def _provision_nodes(
     state: OperatorState, records: Sequence[NodeRecord], build_change: Callable[..., Change]
 ) -> None:
@@ -359,6 +366,8 @@ def _provision_nodes(
     if not records:
         issue_change(state, build_change)
         return
+    for record in records:
+        _check_directory_unused(Path(record.entry.config).parent)
     # The keys come with the directories, which need the peers that follow from a draft.
     for record in records:
         record.public_key = bytes(PUBLIC_KEY_BYTES)

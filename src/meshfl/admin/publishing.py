@@ -13,9 +13,15 @@ from pathlib import Path
 from typing import Literal
 
 from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways
-from meshfl.admin.generations import Generation, adopt_generation, read_generations
+from meshfl.admin.generations import (
+    adopt_generation,
+    get_fleet_id,
+    read_configs,
+    read_generations,
+    write_fleet_id,
+)
 from meshfl.admin.life_cycle import issue_change
-from meshfl.admin.registry import OperatorState, open_operator_state
+from meshfl.admin.registry import Generation, OperatorState, open_operator_state
 from meshfl.admin.replay import adopt_changes, discard_changes
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.node import NodeError
@@ -99,6 +105,8 @@ def catch_up_registry(
     """Adopt the gateways' further changes in memory, and return their number."""
     registry = state.registry
     first_count, chain_hashes = len(registry.changes), list_chain_hashes(registry.changes)
+    if gateways:
+        registry.adopt_edited_settings(gateways[0].head.shared_settings)
     for gateway in gateways:
         common_count = gateway.count_common_changes(chain_hashes)
         while common_count < gateway.head.change_count and _repair_change(
@@ -158,9 +166,19 @@ def _select_generation(
                 "this copy of the state directory predates a `meshfl recover`, so nothing was "
                 "changed; catch up with `meshfl device publish`"
             )
-        generations.append(Generation(gateway.head.fleet_id, epoch))
-        adopt_generation(state, generations)
-    return [gateway for gateway in gateways if gateway.head.fleet_id == generations[-1].fleet_id]
+        adopt_generation(state, Generation(gateway.head.fleet_id, epoch))
+    fleet_id = generations[-1].fleet_id
+    gateways = [gateway for gateway in gateways if gateway.head.fleet_id == fleet_id]
+    if fleet_id != get_fleet_id(state) and not gateways:
+        raise InputError(
+            "operator/ predates the last `meshfl recover`, and no node of that generation was "
+            "reached, so nothing was changed; pass one with --url URL, or repeat the recovery if "
+            "it was interrupted"
+        )
+    if fleet_id != get_fleet_id(state) and may_adopt:
+        write_fleet_id(state, read_configs(state), fleet_id)
+    state.registry.update_settings({"fleet_id": fleet_id})
+    return gateways
 
 
 def _send_changes(state: OperatorState, gateways: Sequence[Gateway]) -> list[str]:

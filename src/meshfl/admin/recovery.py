@@ -7,7 +7,8 @@ Every run starts a new generation, in this order:
 
 1. Lock and read all data directories, and adopt the signed changes that the registry lacks.
 2. Append the generation to GENERATIONS_FILE.
-3. Convert each store in one transaction, which also gives it all signed changes.
+3. Take each store off a superseded chain. Convert it in one transaction, which also gives it all
+   signed changes.
 4. Write the new `fleet_id` to the configurations.
 
 A run accepts stores and configurations of any listed generation, so an interrupted run is
@@ -16,27 +17,35 @@ repaired by the next. Until then, a node whose stores and configuration disagree
 
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
+from pyroaring import BitMap
 
+from meshfl.admin.fork_repair import (
+    discard_forked_chain,
+    find_max_valid_version,
+    select_newest_epoch,
+)
 from meshfl.admin.generations import (
-    Generation,
+    get_fleet_id,
     read_configs,
     read_generations,
+    write_configs,
     write_fleet_id,
     write_generations,
 )
 from meshfl.admin.recovered_policy import recover_policy
-from meshfl.admin.registry import OperatorState, open_operator_state
+from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
 from meshfl.admin.survivors import (
     Survivor,
     adopt_surviving_changes,
     convert_directory,
     find_saved_model,
+    limit_models,
     list_devices,
     read_survivors,
 )
@@ -57,6 +66,8 @@ from meshfl.protocol.records import (
 EPOCH_STRIDE = 10**12
 # JSON clients represent integers exactly up to this value. It allows about 9,000 recoveries.
 MAX_EPOCH = 2**53 - 1
+# 2026-01-01. Microseconds since then have at most the 15 digits that spreadsheets keep, until 2057.
+CLOCK_ORIGIN_UNIX_SECONDS = 1_767_225_600
 
 
 class RecoveredCluster(Struct, frozen=True):
@@ -102,27 +113,37 @@ def recover_fleet(
                 report_progress(f"Read {survivor.node}")
                 survivors.append(survivor)
             adopt_surviving_changes(operator, survivors)
-        configs, newest_epoch = read_configs(operator), get_newest_epoch(survivors)
-        highest_epoch = max(newest_epoch.number, generations[-1].first_epoch)
-        generation = Generation(
-            secrets.token_hex(8), compute_first_epoch(highest_epoch, time.time())
+        names = [entry.name for entry in operator.entries]
+        configs = read_configs(operator, set(names))
+        revoked = BitMap(operator.registry.build_change_log().revoked_devices)
+        source_fleet_id, newest_epoch = select_newest_epoch(survivors, generations, revoked)
+        highest_epoch = max(
+            generations[-1].first_epoch,
+            *(e.number for s in survivors for e in (s.epoch, *s.rivals)),
         )
+        generation = Generation(
+            secrets.token_hex(8),
+            compute_first_epoch(highest_epoch, time.time()),
+            SourceEpoch(source_fleet_id, newest_epoch.number, newest_epoch.record.lineage),
+        )
+        generations.append(generation)
+        survivors = [limit_models(s, find_max_valid_version(s, generations)) for s in survivors]
         voters = select_voters(operator, survivors)
         epoch, models, clusters = build_first_epoch(
             operator, generation, newest_epoch, survivors, voters
         )
         if not dry_run:
-            write_generations(state_directory, [*generations, generation])
+            write_generations(operator)
             fleet_ids.append(generation.fleet_id)
             # A voter's store keeps the partition for the next run if this one is interrupted.
             for survivor in sorted(survivors, key=lambda survivor: survivor.node not in voters):
                 devices = voters.get(survivor.node, [])
+                discard_forked_chain(survivor, generations)
                 convert_directory(
                     survivor, fleet_ids, operator.registry.changes, devices, epoch, models
                 )
                 report_progress(f"Converted {survivor.node}")
             write_fleet_id(operator, configs, generation.fleet_id)
-    names = [entry.name for entry in operator.entries]
     surviving_names = {survivor.node for survivor in survivors}
     return RecoveryResult(
         fleet_id=generation.fleet_id,
@@ -141,34 +162,32 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
     Return the names of their nodes. The other nodes may keep running.
     """
     with open_operator_state(state_directory) as operator, ExitStack() as locks:
-        fleet_ids = [generation.fleet_id for generation in read_generations(operator)]
-        if fleet_ids[-1] != operator.registry.nodes[0].config.settings.fleet_id:
-            raise InputError("the last recovery was interrupted; repeat it without --rejoin")
+        generations = read_generations(operator)
+        fleet_ids = [generation.fleet_id for generation in generations]
+        if fleet_ids[-1] != get_fleet_id(operator):
+            raise InputError(
+                "the last recovery was interrupted; repeat it without --rejoin, or if operator/ "
+                "was restored from an earlier backup, run `meshfl device publish`"
+            )
         survivors = list(
             read_survivors(operator, fleet_ids, data_directories, locks, with_defaults=False)
         )
+        configs = read_configs(operator, {survivor.node for survivor in survivors})
         for survivor in survivors:
+            discard_forked_chain(survivor, generations)
             convert_directory(survivor, fleet_ids, operator.registry.changes)
+        write_configs(configs, fleet_ids[-1])
     return [survivor.node for survivor in survivors]
-
-
-def get_newest_epoch(survivors: Iterable[Survivor]) -> Epoch:
-    epochs = [survivor.epoch for survivor in survivors if survivor.epoch.partition]
-    if not epochs:
-        raise InputError(
-            "no data directory holds the fleet's clusters; pass a surviving one with --data-dir, "
-            "or start a new fleet with `meshfl init`"
-        )
-    return max(epochs, key=lambda epoch: epoch.number)
 
 
 def compute_first_epoch(highest_known_epoch: int, unix_seconds: float) -> int:
     """Return a number above all epochs of the known generations, whatever the clock says.
 
-    The clock only adds a defense: if the record of the previous recovery was lost, a later
-    recovery from the same data still starts above that generation's epochs.
+    The clock covers generations of which no record survives. It advances by the largest gap every
+    second, and by EPOCH_STRIDE in 12 days.
     """
-    first_epoch = max(highest_known_epoch, int(unix_seconds) * 1000) + EPOCH_STRIDE
+    clock_microseconds = int(unix_seconds - CLOCK_ORIGIN_UNIX_SECONDS) * 10**6
+    first_epoch = max(highest_known_epoch, clock_microseconds) + EPOCH_STRIDE
     if first_epoch + EPOCH_STRIDE > MAX_EPOCH:
         raise InputError(
             f"no epoch numbers remain above {highest_known_epoch}; "

@@ -1,11 +1,11 @@
 """The operator's record of what was provisioned. No node reads it."""
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from msgspec import Raw, Struct, msgpack, toml
 from msgspec.structs import replace
@@ -22,10 +22,15 @@ from meshfl.admin.tokens import generate_token
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.addresses import parse_address
-from meshfl.node.agreed_settings import select_fixed_settings
+from meshfl.node.agreed_settings import (
+    FIXED_SETTINGS,
+    select_fixed_settings,
+    select_shared_settings,
+)
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
+from meshfl.node.credentials import KEY_SERIAL_BITS
 from meshfl.node.files import (
     PRIVATE_FILE_MODE,
     create_file,
@@ -33,6 +38,7 @@ from meshfl.node.files import (
     sync_directory,
     write_file,
 )
+from meshfl.protocol.lineage import Lineage
 
 AUTHORITY_KEY_FILE = "ca.key"
 REGISTRY_FILE = "registry.msgpack"
@@ -48,12 +54,28 @@ class NodeRecord(Struct, kw_only=True):
     enrolled_devices: list[int] = []
     # Empty if release 0.2 created the node in another copy of the state directory.
     public_key: bytes = b""
+    # The NodeCertificate.key_serial of `public_key`.
     serial: int = 0
     # The `config`, `entry` and `public_key` before each replacement, in case it is discarded.
     predecessors: list[tuple[NodeConfig, NodeEntry, bytes]] = []
 
     def save_predecessor(self) -> None:
         self.predecessors.append((self.config, self.entry, self.public_key))
+
+
+class SourceEpoch(Struct, frozen=True):
+    """The epoch that a recovery continued. Any conflicting chain of its fleet_id is superseded."""
+
+    fleet_id: str
+    number: int
+    lineage: Lineage
+
+
+class Generation(Struct, frozen=True, omit_defaults=True):
+    fleet_id: str
+    # In a copy that adopted the generation from the fleet, any of its epochs.
+    first_epoch: int
+    source: SourceEpoch | None = None
 
 
 class Registry(Struct, kw_only=True):
@@ -66,6 +88,21 @@ class Registry(Struct, kw_only=True):
     last_serial: int = 0
     # As in EncodedProvisioning.
     first_roster: bytes | None = None
+    # Read them with meshfl.admin.generations.read_generations.
+    generations: list[Generation] = []
+
+    def update_settings(self, values: Mapping[str, Any]) -> None:
+        """Set `values` in the configuration of all present and future nodes."""
+        if (first := self.nodes[0].config.settings) != replace(first, **values):
+            for record in self.nodes:
+                settings = replace(record.config.settings, **values)
+                record.config = replace(record.config, settings=settings)
+
+    def adopt_edited_settings(self, shared_settings: Mapping[str, Any]) -> None:
+        """Follow a node's editable settings, without which its peers would refuse new nodes."""
+        names = shared_settings.keys() & select_shared_settings(self.nodes[0].config.settings)
+        names -= {"fleet_id", *FIXED_SETTINGS}
+        self.update_settings({name: shared_settings[name] for name in names})
 
     def count_initial_devices(self) -> int:
         return max(record.initial_devices[1] for record in self.nodes)
@@ -146,12 +183,15 @@ def write_node_directory(
 
 
 def issue_certificate(
-    authority: Authority, record: NodeRecord, validity_days: float = DEFAULT_VALIDITY_DAYS
+    authority: Authority,
+    record: NodeRecord,
+    validity_days: float = DEFAULT_VALIDITY_DAYS,
+    renewal_serial: int = 0,
 ) -> bytes:
     return authority.issue_certificate(
         record.config.name,
         record.public_key,
-        serial=record.serial,
+        serial=renewal_serial << KEY_SERIAL_BITS | record.serial,
         devices=range(*record.initial_devices),
         host=parse_address(record.entry.mesh_address).host,
         validity_days=validity_days,
@@ -163,15 +203,16 @@ def read_registry(state_directory: Path) -> Registry:
     return decode_file(path, msgpack.Decoder(Registry).decode)
 
 
-def _adopt_edited_transport(registry: Registry) -> None:
-    """Follow an edit of `transport` in node.toml, without which new nodes could not connect."""
-    paths = (record.entry.config for record in registry.nodes if record.entry.device_count)
-    # The operator may have moved the file to its node.
+def _adopt_edited_config(registry: Registry) -> None:
+    """Follow the edits of node.toml without which new nodes could not connect."""
+    paths = (Path(record.entry.config) for record in registry.nodes if record.entry.device_count)
+    # The operator may have moved the files to their nodes.
     with suppress(InputError, StopIteration):
-        transport = files.read_config(next(paths)).transport
-        if transport != registry.nodes[0].config.transport:
+        config = files.read_config(next(filter(Path.exists, paths)))
+        registry.adopt_edited_settings(select_shared_settings(config.settings))
+        if config.transport != registry.nodes[0].config.transport:
             for record in registry.nodes:
-                record.config = replace(record.config, transport=transport)
+                record.config = replace(record.config, transport=config.transport)
 
 
 @contextmanager
@@ -185,10 +226,10 @@ def open_operator_state(state_directory: Path) -> Iterator[OperatorState]:
     )
     with lock_directory(directory):
         registry = read_registry(state_directory)
-        # Renewals are no signed changes, so only the clock tells of those by another copy. A
-        # revocation must exceed their serial numbers.
+        # A revocation must exceed the serial numbers that another copy has issued, of which only
+        # the clock may tell.
         registry.last_serial = max(registry.last_serial, time.time_ns() // 1000)
         for record in registry.nodes:
             record.entry = record.entry.relocate(state_directory)
-        _adopt_edited_transport(registry)
+        _adopt_edited_config(registry)
         yield OperatorState(state_directory, authority, registry)

@@ -1,15 +1,15 @@
 """Reads the data directories that survived the loss of a quorum, and converts them."""
 
+import math
 import resource
 import tempfile
 from collections.abc import Container, Iterator, Sequence
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from msgspec import json, msgpack
 
-from meshfl.admin.fork_repair import discard_forked_chain
 from meshfl.admin.registry import OperatorState
 from meshfl.admin.replay import adopt_changes
 from meshfl.errors import InputError, StorageError
@@ -48,6 +48,13 @@ class Survivor:
     epoch: Epoch
     # Version number and model, by cluster identifier.
     newest_models: dict[str, tuple[int, bytes]]
+    # The records of other chains that its devices know, with the number of the common ancestor.
+    rivals: dict[Epoch, int]
+
+    @property
+    def fleet_id(self) -> str:
+        """That of STATE_FILE, if it has an owner."""
+        return next(iter(self.identities.values())).fleet_id
 
 
 def read_survivors(
@@ -113,23 +120,44 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
         if is_explicit:
             raise InputError(f"{path} is too damaged to name its node; omit this --data-dir")
         return None
-    epoch, models = NO_EPOCH, {}
+    epoch, models, rivals = NO_EPOCH, {}, {}
     if (path / STATE_FILE).is_file():
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
             with suppress(StorageError):
                 epoch = archive.read_newest_epoch(store)
+                rivals = read_rivals(store)
             models = read_newest_models(store, epoch)
     node = next(iter(identities.values())).node
-    return Survivor(node, path, is_explicit, identities, epoch, models)
+    return Survivor(node, path, is_explicit, identities, epoch, models, rivals)
 
 
-def read_newest_models(store: Store, epoch: Epoch) -> dict[str, tuple[int, bytes]]:
+def read_rivals(store: Store) -> dict[Epoch, int]:
+    rivals: dict[Epoch, int] = {}
+    for state in set(archive.read_states(store)[0].values()):
+        if state.rival is not None:
+            number = state.head.record.lineage.find_common_number(state.rival.record.lineage)
+            rivals[state.rival] = min(number, rivals.get(state.rival, number))
+    return rivals
+
+
+def limit_models(survivor: Survivor, max_version: int | None) -> Survivor:
+    """Return `survivor` with its newest models up to `max_version`, unless that is None."""
+    if max_version is None:
+        return survivor
+    with open_snapshot(survivor.data_directory) as store:
+        models = read_newest_models(store, survivor.epoch, max_version)
+    return replace(survivor, newest_models=models)
+
+
+def read_newest_models(
+    store: Store, epoch: Epoch, max_version: float = math.inf
+) -> dict[str, tuple[int, bytes]]:
     versions = [stored.version for stored in archive.list_versions(store)]
     versions += [entry.head for entry in epoch.record.clusters]
     models = {}
     for version in sorted(versions, key=lambda version: -version.version):
-        if version.cluster_id in models:
+        if version.cluster_id in models or version.version > max_version:
             continue
         if model := archive.read_model(store, version.model_hash):
             models[version.cluster_id] = version.version, model
@@ -137,7 +165,9 @@ def read_newest_models(store: Store, epoch: Epoch) -> dict[str, tuple[int, bytes
 
 
 def find_saved_model(survivors: Sequence[Survivor], cluster_id: str, version: int) -> bytes | None:
-    for _, store in open_state_stores(survivors):
+    # A higher version than a survivor's newest one is superseded.
+    holders = [s for s in survivors if s.newest_models.get(cluster_id, (0,))[0] >= version]
+    for _, store in open_state_stores(holders):
         for stored in archive.list_versions(store):
             is_requested = (stored.version.cluster_id, stored.version.version) == (
                 cluster_id,
@@ -205,8 +235,6 @@ def convert_directory(
     for file_name in dict.fromkeys([STATE_FILE, *survivor.identities]):
         previous = survivor.identities.get(file_name)
         if previous == identity:
-            if file_name == STATE_FILE:
-                discard_forked_chain(survivor.data_directory, identity)
             continue
         rows = build_rows(identity, voters if file_name == STATE_FILE else (), epoch, models)
         if file_name == STATE_FILE:

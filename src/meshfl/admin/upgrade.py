@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from meshfl.admin.generations import read_generations
 from meshfl.admin.registry import open_operator_state
 from meshfl.admin.tokens import ensure_token
 from meshfl.node import config as files
@@ -34,6 +35,7 @@ def upgrade_state(state_directory: Path, transport: TransportName | None = None)
 
         for record in state.registry.nodes:
             record.config = upgrade_config(record.config)
+        read_generations(state)
         state.save_registry()
         change_log = state.registry.build_change_log()
         for record in (record for record in state.registry.nodes if record.entry.device_count):

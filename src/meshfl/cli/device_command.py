@@ -185,3 +185,9 @@ def run_renew(
         paths = renew_certificates(change.state, nodes or (), days or DEFAULT_VALIDITY_DAYS)
     print(*paths, sep="\n")
     print("Copy each file into its node's directory. A running node loads it within seconds.")
+    if not change.gateways:
+        typer.echo(
+            "warning: no running node was reached; a key that another copy of the state directory "
+            "has revoked stays refused with its new certificate",
+            err=True,
+        )

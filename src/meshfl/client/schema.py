@@ -220,6 +220,7 @@ class ChangePage(Struct, frozen=True):
     """A node's chain of signed changes, and about 100 kB of them from number `start` on.
 
     `parent_hash` covers the changes before `start`, and is null if the node lacks some.
+    `shared_settings` are the values of its node.toml that a peer must have too.
     """
 
     fleet_id: str
@@ -229,6 +230,7 @@ class ChangePage(Struct, frozen=True):
     conflict: str | None
     parent_hash: str | None
     changes: list[bytes]
+    shared_settings: dict[str, bool | int | float | str] = {}
 
 
 class ChangeReceipt(Struct, frozen=True):

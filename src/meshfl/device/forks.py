@@ -167,6 +167,7 @@ def _describe_fork(state: ForkState, rival: Epoch) -> str:
     if state is ForkState.UNRESOLVED:
         return (
             f"fork: another chain has reached epoch {rival.number}; "
-            "the one with over half of the devices of both rosters will continue"
+            "the one with over half of the devices of both rosters will continue; "
+            "if neither has that many, stop all nodes and run `meshfl recover`"
         )
     return f"fork: a neighbor is on a superseded chain; {remedy} the nodes of that chain"

@@ -80,7 +80,7 @@ class ChangeLog(ChangeChain):
             self._record_change(single_change)
 
     def is_revoked(self, certificate: NodeCertificate) -> bool:
-        return certificate.serial < self._minimum_serials.get(certificate.name, 0)
+        return certificate.key_serial < self._minimum_serials.get(certificate.name, 0)
 
     def get_devices(self, node: str, initial_devices: range) -> Container[int]:
         is_hosted = np.asarray(self._enrolled_nodes) == parse_node_number(node)

@@ -18,6 +18,8 @@ DEVICE_GRANT_PREFIX = "urn:meshfl:v1:devices:"
 EXPIRY_WARNING_SECONDS = 30 * 86400
 # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name.
 VERIFY_NO_CHECK_TIME = ssl.VerifyFlags(0x200000)
+# A renewal keeps these low bits of the serial number, so that it cannot undo a revocation.
+KEY_SERIAL_BITS = 64
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +31,11 @@ class NodeCertificate:
     # Indexes that `init` placed on the node. Signed changes add and remove others.
     devices: range
     expiry_unix_seconds: float
+
+    @property
+    def key_serial(self) -> int:
+        """The serial number that revocations compare. A renewal up to release 0.3 raised it."""
+        return self.serial % (1 << KEY_SERIAL_BITS)
 
     @property
     def is_expired(self) -> bool:

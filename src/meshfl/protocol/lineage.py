@@ -6,7 +6,7 @@ newer one exactly if the newer one lists the same segment at that record's numbe
 
 Proposers change often, so their segments reach back only a limited time. A second list starts a
 segment only at a gap in the epoch numbers. Old disks always create a gap or a first record, so that
-list reveals their forks for much longer.
+list reveals their forks. Gaps are rare, so it can cover the life of a fleet.
 """
 
 import hashlib
@@ -14,7 +14,10 @@ import hashlib
 from msgspec import Struct
 
 # A segment takes up to 11 bytes of a whole record, and nothing of a delta unless it is new.
+# A shorter list is complete. Releases up to 0.3 also cut the gap segments to this length.
 MAX_SEGMENT_COUNT = 32
+# One fleet-wide restart per day for 11 years.
+MAX_GAP_SEGMENT_COUNT = 4096
 _ID_BITS = 31
 # The identifier for a generation's first record, and for the records of releases up to 0.2.0.
 _NO_SEGMENT = 0
@@ -52,7 +55,7 @@ class Lineage(Struct, frozen=True, array_like=True):
         segment = parent_number, int.from_bytes(digest) % ((1 << _ID_BITS) - 1) + 1
         gap_segments = self.gap_segments
         if number > parent_number + 1 or not gap_segments:
-            gap_segments = (*gap_segments, segment)[-MAX_SEGMENT_COUNT:]
+            gap_segments = (*gap_segments, segment)[-MAX_GAP_SEGMENT_COUNT:]
         return Lineage(
             (*self.proposer_segments, segment)[-MAX_SEGMENT_COUNT:],
             gap_segments,
@@ -61,32 +64,49 @@ class Lineage(Struct, frozen=True, array_like=True):
         )
 
     def find_common_number(self, other: "Lineage") -> int:
-        """Return a number up to which the chains of two conflicting records are provably equal."""
-        return max(
-            _find_common_number(self.proposer_segments, other.proposer_segments, is_linear=True),
-            _find_common_number(self.gap_segments, other.gap_segments, is_linear=False),
-        )
+        """Return the number of the last common ancestor of two conflicting records.
+
+        If the proposer segments no longer reach back to it, old disks have forked the chain at its
+        first gap that only one side lists. Copies of a node fork it without a gap, which no list
+        locates; if the lists indicate that case, the result is a lower bound.
+        """
+        if bounds := _bound_common_number(self.proposer_segments, other.proposer_segments):
+            return bounds[1]
+        lower, upper = _bound_common_number(self.gap_segments, other.gap_segments) or (0, 0)
+        segment_ids = {_find_segment_id(side.proposer_segments, upper) for side in (self, other)}
+        is_earlier = len(segment_ids - {None}) > 1
+        is_resolution = upper in (self._find_resolution_parent(), other._find_resolution_parent())
+        return lower if is_earlier or is_resolution else upper
+
+    def _find_resolution_parent(self) -> int | None:
+        numbers = (number for number, _ in self.gap_segments if number < self.resolution_number)
+        return max(numbers, default=None)
+
+
+def _find_segment_id(segments: tuple[Segment, ...], number: int) -> int | None:
+    """Return None if `segments` do not reach back to record `number`."""
+    for parent_number, segment_id in reversed(segments):
+        if parent_number < number:
+            return segment_id
+    return _NO_SEGMENT if len(segments) < MAX_SEGMENT_COUNT else None
 
 
 def _has_other_segment(segments: tuple[Segment, ...], number: int, segment_id: int) -> bool:
-    for parent_number, listed_id in reversed(segments):
-        if parent_number < number:
-            return listed_id != segment_id
-    return len(segments) < MAX_SEGMENT_COUNT and segment_id != _NO_SEGMENT
+    return _find_segment_id(segments, number) not in (None, segment_id)
 
 
-def _find_common_number(
-    first: tuple[Segment, ...], second: tuple[Segment, ...], *, is_linear: bool
-) -> int:
-    """Only a proposer's segment `is_linear`: copies of a node can fork a chain without a gap."""
+def _bound_common_number(
+    first: tuple[Segment, ...], second: tuple[Segment, ...]
+) -> tuple[int, int] | None:
+    """Return the first and last number of the newest shared segment; None if it was dropped."""
     if shared := set(first) & set(second):
         start = max(shared)[0] + 1
     elif max(len(first), len(second)) < MAX_SEGMENT_COUNT:
-        start, is_linear = 0, True
+        start = 0
     else:
-        return 0
-    ends = (number for number, _ in (*first, *second) if number >= start and is_linear)
-    return min(ends, default=start)
+        return None
+    ends = (number for number, _ in (*first, *second) if number >= start)
+    return start, min(ends, default=start)
 
 
 NO_LINEAGE = Lineage()

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from meshfl.client import schema
 from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
 from meshfl.errors import InputError, StorageError
+from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.assembly import Node
 from meshfl.node.credentials import hash_certificate
 from meshfl.node.http.requests import BodyReader, build_json, decode_body, parse_query
@@ -46,6 +47,7 @@ class ChangeHandlers:
             conflict=self._node.describe_change_conflict(),
             parent_hash=None if parent_hash is None else parent_hash.hex(),
             changes=signed_changes,
+            shared_settings=select_shared_settings(self._node.config.settings),
         )
         return build_json(page)
 

@@ -9,10 +9,12 @@ from typing import Any, Protocol
 
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
+from meshfl.node.addresses import parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.change_driver import ChangeDriver
+from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.suspension import PeerSuspension
 
@@ -94,6 +96,14 @@ class Transport(ABC):
     def _leave_mesh(self) -> None:
         names = self._changes.get_peers(self._config.name, self._config.peers)
         self.block_peers(names, names)
+
+    async def _is_configured_host(self, name: str, host: str) -> bool:
+        """Return whether the address of node `name` is known to resolve to `host` now."""
+        address = self._changes.get_peers(self._config.name, self._config.peers).get(name)
+        try:
+            return address is not None and await resolves_to_host(parse_address(address), host)
+        except OSError:
+            return False
 
     def _warn_once(self, warning: str) -> None:
         if warning not in self._logged_warnings and len(self._logged_warnings) < MAX_WARNING_COUNT:

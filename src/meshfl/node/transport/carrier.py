@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import ClassVar, Protocol
 
-from meshfl.node.addresses import Address, parse_ip_address
+from meshfl.node.addresses import Address
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.dialing import Resolver
 from meshfl.node.transport.secure_channel import SecureChannel, build_context
@@ -81,14 +81,6 @@ class Carrier(ABC):
         self.context = build_context(
             self._directory, self._protocol_name, is_datagram=self.is_datagram
         )
-
-    async def has_remote_host(self, session: Session, address: Address) -> bool:
-        """Return whether `address` resolves to the peer of `session`, or raise OSError."""
-        host = session.get_remote_host().removeprefix("::ffff:").partition("%")[0]
-        resolved = await Resolver().resolve_address(address)
-        return parse_ip_address(host) in {
-            parse_ip_address(entry.host.partition("%")[0]) for entry in resolved
-        }
 
     @abstractmethod
     async def start(self, listening_socket: socket.socket) -> None: ...

@@ -95,6 +95,10 @@ class Connection(asyncio.Protocol):
         except ProtocolError as error:
             self.refuse_peer(str(error))
 
+    def get_remote_host(self) -> str:
+        """Return the peer's IP address, or an empty string once the socket is closed."""
+        return str((self._transport.get_extra_info("peername") or [""])[0])
+
     def data_received(self, data: bytes) -> None:
         if self.drops_input or not self.is_open:
             return

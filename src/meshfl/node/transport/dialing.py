@@ -33,6 +33,14 @@ class Resolver:
         return [Address(host, address.port) for host in hosts[offset:] + hosts[:offset]]
 
 
+async def resolves_to_host(address: Address, host: str) -> bool:
+    """Return whether `address` now resolves to the IP address `host`, or raise OSError."""
+    resolved = await Resolver().resolve_address(address)
+    return parse_ip_address(host.removeprefix("::ffff:").partition("%")[0]) in {
+        parse_ip_address(entry.host.partition("%")[0]) for entry in resolved
+    }
+
+
 async def dial_any_address(
     addresses: Sequence[Address],
     dial_address: Callable[[Address], Awaitable[T]],

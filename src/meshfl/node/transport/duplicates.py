@@ -5,14 +5,18 @@ one if the first comes from an unexpected host. Answers from two different boots
 at once. The copy that answers at the configured address is the node. The other one is refused, and
 exchanges nothing with any peer until it is restarted.
 
+The node of a replacement is never refused for the earlier key, which a neighbor dials until it has
+downloaded the revocation.
+
 If a copy has met a fork, either may be part of the quorum that continues, so neither is refused.
 """
 
+import asyncio
 import logging
 import math
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, Protocol, TypeVar
 
@@ -54,6 +58,8 @@ class PeerSession(Protocol):
     @property
     def dialed_name(self) -> str | None: ...
 
+    def get_remote_host(self) -> str: ...
+
 
 SessionT = TypeVar("SessionT", bound=PeerSession)
 _DECODER = msgpack.Decoder(Challenge | Response | Verdict)
@@ -65,6 +71,8 @@ class Comparison(Generic[SessionT]):
     nonce: int
     start_time: float
     responses: dict[SessionT, Response] = field(default_factory=dict)
+    # The IP address that each response came from.
+    hosts: dict[SessionT, str] = field(default_factory=dict)
 
 
 class DuplicateDetector(Generic[SessionT]):
@@ -74,11 +82,15 @@ class DuplicateDetector(Generic[SessionT]):
         close_session: Callable[[SessionT], None],
         dial_peer: Callable[[str], None],
         leave_mesh: Callable[[], None],
+        is_configured_host: Callable[[str, str], Awaitable[bool]],
     ) -> None:
+        """`is_configured_host` takes a node name and an IP address."""
         self.is_halted: Callable[[], bool | None] = lambda: None
         self.is_refused = False
         self._send_payload, self._close_session = send_payload, close_session
         self._dial_peer, self._leave_mesh = dial_peer, leave_mesh
+        self._is_configured_host = is_configured_host
+        self._verdict_tasks: dict[str, asyncio.Task[None]] = {}
         self._boot_id = secrets.randbits(63)
         self._comparisons: dict[str, Comparison[SessionT]] = {}
         self._reason, self._report_time = "", -math.inf
@@ -113,8 +125,10 @@ class DuplicateDetector(Generic[SessionT]):
                 last = self._comparisons.get(name)
                 if last and last.nonce == nonce and session in {*last.sessions} - {*last.responses}:
                     last.responses[session] = message
+                    last.hosts[session] = session.get_remote_host()
                     if len({response.boot_id for response in last.responses.values()}) > 1:
-                        self._handle_duplicate(name, last)
+                        task = asyncio.create_task(self._handle_duplicate(name, last))
+                        self._verdict_tasks[name] = task
             case Verdict(refused_boot_id) if refused_boot_id == self._boot_id:
                 self._report_duplicate(
                     f"halted: duplicate: {name} reaches another copy of this node at its "
@@ -125,12 +139,20 @@ class DuplicateDetector(Generic[SessionT]):
             case Verdict():
                 self._report_duplicate("duplicate: this node runs twice; stop the second copy")
 
-    def _handle_duplicate(self, name: str, comparison: Comparison[SessionT]) -> None:
+    async def _handle_duplicate(self, name: str, comparison: Comparison[SessionT]) -> None:
+        # The host name may have moved since a session was dialed.
+        ranks = {
+            session: (await self._is_configured_host(name, host), session.dialed_name is not None)
+            for session, host in comparison.hosts.items()
+        }
+        other, preferred = sorted(comparison.sessions, key=ranks.__getitem__)
+        if other.certificate.key_serial > preferred.certificate.key_serial:
+            return
         self._report_duplicate(f"duplicate: {name} runs twice; stop the second copy")
         responses = comparison.responses
-        other, preferred = sorted(comparison.sessions, key=lambda s: s.dialed_name is not None)
         has_fork = any(response.is_halted is not None for response in responses.values())
-        is_decided = preferred.dialed_name is not None and not has_fork
+        has_dialed = any(session.dialed_name is not None for session in responses)
+        is_decided = ranks[preferred][0] and has_dialed and not has_fork
         verdict = Verdict(responses[other].boot_id if is_decided else None)
         for session, response in responses.items():
             self._send_payload(session, msgpack.encode(verdict))

@@ -41,6 +41,7 @@ from meshfl.node.transport.carrier import (
 )
 from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
+from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.dtls_carrier import DtlsCarrier
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.field_records import RecordKind, decode_record, encode_record
@@ -139,6 +140,7 @@ class FieldTransport(Transport):
             lambda session: session.close(),
             lambda name: self._start_dialer(self._get_peer(name)),
             self._leave_mesh,
+            self._is_configured_host,
         )
         is_ipv6 = parse_address(config.mesh_listen).is_ipv6
         self._ip_header_bytes = IPV6_HEADER_BYTES if is_ipv6 else IPV4_HEADER_BYTES
@@ -344,7 +346,7 @@ class FieldTransport(Transport):
     async def _check_host(self, peer: Peer, session: Session, address: Address) -> None:
         """Dial a peer that has dialed from another host than `address`, where a copy may run."""
         with suppress(OSError):
-            if not await self._carrier.has_remote_host(session, address):
+            if not await resolves_to_host(address, session.get_remote_host()):
                 peer.mismatch_time = time.monotonic()
                 self._start_dialer(peer)
 

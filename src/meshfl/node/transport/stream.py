@@ -101,6 +101,7 @@ class StreamTransport(Transport):
             lambda connection: connection.refuse_peer(f"a copy of {connection.certificate.name}"),
             lambda name: self._get_link(name).redial.set(),
             self._leave_mesh,
+            self._is_configured_host,
         )
         self.suspension = PeerSuspension(self._send_status, self._set_peer_active)
         self._resolver = Resolver()

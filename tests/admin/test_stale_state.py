@@ -1,0 +1,119 @@
+"""Commands in a state directory that is behind the fleet, or whose node directories have moved."""
+
+import shutil
+
+import pytest
+
+from meshfl.admin.registry import read_registry
+from meshfl.errors import InputError
+from meshfl.node.config import read_config
+from meshfl.node.credentials import Credentials
+from tests.operations.test_change_conflicts import copy_state, read_files, run_device_command
+from tests.support.commands import run_json
+from tests.support.waiting import wait_until
+
+
+def restore_files(contents):
+    for path, content in contents.items():
+        path.write_bytes(content)
+
+
+def enroll_and_replace(fleet):
+    """Write new directories for nodes 2 and 3, and return their settings."""
+    device_ids = read_registry(fleet.state).device_ids
+    run_device_command(fleet.state, "enroll", "new", "--neighbors", device_ids[0])
+    run_device_command(fleet.state, "replace", device_ids[-1], "--whole-node")
+    assert fleet.get_directory(2).name != "node-2"
+    return [read_config(fleet.get_entry(node).config).settings for node in (2, 3)]
+
+
+@pytest.mark.parametrize("command", ["replace", "revoke"])
+def test_a_renewal_by_a_stale_copy_leaves_a_key_revoked(create_fleet, command):
+    fleet = create_fleet(3, 3)
+    copy, directory, registry = (
+        copy_state(fleet),
+        fleet.get_directory(2),
+        read_registry(fleet.state),
+    )
+    run_device_command(
+        fleet.state, command, registry.device_ids[registry.nodes[2].initial_devices[0]]
+    )
+    output = run_device_command(copy, "renew")
+    shutil.copy(copy / "node-2/node.crt", directory)
+    change_log = read_registry(fleet.state).build_change_log()
+    assert change_log.is_revoked(Credentials(directory).certificate)
+    assert "no running node was reached" in output
+    if command == "replace":
+        first = Credentials(fleet.get_directory(2)).certificate
+        run_device_command(fleet.state, "renew")
+        renewed = Credentials(fleet.get_directory(2)).certificate
+        assert renewed.serial != first.serial and not change_log.is_revoked(renewed)
+
+
+def test_an_enrollment_overwrites_no_node_directory(create_fleet):
+    fleet = create_fleet(3, 3)
+    backup, neighbor_id = (
+        read_files(fleet.state / "operator"),
+        read_registry(fleet.state).device_ids[0],
+    )
+    run_device_command(fleet.state, "enroll", "first", "--neighbors", neighbor_id)
+    restore_files(backup)
+    contents = read_files(fleet.state)
+    with pytest.raises(InputError, match="node-3 exists"):
+        run_device_command(fleet.state, "enroll", "second", "--neighbors", neighbor_id)
+    assert read_files(fleet.state) == contents
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_an_operator_directory_from_before_a_recovery_writes_current_nodes(
+    create_fleet, is_published
+):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    backup = read_files(fleet.state / "operator")
+    fleet.kill_nodes(0, 1, 2)
+    fleet_id = run_json("recover", "--state", fleet.state)["fleet_id"]
+    restore_files(backup)
+    with pytest.raises(InputError, match="predates"):
+        enroll_and_replace(fleet)
+    fleet.start_node(0)
+    wait_until(fleet.get_client(0).get_fleet)
+    if is_published:
+        run_device_command(fleet.state, "publish")
+        fleet.kill_nodes(0)
+    assert {settings.fleet_id for settings in enroll_and_replace(fleet)} == {fleet_id}
+
+
+def test_recovery_needs_neither_the_node_directories_nor_the_generations_file(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    fleet.kill_nodes(0, 1, 2)
+    moved = [shutil.move(fleet.get_directory(n), fleet.directory / f"host-{n}") for n in range(3)]
+    epochs = []
+    for attempt in range(3):
+        backup = shutil.copytree(moved[0] / "data", fleet.directory / f"backup-{attempt}")
+        result = run_json("recover", "--state", fleet.state, "--data-dir", backup)
+        epochs.append(result["epoch"])
+        (fleet.state / "generations.json").unlink()
+    assert epochs[2] - epochs[1] >= 10**12 <= epochs[1] - epochs[0]
+    shutil.rmtree(fleet.get_directory(1))
+    run_json("recover", "--state", fleet.state, "--rejoin", "--data-dir", moved[1] / "data")
+    for node, data_directory in enumerate([backup, moved[1] / "data"]):
+        config = shutil.copy(fleet.get_entry(node).config, moved[node])
+        options = "--data-dir", data_directory, "--fleet", fleet.directory / "fleet"
+        fleet.start_node(node, *options, config=config)
+    fleet.wait_for_new_version(0, 1)
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_new_nodes_get_the_settings_that_were_edited_on_the_others(create_fleet, is_moved):
+    fleet = create_fleet(12, 3)
+    directory = fleet.get_directory(0)
+    if is_moved:
+        directory = shutil.move(directory, fleet.state / "moved")
+    path = directory / "node.toml"
+    path.write_text(path.read_text().replace('"shared-tree"', '"cluster-parents"'))
+    if is_moved:
+        fleet.start_node(0, config=path)
+        wait_until(fleet.get_client(0).get_fleet)
+    assert {s.aggregation_mode for s in enroll_and_replace(fleet)} == {"cluster-parents"}
