@@ -21,7 +21,7 @@ from msgspec import json
 from threadpoolctl import threadpool_limits
 
 from meshfl.clustering import table_updates
-from meshfl.device import epoch_builder
+from meshfl.device import choice, epoch_builder
 from meshfl.faults.schedule import Outage, get_target_groups
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
@@ -38,7 +38,7 @@ def limit_roll_calls(label_count, set_attribute=setattr):
 
     set_attribute(table_updates, "FIELD_ROLL_CALL_COUNT", label_count)
     set_attribute(epoch_builder, "choose_roll_call_range", choose_range)
-    set_attribute(epoch_builder, "identify_members", lambda *_: {})
+    set_attribute(choice, "is_choice_anonymous", lambda *_: True)
 
 
 def get_case_options(arguments):

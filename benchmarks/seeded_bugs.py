@@ -56,7 +56,7 @@ BUGS = {
     ),
     "majority_of_lower_count": Bug(
         "device/validation.py",
-        "max(entry.member_count, new.member_count)",
+        "new.majority_base_count",
         "min(entry.member_count, new.member_count)",
         "simulator/test_quorum_rules.py",
     ),
@@ -80,8 +80,8 @@ BUGS = {
     ),
     "counted_after_missed_repartition": Bug(
         "clustering/membership.py",
-        "self.is_counted &= cluster_id == former_id",
-        "pass",
+        " and counted_id in (partition_id, *carried_ids)",
+        "",
         "simulator/test_membership.py",
     ),
     "forgotten_blank_disk": Bug(

@@ -107,7 +107,7 @@ Two thirds of that churn are blank or new devices. No fleet of 400,000 was simul
 | Count every device that is silent since the survey in every cluster | Safe. Not built: a few dead devices would stop a small cluster for good |
 | **Count a supernode in every cluster within a multiple of its radius** | No message changes. It is measured, not proven |
 
-`python benchmarks/survey_counts.py --devices 1500 8000 --reach 0 0.5 1 1.5 2`, 715 clusters of 90 fleets:
+At 6a4d9b7, the benchmark `survey_counts.py --devices 1500 8000 --reach 0 0.5 1 1.5 2`, 715 clusters of 90 fleets:
 
 | Radii | Undercounted | Lowest bound over count | At most 5% over |
 |---|---|---|---|
@@ -149,3 +149,5 @@ Other campaigns were not run on this change.
 
 One stall was avoidable: a surplus under an eighth never got a roll call. Now a paused cluster gets one whenever it can end the
 pause. A cluster that trains gets one only if no more members answer than one epoch fills labels.
+
+A [choice wave](death-in-partition-epoch.md) has since replaced the estimate and the upper bound.

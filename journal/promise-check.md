@@ -346,7 +346,7 @@ repartitions, also among the faults.
 Both were in the epoch of a repartition, which committed no version, and the next epoch had the right count. In each,
 a device entered the cluster and left it two epochs later, as one with a drifting signature does.
 The likely cause is the bound of [one radius around a supernode](member-counts.md), which was measured only on static
-fleets. The surveys were not kept, so they could not be replayed. But `compute_ratios` of `benchmarks/survey_counts.py` shows the
+fleets. The surveys were not kept, so they could not be replayed. But `compute_ratios` of the former benchmark `survey_counts.py` shows the
 defect without any fault: with 60 of 1,800 signatures moved a random part of the way to one new point, 7 of 420 clusters in
 40 trials were undercounted at 1 radius, 1 at 2, and none at 3. A larger multiple would be no proof either, and overcounts
 more. **It is not fixed**, and the manual now lists it. Whether a version can be decided under such a count was not examined.

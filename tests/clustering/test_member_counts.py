@@ -4,7 +4,7 @@ from pyroaring import BitMap
 
 from meshfl.clustering.member_counts import Attendance, MemberCounter
 from meshfl.clustering.member_entries import plan_members
-from meshfl.consensus.majority import lacks_majority
+from meshfl.consensus.majority import lacks_majority, may_regain_majority
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
 
@@ -65,7 +65,7 @@ def run_epochs(head, members, silent_sets, has_field_links=False):
         groups = {0: heard & BitMap(members), 1: heard - BitMap(members)}
         counts = {index: len(group) for index, group in groups.items()}
         roll_calls = {index: group for index, group in groups.items() if mask >> index & 1}
-        attendance = Attendance(head.roster, heard, counts, {}, {}, roll_calls, counts)
+        attendance = Attendance(head.roster, heard, counts, {}, {}, roll_calls)
         entries, table = plan_members(head, attendance, counter)
         head = build_epoch(
             head.number + 1, head.roster, head.partition, entries, head, member_table=table
@@ -86,29 +86,37 @@ def test_half_of_a_cluster_is_no_majority_although_a_repartition_underestimated_
     assert all(lacks_majority(epoch.record.clusters[0]) for epoch in epochs)
 
 
-def test_the_estimate_stays_the_count_until_the_fleet_has_a_model():
+def test_a_partition_of_release_0_3_keeps_its_upper_bound_for_the_first_models_too():
     entries = build_entry("c0", 10, 990, 0), build_entry("c1", 990, 10, 0)
     head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=[])
-    [epoch] = run_epochs(head, range(10), [range(900, 1000)])
-    entry = epoch.record.clusters[0]
-    assert (entry.member_count, entry.max_member_count) == (10, 110)
+    assert list_first_counts(run_epochs(head, range(10), [range(900, 1000), ()])) == [110, 10]
 
 
-def test_devices_that_missed_the_survey_do_not_keep_a_count_high():
-    entries = build_entry("c0", 11, 790), build_entry("c1", 989, 10)
-    absent = range(800, 1000)
-    head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=absent)
-    epochs = run_epochs(head, [*range(10), 999], [range(700, 1000), absent, absent])
-    # The second wave shows that a roll call would lower the count.
-    assert list_first_counts(epochs) == [111, 111, 11]
+def revoke_members(revoked, answering):
+    """Return the next entry of a cluster of the devices 0 to 9."""
+    head = build_head([0] * 10 + [1] * 30, build_entry("c0", 10), build_entry("c1", 30))
+    heard, counts = BitMap([*answering, *range(10, 40)]), {0: len(answering), 1: 30}
+    attendance = Attendance(head.roster - BitMap(revoked), heard, counts, {}, {}, {})
+    return plan_members(head, attendance, MemberCounter())[0][0]
+
+
+def test_a_device_that_is_revoked_after_its_answer_is_not_counted():
+    entry = revoke_members(range(1), answering=range(10))
+    assert entry.max_member_count == 9 and not lacks_majority(entry)
+
+
+def test_a_falling_count_reports_the_majority_that_the_version_needed():
+    entry = revoke_members(range(5), answering=range(6, 10))
+    assert entry.member_count == 5 and lacks_majority(entry)
 
 
 def test_a_paused_cluster_gets_a_roll_call_however_small_its_surplus_is():
     table = [UNKNOWN] * 900 + [1] * 100
     head = build_head(table, build_entry("c0", 104), build_entry("c1", 900))
-    epochs = run_epochs(head, range(100), [[*range(49), *range(900, 1000)]] * 2)
-    assert list_first_counts(epochs) == [104, 100]
-    assert [lacks_majority(epoch.record.clusters[0]) for epoch in epochs] == [True, False]
+    epochs = run_epochs(head, range(100), [[*range(49), *range(900, 1000)]] * 3)
+    assert list_first_counts(epochs) == [104, 100, 100]
+    assert [lacks_majority(epoch.record.clusters[0]) for epoch in epochs] == [True, True, False]
+    assert may_regain_majority(*epochs[:2]) and not may_regain_majority(head, epochs[0])
 
 
 def test_a_large_cluster_that_trains_gets_no_roll_call_on_field_links():

@@ -12,7 +12,7 @@ from benchmarks.many_machines.simulate import SimulatedRun, measure_tree
 from meshfl.faults.actions import SetPaused
 from meshfl.mesh.runner import MIN_TIMEOUT_SECONDS
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.history import Entry, HeadSummary, Propose, Save, WaveEnd
+from meshfl.protocol.history import Decide, Entry, HeadSummary, Propose, Save, WaveEnd
 from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.round_messages import Propose as ProposeRequest
 from meshfl.rounds.witnesses import has_enough_witnesses
@@ -23,14 +23,20 @@ from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, remove_uplinks, set_running
 
 
+def count_decisions(simulation):
+    return sum(isinstance(entry.event, Decide) for entry in simulation.entries)
+
+
 @pytest.mark.parametrize(("kind", "nodes"), [("freeze", [3, 20]), ("cut", range(12))])
 def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(kind, nodes):
     options = SimulationOptions(profile=LINK_PROFILES["datacenter"])
     with Simulation(plan_light_fleet(LightFleet(900, 30), options)) as simulation:
         run = SimulatedRun(simulation, is_verbose=False)
-        run.run_until(1.5)
+        # The fault starts 1 ms after the first round that follows the warm-up is decided.
+        simulation.run_until(lambda: count_decisions(simulation) == 5, 2)
+        run.run_until(start_time := simulation.time + 0.001)
         planned_hop_count = measure_tree(simulation)[1]
-        result = run.run_fault(schedule.Fault(kind, 1.5, 5.0, frozenset(nodes)))
+        result = run.run_fault(schedule.Fault(kind, start_time, 5.0, frozenset(nodes)))
         assert result["after_start"]["cluster_count"] == result["after_end"]["cluster_count"] == 2
         assert result["after_start"]["unsaved_count"] == result["after_end"]["unsaved_count"] == 0
         assert result["proposers"][1] == result["proposers"][2]

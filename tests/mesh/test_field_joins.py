@@ -228,7 +228,8 @@ def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypat
         wait_until_served(simulation, 1, 200)
     waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
     assert failed_links
-    assert [wave.kind for wave in waves if wave.reply_count > 1][:2] == ["collect", "propose"]
+    kinds = [wave.kind for wave in waves if wave.reply_count > 1]
+    assert kinds[:3] == ["collect", "choice", "propose"]
 
 
 def measure_retry_share(monkeypatch, seed):

@@ -31,7 +31,8 @@ def test_new_fleet_is_partitioned_without_a_census(profile):
     with start_simulation(FLEET, profile) as simulation:
         run_until_partitioned(simulation)
         events = [entry.event for entry in simulation.entries]
-    assert {event.kind for event in events if isinstance(event, WaveEnd)} == {"collect", "propose"}
+    kinds = {event.kind for event in events if isinstance(event, WaveEnd)}
+    assert kinds == {"collect", "choice", "propose"}
 
 
 @pytest.mark.parametrize("delay_seconds", [0.01, 0.1, 3.0])

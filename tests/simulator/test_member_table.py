@@ -4,9 +4,12 @@ import operator
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from benchmarks.fault_campaign import limit_roll_calls
+from meshfl.clustering.choices import apply_choices
 from meshfl.clustering.member_entries import count_serving_members
+from meshfl.clustering.partition import decode_partition
 from meshfl.faults.actions import SetDeviceRunning
 from meshfl.protocol.history import Decide, Serve
 from meshfl.protocol.member_table import UNKNOWN
@@ -80,7 +83,7 @@ def test_a_revocation_lowers_the_count_at_once_while_other_devices_are_silent():
 
 
 def test_the_table_names_each_devices_cluster_after_moves_and_a_repartition(monkeypatch):
-    monkeypatch.setattr("meshfl.clustering.table_updates.MIN_ROLL_CALL_COUNT", 50)
+    limit_roll_calls(50, monkeypatch.setattr)
     with start_simulation(LightFleet(200, 4, 5, drift_epoch=8)) as simulation:
         simulation.run_for(2)
         first_partition = get_newest_epoch(simulation).partition
@@ -92,7 +95,7 @@ def test_the_table_names_each_devices_cluster_after_moves_and_a_repartition(monk
 
 
 def test_silent_devices_do_not_block_the_roll_call_of_higher_indexes(monkeypatch):
-    monkeypatch.setattr("meshfl.clustering.table_updates.MIN_ROLL_CALL_COUNT", 20)
+    limit_roll_calls(20, monkeypatch.setattr)
     with start_simulation(LightFleet(200, 4, 1)) as simulation:
         simulation.run_for(0.001)
         assert simulation.run_until(lambda: get_newest_epoch(simulation).partition, 60)
@@ -178,14 +181,18 @@ def find_violations_with_partial_drift():
     return check.violations
 
 
-@pytest.mark.parametrize("radius_count", [0, 1])
-def test_no_count_is_too_low_however_low_the_estimate_is(radius_count, monkeypatch):
-    monkeypatch.setattr("meshfl.clustering.survey_counts.REACH_RADIUS_COUNT", radius_count)
+@pytest.mark.parametrize("is_anonymous", [False, True])
+def test_no_count_is_too_low_with_signatures_between_clusters(is_anonymous, monkeypatch):
+    if is_anonymous:
+        limit_roll_calls(0, monkeypatch.setattr)
     assert not find_violations_with_partial_drift()
 
 
 def test_the_minority_check_finds_an_estimate_that_is_too_low(monkeypatch):
-    monkeypatch.setattr("meshfl.clustering.survey_counts.REACH_RADIUS_COUNT", 0)
-    monkeypatch.setattr("meshfl.device.epoch_builder.bound_surveyed_members", lambda *_: 0)
-    monkeypatch.setattr("meshfl.clustering.member_counts._has_survey_bounds", lambda _: False)
+    def apply_estimate(record, head, partition, choices):
+        estimates = dict(enumerate(decode_partition(partition).member_counts))
+        return apply_choices(record, head, partition, structs.replace(choices, counts=estimates))
+
+    limit_roll_calls(0, monkeypatch.setattr)
+    monkeypatch.setattr("meshfl.device.choice.apply_choices", apply_estimate)
     assert find_violations_with_partial_drift().keys() == {"undercount"}

@@ -206,7 +206,11 @@ def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monke
     assert check.violations.keys() == {"cluster_minority"}
 
 
-def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(has_member_table):
+def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(
+    has_member_table, monkeypatch
+):
+    # As for a device that has missed more partitions than the newest one lists.
+    monkeypatch.setattr("meshfl.clustering.membership.list_carried_partitions", lambda *_: [])
     with start_simulation(LightFleet(200, 20, 2, drift_epoch=8)) as simulation:
         simulation.run_for(2.5)
         host = simulation.get_hosts()[0]

@@ -29,25 +29,26 @@ def plan_members(
     # A device is a joiner of one cluster only, until it has voted as a confirmed member.
     waiting = [(joiners - attendance.heard) & roster for joiners in listed]
     all_joiners = BitMap().union(*waiting)
-    # The fleet's first models need a majority of the estimate only. On lossy links, more devices
-    # miss the first wave than a small cluster has members; see journal/member-counts.md.
-    awaits_first_models = not any(entry.head.round for entry in head.record.clusters)
+    removed = head.roster - roster
     entries = []
     for index, entry in enumerate(head.record.clusters):
         answered_count = attendance.answered_counts.get(index, 0)
         known_count = len(_get_set(groups, index) | waiting[index])
         upper_bound = min(member_counts[index], known_count + len(_get_set(groups, UNKNOWN)))
-        member_count = upper_bound = max(known_count, answered_count, upper_bound)
-        if entry.uncertain_count and awaits_first_models:
-            estimate = entry.member_count + entry.joining_count - len(leavers[index])
-            member_count = min(upper_bound, max(known_count, answered_count, estimate))
+        # Devices that leave the roster may have answered. They count for the majority only.
+        removed_count = len(removed & (_get_set(old_groups, index) | listed[index]))
+        unlabeled_count = len(removed & _get_set(old_groups, UNKNOWN) if old_groups else removed)
+        remaining_count = answered_count - removed_count - unlabeled_count
+        member_count = max(known_count, remaining_count, upper_bound)
+        previous_count = max(entry.member_count, member_count + removed_count)
         asking = (_get_set(attendance.joiners, index) & roster) - all_joiners
         all_joiners |= asking
         entries.append(
             replace(
                 entry,
                 member_count=member_count,
-                uncertain_count=upper_bound - member_count,
+                uncertain_count=0,
+                previous_count=previous_count if previous_count > member_count else 0,
                 answered_count=answered_count,
                 joining_count=len(asking),
                 joiners=encode_indexes(waiting[index] | asking),

@@ -27,7 +27,7 @@ PARTITION_FORMAT_VERSION = 2
 MAX_LANDMARK_COUNT = 2 * parameters.MAX_SUPERNODES
 
 
-class PartitionRecord(Struct, frozen=True, array_like=True):
+class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     format_version: Annotated[int, Meta(ge=PARTITION_FORMAT_VERSION, le=PARTITION_FORMAT_VERSION)]
     # A cluster's identifier is `prefix` followed by its number.
     prefix: str
@@ -40,6 +40,10 @@ class PartitionRecord(Struct, frozen=True, array_like=True):
     landmarks: bytes
     labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_LANDMARK_COUNT)]
     radii: bytes
+    # See meshfl.clustering.partition_ids. Releases up to 0.3.0 stored neither field.
+    nonce: int = 0
+    # Identifiers of earlier partitions, each with the unlabeled devices that have not chosen since.
+    carried: tuple[tuple[bytes, bytes], ...] = ()
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -2,15 +2,11 @@
 
 from collections.abc import Sequence
 
-from meshfl.clustering import parameters
 from meshfl.clustering.edges import SimilarityEdges
-from meshfl.clustering.encoding import decode_signatures
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.summary import merge_summaries, summarize_signature
-from meshfl.clustering.survey_counts import compute_checksum
 from meshfl.protocol.answers import Survey
-from meshfl.protocol.member_table import UNKNOWN
-from meshfl.protocol.records import Epoch, decode_indexes
+from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect
 
 
@@ -29,32 +25,18 @@ class Surveyor:
 
     def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
         membership = self._membership
-        totals = summary = checksums = membership.surveyed_signature = None
+        totals = summary = None
         if request.needs_summary and (signature := membership.enter_survey()):
             summary = summarize_signature(signature, self._device_id, len(head.roster))
-            if len(head.roster) <= parameters.SAMPLE_SIZE:
-                checksums = {membership.index: compute_checksum(decode_signatures([signature])[0])}
-        is_surveyed = summary is not None or _is_counted_in_all_clusters(membership.index, head)
+        is_surveyed = summary is not None
         if is_member and request.needs_edges and self.edges.is_measuring:
             cut_weight, volume, _ = self.edges.get_weights(head)
             totals = {membership.cluster_index: (int(is_surveyed), cut_weight, volume)}
         elif is_member and is_surveyed:
             totals = {membership.cluster_index: (1, 0.0, 0.0)}
         if totals or summary or membership.is_outlier or membership.is_refreshed:
-            return Survey(
-                int(membership.is_outlier), int(membership.is_refreshed), totals, summary, checksums
-            )
+            return Survey(int(membership.is_outlier), int(membership.is_refreshed), totals, summary)
         return None
-
-
-def _is_counted_in_all_clusters(index: int, head: Epoch) -> bool:
-    """See meshfl.clustering.survey_counts."""
-    unsurveyed = head.record.unsurveyed
-    return (
-        unsurveyed is not None
-        and head.get_label(index) == UNKNOWN
-        and index not in decode_indexes(unsurveyed)
-    )
 
 
 def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
@@ -62,7 +44,6 @@ def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
         return parts[0]
     outlier_count = refreshed_count = 0
     totals: dict[int, tuple[int, float, float]] = {}
-    checksums: dict[int, int] = {}
     summaries = []
     for part in parts:
         outlier_count += part.outlier_count
@@ -75,9 +56,7 @@ def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
                 )
         if part.summary:
             summaries.append(part.summary)
-        if part.checksums:
-            checksums |= part.checksums
     summary = summaries[0] if summaries else None
     if len(summaries) > 1:
         summary = merge_summaries(summaries, is_compact)
-    return Survey(outlier_count, refreshed_count, totals or None, summary, checksums or None)
+    return Survey(outlier_count, refreshed_count, totals or None, summary)

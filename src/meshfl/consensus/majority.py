@@ -1,6 +1,8 @@
 """The cluster majority: how many members must take part in a new version of their model."""
 
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
+from msgspec.structs import replace
+
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch
 
 
 def count_required_members(member_count: int) -> int:
@@ -10,5 +12,14 @@ def count_required_members(member_count: int) -> int:
 
 def lacks_majority(entry: ClusterEntry) -> bool:
     """Return whether too few members answered the collect wave of the epoch that holds `entry`."""
-    required_count = count_required_members(entry.member_count)
+    required_count = count_required_members(entry.majority_base_count)
     return entry.answered_count is not None and entry.answered_count < required_count
+
+
+def may_regain_majority(parent: Epoch, epoch: Epoch) -> bool:
+    """Return whether the same answers may give a paused cluster its majority after `epoch`."""
+    paused = list(filter(lacks_majority, epoch.record.clusters))
+    # A revoked device without a label leaves its cluster's count one epoch after the roster.
+    if paused and not parent.roster <= epoch.roster:
+        return True
+    return any(not lacks_majority(replace(entry, previous_count=0)) for entry in paused)

@@ -2,7 +2,9 @@
 
 from functools import lru_cache
 
-from meshfl.consensus.majority import count_required_members
+from msgspec.structs import replace
+
+from meshfl.consensus.majority import lacks_majority
 from meshfl.protocol.records import ClusterEntry, Epoch
 
 
@@ -36,8 +38,8 @@ def _find_entry_error(
     link = version.version, version.round, version.parent_hash
     if link != (number, parent.round + 1, parent.record_hash):
         return f"has a head that does not extend version {parent.version}"
-    # With both counts, members that have just joined cannot outvote absent ones.
-    required_count = count_required_members(max(previous.member_count, entry.member_count))
-    if (answered_count := entry.answered_count or 0) < required_count:
-        return f"has a new version from {answered_count} members, {required_count} required"
+    previous_count = max(previous.member_count, entry.previous_count)
+    entry = replace(entry, answered_count=entry.answered_count or 0, previous_count=previous_count)
+    if lacks_majority(entry):
+        return f"has a version from {entry.answered_count} of {entry.majority_base_count} members"
     return None

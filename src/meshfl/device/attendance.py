@@ -15,7 +15,6 @@ def add_attendance(
     *,
     head: Epoch,
     options: EpochOptions,
-    wave_id: int,
     is_member: bool,
 ) -> Votes:
     """Return the granted `vote` with the device's join, leave and roll call entries.
@@ -39,8 +38,7 @@ def add_attendance(
             leavers=None if former_index is None else {former_index: device},
             joiners=None if target is None else {head.cluster_indexes[target]: device},
         )
-    has_request = not is_member or target or membership.surveyed_signature
-    if has_request and membership.is_signature_known:
-        membership.open_request(wave_id, head, target)
+    if (not is_member or target) and membership.is_signature_known:
+        membership.open_request(target)
         return replace(vote, needs_version=True)
     return vote

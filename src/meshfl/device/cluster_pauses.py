@@ -28,7 +28,7 @@ def describe_cluster_pause(epoch: Epoch, cluster_id: str, stall_reason: str | No
         return describe_freeze(cluster_id)
     entry = epoch.record.clusters[epoch.cluster_indexes[cluster_id]]
     if lacks_majority(entry):
-        required_count = count_required_members(entry.member_count)
+        required_count = count_required_members(entry.majority_base_count)
         return (
             f"too few members of cluster {cluster_id}: "
             f"{entry.answered_count} present, {required_count} required in the last round; "

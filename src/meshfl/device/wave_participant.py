@@ -11,6 +11,7 @@ from meshfl.device.cluster_trees import ClusterTrees
 from meshfl.device.proposal_parts import ProposalRelay
 from meshfl.device.tasks.base import WaveTask
 from meshfl.device.tasks.certification import CertificationTask
+from meshfl.device.tasks.choice import ChoiceTask
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.delegation import DelegationTask
 from meshfl.device.tasks.sweep import create_sweep_task
@@ -104,6 +105,18 @@ class WaveParticipant(ChainPeer):
         self._member_counts, self._holder_children = task.member_counts, {}
         self._member_distances = task.distances
         self._start_task(source, task)
+
+    def _handle_choice(self, source: int, request: round_messages.ChoiceRequest) -> None:
+        if self.tree.admit_wave(source, request.header):
+            task = ChoiceTask(
+                request=request,
+                port=self.port,
+                waves=self.waves,
+                replica=self.replica,
+                membership=self.membership,
+                is_first_wave=self._task is None,
+            )
+            self._start_task(source, task)
 
     def _handle_validation(self, source: int, request: Validation) -> None:
         if not self.tree.admit_wave(source, request.header):

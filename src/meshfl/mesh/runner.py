@@ -26,6 +26,7 @@ class WaveKind(StrEnum):
 
     CENSUS = "census"
     COLLECT = "collect"
+    CHOICE = "choice"
     VALIDATION = "trial"
     SAVE = "save-trial"
     WIDE_VALIDATION = "wide-trial"
@@ -36,6 +37,7 @@ class WaveKind(StrEnum):
 INITIAL_TIMEOUT_SECONDS = {
     WaveKind.CENSUS: 5.0,
     WaveKind.COLLECT: 30.0,
+    WaveKind.CHOICE: 10.0,
     WaveKind.VALIDATION: 10.0,
     WaveKind.SAVE: 10.0,
     WaveKind.WIDE_VALIDATION: 10.0,
@@ -190,7 +192,7 @@ class WaveRunner:
             # Until its first reply, a child with any subtree counts as one device.
             return 1
         # A first partition needs three quarters of the votes.
-        is_strict = self._kind is WaveKind.COLLECT or not head.partition
+        is_strict = self._kind in (WaveKind.COLLECT, WaveKind.CHOICE) or not head.partition
         share = AWAITED_UPDATE_SHARE if is_strict else AWAITED_VOTE_SHARE
         return max(2, int(share * device_count))
 

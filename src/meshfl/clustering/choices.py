@@ -1,0 +1,118 @@
+"""The members of a new partition, from the wave in which the devices choose their clusters.
+
+A device answers with its index, which gives it a label in the member table, or anonymously, which
+gives it UNKNOWN. Either way, exactly one cluster counts it. A silent device stays counted in its
+former cluster if that continues, since it holds that cluster until it returns.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+from pyroaring import AbstractBitMap, BitMap
+
+from meshfl.clustering.membership import Membership
+from meshfl.clustering.partition import decode_partition
+from meshfl.clustering.partition_ids import add_carried_devices
+from meshfl.clustering.table_updates import repartition_table, select_labeled
+from meshfl.consensus.events import ProposeRecord
+from meshfl.consensus.promises import merge_votes
+from meshfl.consensus.quorum import VoterStatus, decode_vote_set, encode_vote
+from meshfl.protocol.answers import ChoiceAnswer
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes, encode_indexes
+from meshfl.protocol.round_messages import ChoiceRequest
+from meshfl.protocol.votes import Votes
+
+# On field links, a larger fleet answers anonymously. The labels of this one add up to 3 kB to the
+# proposal, and those of 400,000 devices would add 130 kB.
+MAX_FIELD_LABEL_COUNT = 8192
+
+
+def is_choice_anonymous(roster: AbstractBitMap, has_field_links: bool) -> bool:
+    return has_field_links and len(roster) > MAX_FIELD_LABEL_COUNT
+
+
+def build_choice(
+    membership: Membership, request: ChoiceRequest, head: Epoch, is_first_wave: bool
+) -> ChoiceAnswer | None:
+    """Return the device's own answer to `request`, which follows `head`.
+
+    In a boot's first wave, it sends its index: an earlier boot may have chosen another cluster.
+    """
+    index = membership.index
+    if not membership.is_signature_known or index in decode_indexes(request.excluded):
+        return None
+    cluster_index = membership.choose_cluster(request.partition)
+    device = encode_vote(index, VoterStatus.CONFIRMED)
+    # The record may not admit a device that is outside the roster.
+    if not request.is_anonymous or is_first_wave or index not in head.roster:
+        return ChoiceAnswer(Votes(device, 1, members={cluster_index: device}))
+    former_id = membership.get_counted_cluster(head) if head.get_label(index) == UNKNOWN else None
+    former_counts = {head.cluster_indexes[former_id]: 1} if former_id else None
+    return ChoiceAnswer(Votes(device, 1), {cluster_index: 1}, former_counts)
+
+
+def merge_choices(parts: Sequence[ChoiceAnswer], is_compact: bool = False) -> ChoiceAnswer:
+    if len(parts) == 1:
+        return parts[0]
+    counts: Counter[int] = Counter()
+    former_counts: Counter[int] = Counter()
+    for part in parts:
+        counts.update(part.counts)
+        former_counts.update(part.former_counts)
+    votes = merge_votes((part.votes for part in parts), is_compact)
+    return ChoiceAnswer(votes, dict(counts) or None, dict(former_counts) or None)
+
+
+def apply_choices(
+    record: ProposeRecord, head: Epoch, partition: bytes, choices: ChoiceAnswer
+) -> ProposeRecord:
+    """Return `record`, which has the clusters of `head`, with `partition` and its members."""
+    heard = decode_vote_set(choices.votes.voters) & record.roster
+    carried = BitMap()
+    if head.partition:
+        carried |= select_labeled(record.member_table, UNKNOWN) - heard
+    carried_counts = _count_unlabeled_members(head)
+    for index, cluster_id in enumerate(head.cluster_indexes):
+        carried_counts[cluster_id] -= (choices.former_counts or {}).get(index, 0)
+    cluster_ids = decode_partition(partition).cluster_ids
+    identified = {i: decode_vote_set(votes) for i, votes in (choices.votes.members or {}).items()}
+    table = repartition_table(
+        record.member_table, list(head.cluster_indexes), cluster_ids, heard, identified
+    )
+    former_entries = {entry.head.cluster_id: entry for entry in record.clusters}
+    entries = []
+    for index, cluster_id in enumerate(cluster_ids):
+        former = former_entries.get(cluster_id, ClusterEntry(Version(cluster_id), 0))
+        waiting = decode_indexes(former.joiners) - heard
+        member_count = (
+            len(select_labeled(table, index) | waiting)
+            + (choices.counts or {}).get(index, 0)
+            + max(0, min(carried_counts[cluster_id], len(carried)))
+        )
+        entries.append(
+            ClusterEntry(
+                former.head,
+                member_count,
+                validation_loss=former.validation_loss,
+                best_hash=former.best_hash,
+                joiners=encode_indexes(waiting),
+            )
+        )
+    return replace(
+        record,
+        partition=add_carried_devices(partition, head.partition, carried),
+        clusters=tuple(entries),
+        unsurveyed=b"",
+        member_table=table,
+    )
+
+
+def _count_unlabeled_members(head: Epoch) -> Counter[str]:
+    """Return, by cluster identifier, the members that `head` counts without naming them."""
+    counts: Counter[str] = Counter()
+    for index, entry in enumerate(head.record.clusters):
+        known = select_labeled(head.member_table, index) | decode_indexes(entry.joiners)
+        counts[entry.head.cluster_id] = entry.max_member_count - len(known)
+    return counts

@@ -1,0 +1,72 @@
+"""The root's part between a survey and the proposal of its partition: it counts the members."""
+
+from collections.abc import Callable
+
+from pyroaring import AbstractBitMap
+
+from meshfl.clustering.choices import apply_choices, is_choice_anonymous, merge_choices
+from meshfl.clustering.table_updates import FIELD_ROLL_CALL_COUNT
+from meshfl.consensus.events import ProposeRecord
+from meshfl.consensus.quorum import decode_vote_set
+from meshfl.device.collect_retry import MAX_RETRY_COUNT
+from meshfl.mesh.runner import WaveKind, WaveRunner
+from meshfl.mesh.waves import Waves
+from meshfl.protocol.answers import Answer, ChoiceAnswer
+from meshfl.protocol.records import encode_indexes
+from meshfl.protocol.round_messages import ChoiceRequest
+
+# A surveyed device whose choice is missing may have to join by its index, in a later record. The
+# wave is repeated if over this share are missing, or more than a record on field links lists.
+MAX_MISSING_SHARE = 1 / 16
+
+
+class ChoiceDriver:
+    def __init__(
+        self,
+        waves: Waves,
+        runner: WaveRunner,
+        record: ProposeRecord,
+        partition: bytes,
+        surveyed: AbstractBitMap,
+        on_finished: Callable[[ProposeRecord], None],
+        on_restart: Callable[[], None],
+    ) -> None:
+        """`on_finished` gets `record` with `partition`. `on_restart` starts the epoch again."""
+        self._waves = waves
+        self._runner = runner
+        self._head = runner.get_head()
+        self._record = record
+        self._partition = partition
+        self._surveyed = surveyed & record.roster
+        self._on_finished = on_finished
+        self._on_restart = on_restart
+        self._choices = ChoiceAnswer()
+        self._retry_count = 0
+
+    def start_wave(self) -> None:
+        roster = self._record.roster
+        excluded = decode_vote_set(self._choices.votes.voters) | (self._head.roster - roster)
+        request = ChoiceRequest(
+            self._runner.build_header(WaveKind.CHOICE),
+            self._partition,
+            is_choice_anonymous(roster, self._waves.has_field_links),
+            encode_indexes(excluded),
+        )
+        self._runner.run_wave(request, self._handle_answer)
+
+    def _handle_answer(self, answer: Answer) -> None:
+        assert isinstance(answer, ChoiceAnswer)
+        self._choices = merge_choices((self._choices, answer))
+        missing_count = len(self._surveyed - decode_vote_set(self._choices.votes.voters))
+        max_count = min(MAX_MISSING_SHARE * len(self._surveyed), FIELD_ROLL_CALL_COUNT)
+        if self._runner.get_head() is not self._head:
+            self._on_restart()
+        elif missing_count > max_count and self._retry_count < MAX_RETRY_COUNT:
+            self._retry_count += 1
+            self._runner.schedule_step(self._waves.get_repair_seconds(), self.start_wave)
+        elif 4 * missing_count >= len(self._surveyed):
+            # The partition no longer describes the devices that are present.
+            self._on_restart()
+        else:
+            record = apply_choices(self._record, self._head, self._partition, self._choices)
+            self._on_finished(record)

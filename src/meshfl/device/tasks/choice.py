@@ -1,0 +1,38 @@
+"""The task of the wave in which each device chooses its cluster in a planned partition."""
+
+from collections.abc import Sequence
+
+from meshfl.clustering.choices import build_choice, merge_choices
+from meshfl.clustering.membership import Membership
+from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
+from meshfl.protocol.answers import Answer, ChoiceAnswer
+from meshfl.protocol.round_messages import ChoiceRequest
+
+
+class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
+    has_work = False
+    membership: Membership
+    is_first_wave: bool
+    # The answers that were not yet forwarded.
+    parts: tuple[ChoiceAnswer, ...] = ()
+
+    def add_answer(self, child: int, answer: Answer) -> None:
+        if type(answer) is not ChoiceAnswer:
+            raise self._build_type_error(answer)
+        self.parts += (answer,)
+
+    def may_repeat(self, answer: Answer) -> bool:
+        return not self.request.is_anonymous
+
+    def take_final_answers(self) -> Sequence[Answer]:
+        parts, self.parts, head = self.parts, (), self.replica.head
+        may_answer = self.state in ANSWERING_STATES and head.hash == self.request.header.head_hash
+        self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
+        if may_answer and (
+            own := build_choice(self.membership, self.request, head, self.is_first_wave)
+        ):
+            parts += (own,)
+        return (merge_choices(parts, self.port.has_field_links),)
+
+    def _apply_request(self) -> bool:
+        return True

@@ -1,0 +1,114 @@
+"""The record of a new partition counts each device once, in the cluster that it then holds."""
+
+import pytest
+
+from benchmarks.fault_campaign import limit_roll_calls
+from meshfl.clustering.member_entries import count_serving_members
+from meshfl.protocol.history import Save, WaveEnd
+from meshfl.simulator.light_fleet import LightFleet, LightWorkload
+from meshfl.simulator.minorities import MinorityCheck
+from tests.support.simulated_fleet import (
+    check_promises,
+    collect_entries,
+    find_smallest_cluster,
+    get_newest_epoch,
+    group_members,
+    set_running,
+    start_simulation,
+)
+
+
+@pytest.fixture(params=["labeled", "anonymous"], autouse=True)
+def choice_mode(request, monkeypatch):
+    if request.param == "anonymous":
+        limit_roll_calls(0, monkeypatch.setattr)
+
+
+def get_recorded_counts(simulation):
+    epoch = get_newest_epoch(simulation)
+    return dict(zip(epoch.cluster_indexes, count_serving_members(epoch), strict=True))
+
+
+def get_true_counts(simulation):
+    return {cluster_id: len(members) for cluster_id, members in group_members(simulation).items()}
+
+
+def run_until_partition(simulation, previous=b""):
+    simulation.run_for(0.001)
+    assert simulation.run_until(lambda: get_newest_epoch(simulation).partition != previous, 60)
+
+
+def test_a_node_that_dies_in_the_epoch_of_the_partition_pauses_no_cluster():
+    with start_simulation(LightFleet(600, 5, 6)) as simulation:
+        run_until_partition(simulation)
+        counts, dead = get_recorded_counts(simulation), list(range(480, 600))
+        set_running(simulation, dead, False)
+        simulation.run_for(8)
+        assert get_recorded_counts(simulation) == counts
+        assert {e.event.cluster_id for e in collect_entries(simulation, 2, Save)} == counts.keys()
+        set_running(simulation, dead, True)
+        simulation.run_for(5)
+        assert get_true_counts(simulation) == counts
+    check_promises(simulation)
+
+
+def test_the_first_record_counts_the_devices_without_a_signature(monkeypatch):
+    compute_signatures = LightWorkload.compute_signatures
+
+    def omit_signatures(workload, devices):
+        pairs = zip(devices, compute_signatures(workload, devices), strict=True)
+        return [signature if device % 3 else None for device, signature in pairs]
+
+    monkeypatch.setattr(LightWorkload, "compute_signatures", omit_signatures)
+    with start_simulation(LightFleet(90, 3, 2)) as simulation:
+        run_until_partition(simulation)
+        entries = get_newest_epoch(simulation).record.clusters
+        simulation.run_for(3)
+        assert {e.head.cluster_id: e.member_count for e in entries} == get_true_counts(simulation)
+
+
+def test_devices_that_die_between_the_survey_and_their_choice_are_counted_once_they_return():
+    with start_simulation(LightFleet(100, 5, 3)) as simulation:
+        check, dead = MinorityCheck(simulation), list(range(85, 100))
+
+        def is_surveyed():
+            waves = (e.event for e in simulation.entries if isinstance(e.event, WaveEnd))
+            return any(wave.kind == "collect" and wave.reply_count == 100 for wave in waves)
+
+        assert simulation.run_until(is_surveyed, 60)
+        set_running(simulation, dead, False)
+        run_until_partition(simulation)
+        assert sum(get_recorded_counts(simulation).values()) == 85
+        set_running(simulation, dead, True)
+        simulation.run_for(8)
+        assert get_recorded_counts(simulation) == get_true_counts(simulation)
+    assert not check.violations
+    check_promises(simulation)
+
+
+def test_members_that_miss_a_repartition_stay_counted_once_while_others_remain_silent():
+    with start_simulation(LightFleet(200, 4, 3, drift_epoch=10)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(3)
+        # These keep their signatures.
+        absent = [index for index in range(150, 200) if index % 3]
+        set_running(simulation, absent, False)
+        run_until_partition(simulation, get_newest_epoch(simulation).partition)
+        counts = get_recorded_counts(simulation)
+        for returning in (absent[:15], absent[15:]):
+            set_running(simulation, returning, True)
+            simulation.run_for(5)
+            assert get_recorded_counts(simulation) == counts
+        assert get_true_counts(simulation) == counts
+    assert not check.violations
+    check_promises(simulation)
+
+
+def test_a_revocation_that_restores_a_majority_gives_a_version_within_one_interval():
+    with start_simulation(LightFleet(60, 3, 2, round_interval_seconds=900)) as simulation:
+        simulation.run_for(100)
+        cluster_id, members = find_smallest_cluster(simulation)
+        for index in members[4:]:
+            simulation.revoke_device(index)
+        assert cluster_id in {e.event.cluster_id for e in collect_entries(simulation, 900, Save)}
+    check_promises(simulation)
