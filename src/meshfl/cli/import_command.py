@@ -66,6 +66,9 @@ def run_import(
     encoding: Annotated[
         str | None, Option(help="Encoding of text files, if not UTF-8: windows-1252, utf-16, ...")
     ] = None,
+    archive_encoding: Annotated[
+        str, Option(help="Encoding of the file names in zip archives: cp437, cp850, ...")
+    ] = "utf-8",
     sheet: Annotated[list[str] | None, Option(help="Workbook sheet to read. Repeatable.")] = None,
     meter_sheets: Annotated[
         bool, Option("--meter-sheets", help="Each sheet is a meter, named after the sheet.")
@@ -79,6 +82,13 @@ def run_import(
     ] = None,
     interval_minutes: Annotated[
         int | None, Option(min=1, max=1440, help="Length of a reading's interval.")
+    ] = None,
+    elapsed_intervals: Annotated[
+        bool | None,
+        Option(
+            "--elapsed-intervals/--clock-intervals",
+            help="How the intervals of a day of 23 or 25 hours are numbered.",
+        ),
     ] = None,
     duplicates: Annotated[
         DuplicatePolicy, Option(help="Policy for different values at one timestamp.")
@@ -110,12 +120,14 @@ def run_import(
         time_zone=time_zone,
         clock_zone=clock_zone,
         encoding=encoding,
+        archive_encoding=archive_encoding,
         sheets=tuple(sheet or ()),
         has_meter_sheets=meter_sheets,
         day_first=day_first,
         decimal_mark=decimal,
         interval_label=interval_label,
         interval_minutes=interval_minutes,
+        counts_elapsed_time=elapsed_intervals,
         duplicates=duplicates,
         devices_path=devices,
         links_path=links,

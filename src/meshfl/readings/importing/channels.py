@@ -2,44 +2,59 @@
 
 from collections.abc import Collection, Iterable
 from functools import reduce
+from itertools import permutations
 
 import numpy as np
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
 from meshfl.readings.importing.records import Channel, Meter, RawReadings
-from meshfl.readings.importing.vocabulary import Direction, find_direction, names_only_part
+from meshfl.readings.importing.vocabulary import (
+    Direction,
+    find_direction,
+    names_only_part,
+    names_single_part,
+)
 
 # Tariff registers alternate, but both can have a row for the interval in which the tariff changes.
 _MAX_OVERLAP_SHARE = 0.1
 # A channel that lacks more of a meter's intervals may have rows only while it is not zero.
 _MAX_GAP_SHARE = 0.2
+# Despite rounding, a total covers at least this share of a part's energy, interval by interval.
+_MIN_INCLUDED_SHARE = 0.9
 
 
 def net_channels(
     device_id: str, channels: dict[Channel, Meter], options: ImportOptions, readings: RawReadings
 ) -> Meter:
-    """Return the signed sum. A gap within a channel's own time range is a gap in the sum."""
+    """Return the signed sum. An interval that lacks a channel is a gap in the sum."""
     if list(channels) == [Channel()]:
         return channels[Channel()]
     subtracted = _select_subtracted(device_id, {channel.name for channel in channels}, options)
-    imports: list[Meter] = []
-    exports: list[Meter] = []
+    imports: dict[Channel, Meter] = {}
+    exports: dict[Channel, Meter] = {}
     for channel, meter in channels.items():
+        if not len(meter.loads):
+            readings.counts["channels of a meter without any value, left out of its net load"] += 1
+            continue
         if channel.is_subtracted_column or channel.name in subtracted:
-            exports.append(meter._replace(loads=0.0 - meter.loads))
+            _refuse_signed_export(device_id, channel, meter, options)
+            exports[channel] = meter._replace(loads=0.0 - meter.loads)
             verb = "subtracted from"
         else:
-            imports.append(meter)
+            imports[channel] = meter
             verb = "added to"
-        noun, name = ("column", channel.column) if channel.column else ("channel", channel.name)
+        noun, name = _describe_channel(channel)
         readings.add_note(f"{noun.title()} {name!r} is {verb} net load (--subtract-{noun}).")
-    terms = _join_alternating([*_join_alternating(imports), *_join_alternating(exports)])
+    for group in (imports, exports):
+        _refuse_total(device_id, group, options)
+    terms = _join_alternating(
+        [*_join_alternating(imports.values()), *_join_alternating(exports.values())]
+    )
     total = _add_meters(terms)
     is_gap = np.zeros(len(total.timestamps), np.bool_)
     for term in terms if options.missing_channel != MissingChannelPolicy.ZERO else ():
-        rows = np.searchsorted(total.timestamps, term.timestamps)
-        is_gap[np.setdiff1d(np.arange(rows[0], rows[-1]), rows, assume_unique=True)] = True
+        is_gap |= ~np.isin(total.timestamps, term.timestamps, assume_unique=True)
     if options.missing_channel is None and is_gap.sum() > _MAX_GAP_SHARE * len(is_gap):
         raise InputError(
             f"meter {device_id!r} lacks a channel in {is_gap.sum():,} of {len(is_gap):,} "
@@ -48,6 +63,49 @@ def net_channels(
     description = "intervals that lack a channel, left as gaps (--missing-channel)"
     readings.counts[description] += int(is_gap.sum())
     return Meter(total.timestamps[~is_gap], total.loads[~is_gap])
+
+
+def _describe_channel(channel: Channel) -> tuple[str, str]:
+    return ("column", channel.column) if channel.column else ("channel", channel.name)
+
+
+def _refuse_signed_export(
+    device_id: str, channel: Channel, meter: Meter, options: ImportOptions
+) -> None:
+    """Refuse to subtract an export whose values are negative already, unless a flag says so."""
+    noun, name = _describe_channel(channel)
+    is_confirmed = channel.name in options.subtract_channels or (
+        channel.is_subtracted_column and options.subtract_columns
+    )
+    if meter.loads.sum() < 0 and not is_confirmed:
+        flag = "--value-column for each column" if channel.column else "--add-channel"
+        raise InputError(
+            f"meter {device_id!r} has negative values in the {noun} {name!r}; pass {flag} "
+            f"if they are signed as net load, or --subtract-{noun} to subtract them"
+        )
+
+
+def _refuse_total(device_id: str, channels: dict[Channel, Meter], options: ImportOptions) -> None:
+    """Refuse to add two `channels` of one direction if one of them may include the other."""
+    for (channel, total), (other, part) in permutations(channels.items(), 2):
+        if channel.name == other.name:
+            names = channel.column, other.column
+            is_confirmed = bool(options.value_columns or options.subtract_columns)
+            advice = "pass --value-column and --subtract-column, or import one file for that time"
+        else:
+            names = channel.name, other.name
+            is_confirmed = channel.name in (*options.add_channels, *options.subtract_channels)
+            advice = (
+                "pass --ignore-channel for one, or --add-channel or --subtract-channel for both"
+            )
+        if is_confirmed or names_single_part(names[0]):
+            continue
+        _, rows, part_rows = np.intersect1d(total.timestamps, part.timestamps, True, True)
+        totals, parts = np.abs(total.loads[rows]), np.abs(part.loads[part_rows])
+        if np.minimum(totals, parts).sum() > _MIN_INCLUDED_SHARE * parts.sum():
+            raise InputError(
+                f"meter {device_id!r} has {names[0]!r}, which may include {names[1]!r}; {advice}"
+            )
 
 
 def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) -> set[str]:

@@ -1,6 +1,8 @@
 """Turns raw series into one sorted series of net load in kW per meter."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
+from collections.abc import Callable
+from functools import cache
 from statistics import median_low
 
 import numpy as np
@@ -8,11 +10,8 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.channels import net_channels
-from meshfl.readings.importing.intervals import (
-    IntervalLocator,
-    apply_interval_changes,
-    measure_series_interval,
-)
+from meshfl.readings.importing.interval_lengths import MeterIntervals
+from meshfl.readings.importing.intervals import IntervalLocator
 from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.records import (
     EMPTY_VALUES,
@@ -35,26 +34,38 @@ class Cleaner:
         self._options = options
         self._locator = IntervalLocator(options, readings)
         self._outlying_timestamps: list[NDArray[np.int64]] = []
+        # The median of the meters' intervals in seconds, or 0 if no meter shows one.
+        self._fleet_interval = 0
 
     def build_meters(self) -> dict[str, Meter]:
         """Return the meters in the order of their identifiers."""
-        pending = self._select_series(dict(self._readings.take_series()))
-        given_interval = (self._options.interval_minutes or 0) * 60
-        intervals = {
-            key: given_interval or key.interval_seconds or measure_series_interval(series)
-            for key, series in pending.items()
-        }
-        usual_interval = median_low(list(filter(None, intervals.values())) or [0])
+        groups = self._group_series()
+        regular_intervals = (MeterIntervals(group).regular_interval for group in groups)
+        self._fleet_interval = median_low(list(filter(None, regular_intervals)) or [0])
+        converted: dict[SeriesKey, Meter] = {}
+        while groups:
+            group = groups.popleft()
+            self._refuse_register_totals(group)
+            intervals = MeterIntervals(group)
+            converted |= {key: self._convert_series(key, group[key], intervals) for key in group}
+        # The order of the files decides among duplicates.
         parts: dict[str, dict[Channel, list[Meter]]] = defaultdict(lambda: defaultdict(list))
-        for key, interval in intervals.items():
-            part = self._convert_series(key, pending.pop(key), interval or usual_interval)
-            parts[key.device_id][key.channel].append(part)
+        for key in filter(converted.__contains__, self._readings.list_keys()):
+            parts[key.device_id][key.channel].append(converted.pop(key))
         self._locator.check_clock()
         meters = {name: self._build_meter(name, parts.pop(name)) for name in sorted(parts)}
         if self._outlying_timestamps:
             outliers = describe_outliers(np.concatenate(self._outlying_timestamps))
             self._readings.findings.append(f"{outliers}, set aside")
         return meters
+
+    def _group_series(self) -> deque[dict[SeriesKey, RawSeries]]:
+        """Return the series of each meter whose times are comparable before they are localized."""
+        groups: dict[tuple[str, str, bool], dict[SeriesKey, RawSeries]] = defaultdict(dict)
+        for key, series in self._select_series(dict(self._readings.take_series())).items():
+            group = groups[key.device_id, key.label, bool(series.clocks.any())]
+            group[key] = self._locator.prepare_series(key, series)
+        return deque(groups.values())
 
     def _select_series(self, series: dict[SeriesKey, RawSeries]) -> dict[SeriesKey, RawSeries]:
         """Drop the ignored channels, and the series that are not active power or energy."""
@@ -70,6 +81,8 @@ class Cleaner:
                     f"{sorted(names)[:12]}; check it and --channel-column"
                 )
         keys = [key for key in series if key.channel.name not in options.ignore_channels]
+        ignored_count = sum(len(series[key].values) for key in series.keys() - keys)
+        self._readings.counts["values skipped by --ignore-channel"] += ignored_count
         others = {key for key in keys if key.unit == MissingUnit.OTHER_QUANTITY}
         if len(others) < len(keys):
             count = sum(len(series[key].values) for key in others)
@@ -77,35 +90,52 @@ class Cleaner:
             keys = [key for key in keys if key not in others]
         return {key: series[key] for key in keys}
 
-    def _convert_series(self, key: SeriesKey, series: RawSeries, interval: int) -> Meter:
+    def _refuse_register_totals(self, group: dict[SeriesKey, RawSeries]) -> None:
+        """Refuse a channel that accumulates in a file or across files, unless a flag decides."""
+        if self._options.has_register_totals is not None:
+            return
+        channels: dict[Channel, list[tuple[SeriesKey, RawSeries]]] = defaultdict(list)
+        for key, series in group.items():
+            unit = self._options.unit or key.unit
+            if unit in ENERGY_UNITS or not isinstance(unit, Unit):
+                factor = KILO_FACTORS[unit] if isinstance(unit, Unit) else 1
+                channels[key.channel].append((key, series._replace(values=series.values * factor)))
+        for parts in channels.values():
+            if len(parts) > 1:
+                columns = zip(*(series for _, series in parts), strict=True)
+                parts.append((parts[0][0], RawSeries(*map(np.concatenate, columns))))
+            for key, series in parts:
+                if key.is_named_register or resembles_register(series.seconds, series.values):
+                    raise InputError(
+                        f"{key.source}: the values of meter {key.device_id!r} look like register "
+                        "totals; pass --register-totals, or --interval-values if each is one "
+                        "interval's"
+                    )
+
+    def _convert_series(
+        self, key: SeriesKey, series: RawSeries, intervals: MeterIntervals
+    ) -> Meter:
         """Return kW by interval start, or with --register-totals kWh by the instant of reading."""
-        options = self._options
-        unit = self._choose_unit(key, interval)
+        options, is_end = self._options, key.label == IntervalLabel.END
+
+        @cache
+        def measure_lengths() -> NDArray[np.int64]:
+            if options.interval_minutes:
+                return np.full(len(series.values), options.interval_minutes * 60)
+            return intervals.measure_lengths(key, is_end, self._fleet_interval)
+
+        unit = self._choose_unit(key, measure_lengths)
         loads = series.values * KILO_FACTORS[unit]
-        may_be_register = unit in ENERGY_UNITS or not (options.unit or isinstance(key.unit, Unit))
-        if (
-            options.has_register_totals is None
-            and may_be_register
-            and resembles_register(series.seconds, loads, key.is_named_register)
-        ):
-            raise InputError(
-                f"{key.source}: the values of meter {key.device_id!r} accumulate like register "
-                "totals; pass --register-totals, or --interval-values if each is one interval's"
+        if options.has_register_totals:
+            localized = self._locator.locate_totals(key, series)
+        else:
+            if unit in ENERGY_UNITS:
+                loads *= 3600 / measure_lengths()
+                for length in np.unique(measure_lengths()):
+                    self._readings.add_note(f"Converted {unit} per {length / 60:g} minutes to kW.")
+            localized = self._locator.locate_starts(
+                key, series, measure_lengths() if is_end else None
             )
-        is_energy = unit in ENERGY_UNITS and not options.has_register_totals
-        is_end = key.label == IntervalLabel.END and not options.has_register_totals
-        intervals = np.full(len(loads), interval)
-        if is_energy or is_end:
-            if not interval:
-                raise InputError(
-                    f"{key.source}: too few rows show the interval; pass --interval-minutes"
-                )
-            if not (options.interval_minutes or key.interval_seconds):
-                apply_interval_changes(intervals, series.seconds, is_end)
-        if is_energy:
-            loads *= 3600 / intervals
-            self._readings.add_note(f"Converted {unit} per {interval / 60:g} minutes to kW.")
-        localized = self._locator.locate_starts(key, series, intervals if is_end else None)
         is_valid = np.abs(loads) <= MAX_LOAD_KW
         for description, is_counted in (
             (EMPTY_VALUES, ~is_valid),
@@ -119,7 +149,9 @@ class Cleaner:
         is_kept = is_valid & ~localized.is_skipped
         return Meter(localized.timestamps[is_kept], loads[is_kept])
 
-    def _choose_unit(self, key: SeriesKey, interval: int) -> Unit:
+    def _choose_unit(
+        self, key: SeriesKey, measure_lengths: Callable[[], NDArray[np.int64]]
+    ) -> Unit:
         given, stated = self._options.unit, key.unit if isinstance(key.unit, Unit) else None
         if stated and given and stated != given:
             self._readings.add_note(f"A file says {stated}, but --unit {given} was applied.")
@@ -131,7 +163,7 @@ class Cleaner:
         elif key.unit == MissingUnit.OTHER_QUANTITY:
             problem = "the values are not active power or energy; check --value-column"
         # kWh per hour equal kW.
-        elif key.unit == MissingUnit.UNSTATED_ENERGY and interval != 3600:
+        elif key.unit == MissingUnit.UNSTATED_ENERGY and (measure_lengths() != 3600).any():
             problem = "the header names energy, but no unit"
         else:
             self._readings.add_note("No unit is named, so kW was assumed; pass --unit otherwise.")

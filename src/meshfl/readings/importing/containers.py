@@ -2,26 +2,31 @@
 
 import csv
 import gzip
+import re
 import shutil
 import zipfile
 import zlib
 from collections.abc import Iterator
-from datetime import datetime, timedelta
+from datetime import date, datetime, time, timedelta
 from pathlib import Path, PurePosixPath
 from tempfile import TemporaryDirectory
 from typing import IO, NamedTuple
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.options import ImportOptions
+from meshfl.readings.importing.records import RawReadings
 from meshfl.readings.tables import PARQUET_SUFFIXES
 
 _WORKBOOK_SUFFIXES = (".xlsx", ".xlsm", ".xlsb", ".xls", ".ods")
 # Members of an archive that describe the data.
 _DOCUMENT_SUFFIXES = (".pdf", ".md", ".html", ".htm", ".doc", ".docx", ".xsl", ".xslt")
+_DOCUMENT_NAME = re.compile(r"(readme|licen[cs]e)(\.\w+|([ _-][^.]*)?(\.txt)?)", re.IGNORECASE)
 # Market operators send archives of archives. The bound stops an archive that contains itself.
 _MAX_ARCHIVE_DEPTH = 3
 _UNSUPPORTED_FORMATS = {b"<": "XML or HTML", b"{": "JSON", b"[{": "JSON", b"%PDF": "PDF"}
 _COPY_CHARACTERS = 1 << 20
+# A time cell holds 24:00 as the number 1, which is one of these dates, by the date system.
+_END_OF_DAY_DATES = (date(1899, 12, 31), date(1900, 1, 1), date(1904, 1, 2))
 
 
 class Export(NamedTuple):
@@ -35,19 +40,22 @@ class Export(NamedTuple):
     sheet_count: int = 0
 
 
-def unpack_exports(path: Path, options: ImportOptions) -> Iterator[Export]:
-    return _unpack_file(Export(path, str(path), path.stem), options, 0)
+def unpack_exports(path: Path, options: ImportOptions, readings: RawReadings) -> Iterator[Export]:
+    """Yield the tables in `path`, and add a finding to `readings` for each skipped member."""
+    return _unpack_file(Export(path, str(path), path.stem), options, readings, 0)
 
 
-def _unpack_file(export: Export, options: ImportOptions, depth: int) -> Iterator[Export]:
+def _unpack_file(
+    export: Export, options: ImportOptions, readings: RawReadings, depth: int
+) -> Iterator[Export]:
     suffix = export.path.suffix.lower()
     with TemporaryDirectory(prefix="meshfl-import-") as name:
         directory = Path(name)
         if suffix in (".zip", ".gz"):
             if depth == _MAX_ARCHIVE_DEPTH:
                 raise InputError(f"{export.display_name}: over {depth} nested archives; unpack it")
-            for member in _extract_members(export, directory):
-                yield from _unpack_file(member, options, depth + 1)
+            for member in _extract_members(export, directory, options.archive_encoding, readings):
+                yield from _unpack_file(member, options, readings, depth + 1)
         elif suffix in _WORKBOOK_SUFFIXES:
             yield from _convert_sheets(export, options, directory / "sheet.csv")
         elif suffix in PARQUET_SUFFIXES:
@@ -57,7 +65,9 @@ def _unpack_file(export: Export, options: ImportOptions, depth: int) -> Iterator
             yield _decode_text(export, options.encoding, directory / "decoded.csv")
 
 
-def _extract_members(archive: Export, directory: Path) -> Iterator[Export]:
+def _extract_members(
+    archive: Export, directory: Path, name_encoding: str, readings: RawReadings
+) -> Iterator[Export]:
     def extract_member(source: IO[bytes] | gzip.GzipFile, name: PurePosixPath) -> Export:
         # The member's own path is never used, so it cannot leave `directory`.
         path = directory / f"member{name.suffix}"
@@ -70,13 +80,24 @@ def _extract_members(archive: Export, directory: Path) -> Iterator[Export]:
             with gzip.open(archive.path) as source:
                 yield extract_member(source, PurePosixPath(archive.default_device_id))
             return
-        with zipfile.ZipFile(archive.path) as file:
+        with zipfile.ZipFile(archive.path, metadata_encoding=name_encoding) as file:
             for member in file.infolist():
-                name = PurePosixPath(member.filename)
-                is_document = name.suffix.lower() in _DOCUMENT_SUFFIXES
-                is_metadata = name.name.lower().startswith((".", "readme", "licen"))
-                if not (member.is_dir() or is_document or is_metadata):
+                name = PurePosixPath(member.filename.replace("\\", "/"))
+                if member.filename.endswith(("/", "\\")):
+                    continue
+                if name.name.startswith("."):
+                    readings.counts["hidden files in archives, skipped"] += 1
+                elif name.suffix.lower() in _DOCUMENT_SUFFIXES or _DOCUMENT_NAME.fullmatch(
+                    name.name
+                ):
+                    readings.add_finding(f"{archive.display_name}/{name} skipped as a document")
+                else:
                     yield extract_member(file.open(member), name)
+    except (UnicodeError, LookupError):
+        raise InputError(
+            f"{archive.display_name}: the file names are not {name_encoding} text; pass their "
+            "encoding, such as --archive-encoding cp850 for Windows in Western Europe"
+        ) from None
     # zipfile raises RuntimeError for an encrypted member or an unknown compression method.
     except (zipfile.BadZipFile, gzip.BadGzipFile, zlib.error, EOFError, RuntimeError) as error:
         raise InputError(f"{archive.display_name} is not a readable archive: {error}") from None
@@ -111,9 +132,17 @@ def _format_cell(cell: object) -> str:
         # A spreadsheet keeps 15 digits, so a longer identifier stays recognizable as rounded.
         case float() if cell.is_integer() and abs(cell) < 1e15:
             return str(int(cell))
+        case date() if date(cell.year, cell.month, cell.day) in _END_OF_DAY_DATES:
+            extra = (
+                cell - datetime.combine(cell, time()) if isinstance(cell, datetime) else timedelta()
+            )
+            return _format_cell(timedelta(days=1) + extra)
         # A time is stored as a fraction of a day, so 00:15 can come back as 00:14:59.999.
         case datetime():
             return (cell + timedelta(seconds=0.5)).isoformat(" ", "seconds")
+        case time():
+            rounded = datetime.combine(date.min, cell) + timedelta(seconds=0.5)
+            return rounded.time().isoformat("seconds") if rounded.date() == date.min else "24:00"
         case timedelta():
             return "{}:{:02}".format(*divmod(round(cell.total_seconds() / 60), 60))
     return " ".join(str(cell).splitlines())

@@ -75,7 +75,7 @@ def _read_file(path: Path, options: ImportOptions, readings: RawReadings) -> Non
     """Read every table in `path`. Among several sheets, those without a header are skipped."""
     table_count, unnamed_sheet_count = 0, 0
     empty_error = InputError(f"{path} holds no table")
-    for export in unpack_exports(path, options):
+    for export in unpack_exports(path, options, readings):
         if delimiter := find_nem12_delimiter(export):
             Nem12Reader(export, bool(options.clock_zone), readings).read_records(delimiter)
             table_count += 1
@@ -85,7 +85,8 @@ def _read_file(path: Path, options: ImportOptions, readings: RawReadings) -> Non
         except MissingHeaderError as error:
             if export.sheet_count < 2 or options.sheets:
                 raise
-            readings.add_note(f"Skipped {export.display_name}, which has no timestamp column.")
+            if export.path.stat().st_size:
+                readings.add_finding(f"{export.display_name} skipped: it has no timestamp column")
             empty_error = error
             continue
         unnamed_sheet_count += bool(export.sheet_count) and not reader.has_meter_identifiers

@@ -1,18 +1,14 @@
-"""Finds the length and the starting instant of each reading's interval."""
+"""Finds the starting instant of each reading's interval."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
+from meshfl.readings.importing.clock_change_days import ClockChangeDays
 from meshfl.readings.importing.local_time import Localized, Localizer
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
-from meshfl.readings.importing.records import Clock, RawReadings, RawSeries, SeriesKey
-from meshfl.readings.series import DAY_SECONDS, measure_interval
-
-# This many equal distances in a row are a change of the meter's interval, and not gaps.
-_MIN_INTERVAL_RUN = 12
-# In a short series, a quarter of the distances suffice, but no fewer than this.
-_MIN_SHORT_INTERVAL_RUN = 3
+from meshfl.readings.importing.records import RawReadings, RawSeries, SeriesKey, format_wall_time
+from meshfl.readings.series import DAY_SECONDS
 
 
 class IntervalLocator:
@@ -23,10 +19,17 @@ class IntervalLocator:
         self._readings = readings
         self._zone = options.clock_zone or options.time_zone
         self._localizer = Localizer(self._zone or "UTC")
+        self._days = ClockChangeDays(self._localizer, options.counts_elapsed_time)
         # Whether some series skips or repeats an hour as the zone does.
         self._follows_clock_changes = False
         # The first series with a repeated hour that appears only once.
         self._single_hour_problem: str | None = None
+
+    def prepare_series(self, key: SeriesKey, series: RawSeries) -> RawSeries:
+        """Return the input of `locate_starts`. Prepare every series before locating the first."""
+        series = self._days.remove_padding(key, self._move_closing_midnights(key, series))
+        self._days.record_evidence(key, series)
+        return series
 
     def locate_starts(
         self, key: SeriesKey, series: RawSeries, intervals: NDArray[np.int64] | None
@@ -39,23 +42,35 @@ class IntervalLocator:
                     "of their clock, such as --time-zone Europe/Lisbon or --time-zone UTC"
                 )
             self._readings.add_note(f"Times without an offset are in {self._zone} (--clock-zone).")
-        series = self._move_closing_midnights(key, series)
         if intervals is None:
-            candidates = [self._localize_starts(key, series)]
+            candidates = [self._localizer.localize_series(series)]
         else:
             ends = series._replace(seconds=_round_inclusive_ends(series.seconds, intervals))
             labels = self._localizer.localize_series(ends)
             # An interval that ends at a clock change may be labeled by the old or the new clock.
             candidates = [
-                self._localize_starts(key, ends._replace(seconds=ends.seconds - intervals)),
+                self._localizer.localize_series(ends._replace(seconds=ends.seconds - intervals)),
                 labels._replace(timestamps=labels.timestamps - intervals),
             ]
+            if self._options.has_register_totals:
+                candidates.reverse()
+        for candidate in candidates:
+            self._follows_clock_changes |= self._days.place_elapsed_intervals(
+                key, series, candidate
+            )
         has_load = np.nan_to_num(series.values) != 0
         localized = candidates[0]
         if len(candidates) > 1:
             localized = max(candidates, key=lambda times: _rank_candidate(times, has_load))
         self._record_clock_evidence(key, series, localized, has_load)
         return localized
+
+    def locate_totals(self, key: SeriesKey, series: RawSeries) -> Localized:
+        """Return the instants at which the register totals of `series` were read."""
+        if not (key.label == IntervalLabel.END and key.interval_seconds):
+            return self.locate_starts(key, series, None)
+        starts = self.locate_starts(key, series, np.full(len(series.values), key.interval_seconds))
+        return starts._replace(timestamps=starts.timestamps + key.interval_seconds)
 
     def check_clock(self) -> None:
         """After the last series, refuse a clock that ignored every change of the zone's offset."""
@@ -74,30 +89,12 @@ class IntervalLocator:
             return series
         if key.label == IntervalLabel.START:
             raise InputError(
-                f"{key.source}: {_format_wall_time(series.seconds[rows[0]])} is the last time of "
+                f"{key.source}: {format_wall_time(series.seconds[rows[0]])} is the last time of "
                 "its date, as if times label interval ends; pass --interval-label end or start"
             )
         seconds = series.seconds.copy()
         seconds[rows] += DAY_SECONDS
         return series._replace(seconds=seconds)
-
-    def _localize_starts(self, key: SeriesKey, series: RawSeries) -> Localized:
-        localized = self._localizer.localize_series(series)
-        if not (key.counts_from_midnight and key.interval_seconds):
-            return localized
-        # If the values fill exactly a day of 23 or 25 hours, their labels count elapsed time.
-        days = series.seconds // DAY_SECONDS
-        for day in np.unique(days[localized.is_skipped | localized.is_ambiguous]):
-            start, end = self._localizer.localize_midnights(day)
-            rows = np.flatnonzero((days == day) & ~np.isnan(series.values))
-            overflow = np.flatnonzero((series.clocks == Clock.LOCAL_OVERFLOW) & (days == day + 1))
-            rows = np.append(rows[series.clocks[rows] != Clock.LOCAL_OVERFLOW], overflow)
-            elapsed = series.seconds[rows] - day * DAY_SECONDS
-            if len(rows) and elapsed.max() + key.interval_seconds == end - start:
-                localized.timestamps[rows] = start + elapsed
-                localized.is_skipped[rows] = localized.is_ambiguous[rows] = False
-                self._follows_clock_changes = True
-        return localized
 
     def _record_clock_evidence(
         self, key: SeriesKey, series: RawSeries, localized: Localized, has_load: NDArray[np.bool_]
@@ -106,7 +103,7 @@ class IntervalLocator:
             return
         if len(rows := np.flatnonzero(localized.is_skipped & has_load)):
             raise self._build_clock_error(
-                f"{key.source} has a reading at {_format_wall_time(series.seconds[rows[0]])}, "
+                f"{key.source} has a reading at {format_wall_time(series.seconds[rows[0]])}, "
                 f"in the hour that {self._zone} skips"
             )
         order = series.seconds.argsort(kind="stable")
@@ -116,7 +113,7 @@ class IntervalLocator:
         self._follows_clock_changes |= bool(is_followed.any())
         # A row per day has no column for the second occurrence, whatever its clock.
         if localized.is_ambiguous.any() and not key.counts_from_midnight:
-            wall_time = _format_wall_time(series.seconds[localized.is_ambiguous][0])
+            wall_time = format_wall_time(series.seconds[localized.is_ambiguous][0])
             problem = f"{key.source} has {wall_time} once, but {self._zone} repeats that hour"
             self._single_hour_problem = self._single_hour_problem or problem
 
@@ -125,41 +122,6 @@ class IntervalLocator:
             f"{problem}; pass the zone of the file's clock, such as --clock-zone UTC, or "
             f"--clock-zone {self._zone} to confirm it"
         )
-
-
-def measure_series_interval(series: RawSeries) -> int | None:
-    """Return the interval in seconds. An empty row between two steps does not shorten it."""
-    interval = measure_interval(series.seconds)
-    has_value = ~np.isnan(series.values)
-    if has_value.all():
-        return interval
-    value_interval = measure_interval(series.seconds[has_value])
-    if not (interval and value_interval) or interval == value_interval:
-        return interval
-    # Rows without a value show a finer interval only if it divides most of the coarser steps.
-    fine_seconds = _count_distances(series.seconds, interval) * interval
-    coarse_seconds = _count_distances(series.seconds[has_value], value_interval) * value_interval
-    is_subdivided = value_interval % interval == 0 and 2 * fine_seconds > coarse_seconds
-    return interval if is_subdivided else value_interval
-
-
-def _count_distances(seconds: NDArray[np.int64], distance: int) -> int:
-    return int((np.diff(np.sort(seconds)) == distance).sum())
-
-
-def apply_interval_changes(
-    intervals: NDArray[np.int64], seconds: NDArray[np.int64], is_end: bool
-) -> None:
-    """Set `intervals` in place from the nearest long run of equal distances, if runs differ."""
-    ordered = np.sort(seconds)
-    ordered = ordered[np.diff(ordered, prepend=-1) != 0]
-    distances = np.diff(ordered)
-    starts = np.flatnonzero(np.diff(distances, prepend=0))
-    min_run = np.clip(len(distances) // 4, _MIN_SHORT_INTERVAL_RUN, _MIN_INTERVAL_RUN)
-    starts = starts[np.diff(starts, append=len(distances)) >= min_run]
-    if len(set(distances[starts].tolist())) > 1:
-        runs = np.searchsorted(ordered[starts], seconds, "left" if is_end else "right") - 1
-        intervals[:] = distances[starts][np.maximum(runs, 0)]
 
 
 def _round_inclusive_ends(
@@ -175,7 +137,3 @@ def _rank_candidate(localized: Localized, has_load: NDArray[np.bool_]) -> tuple[
     """Prefer fewer loads in a skipped hour, then more distinct instants."""
     distinct_count = len(np.unique(localized.timestamps[~localized.is_skipped]))
     return -int((localized.is_skipped & has_load).sum()), distinct_count
-
-
-def _format_wall_time(seconds: np.int64) -> str:
-    return str(seconds.astype("datetime64[s]").astype("datetime64[m]")).replace("T", " ")

@@ -4,15 +4,18 @@ import re
 from dataclasses import dataclass
 
 from meshfl.errors import InputError
+from meshfl.readings.cells import parse_text
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.headers import Columns, open_export
-from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
+from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
     take_time_columns,
     take_timestamp_column,
 )
+from meshfl.readings.importing.timestamps import is_date_like
+from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit
 from meshfl.readings.importing.units import find_declared_unit, names_other_quantity
 from meshfl.readings.importing.value_columns import ValueColumns, take_value_columns
 from meshfl.readings.importing.vocabulary import Direction, find_direction
@@ -30,8 +33,10 @@ class Layout:
     channel: int | None
     unit: int | None
     # What the title lines or a column of remarks say about all rows.
-    title_units: set[Unit]
+    title_units: list[UnitMention]
     zone_remark: str | None
+    # The columns with numbers that no role and no option names.
+    unused_numeric_columns: list[int]
 
     def list_used_columns(self) -> list[int]:
         roles = {self.times.timestamp, self.times.time_of_day, self.device, self.channel, self.unit}
@@ -66,6 +71,8 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
     if unit is None:
         unit = columns.take_single(_find_unit_columns(columns), "--ignore-column")
     times = take_time_columns(columns, timestamp, options)
+    if device is not None and not options.device_column:
+        _refuse_row_numbers(columns, device, times)
     end_remark = next(filter(_states_end_labels, title_lines), None)
     if end_remark and times.label == IntervalLabel.START and not options.interval_label:
         raise InputError(
@@ -76,10 +83,32 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
         values = ValueColumns(list(times.offsets))
     else:
         values = take_value_columns(columns, device is not None, options)
-    title_units = set(filter(None, map(_find_title_unit, title_lines)))
+    title_units = list(filter(None, map(_find_title_unit, title_lines)))
     remarks = [cell for index in columns.names for cell in columns.get_sample(index)[:1]]
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
-    return Layout(table, times, values, device, channel, unit, title_units, zone_remark)
+    numeric = columns.find_by_content(lambda cell: re.fullmatch(r"[-+]?[\d.,]+", cell))
+    unused = sorted(set(numeric).difference(values.indexes, columns.find_by_content(is_date_like)))
+    return Layout(table, times, values, device, channel, unit, title_units, zone_remark, unused)
+
+
+def _refuse_row_numbers(columns: Columns, device: int, times: TimeColumns) -> None:
+    """Refuse a column `id` in which no value repeats, although the rows have different times."""
+    table, name = columns.table, columns.table.names[device]
+    time_columns = [index for index in (times.timestamp, times.time_of_day) if index is not None]
+    if vocabulary.fold_name(name) != "id" or all(
+        len(columns.get_sample(i)) < 2 for i in time_columns
+    ):
+        return
+    seen: set[str] = set()
+    for (column,) in table.read_chunks([device]):
+        for cell in filter(None, parse_text(column).to_pylist()):
+            if cell in seen:
+                return
+            seen.add(cell)
+    raise InputError(
+        f"{table.display_name}: no value of column {name!r} repeats; pass --ignore-column {name} "
+        f"if it numbers the rows, or --device-column {name} if each row is another meter"
+    )
 
 
 def _find_direction_columns(columns: Columns) -> list[int]:
@@ -101,17 +130,13 @@ def _find_unit_columns(columns: Columns) -> list[int]:
         for index in columns.find_by_content(
             lambda cell: find_declared_unit(cell) or names_other_quantity(cell)
         )
-        if any(find_declared_unit(cell) and len(cell) > 1 for cell in columns.get_sample(index))
+        if any(map(find_remark_unit, columns.get_sample(index)))
     ]
 
 
-def _find_title_unit(line: str) -> Unit | None:
-    unit = find_declared_unit(line)
-    # A lone W may be an initial or part of an address.
-    if unit == Unit.W and not vocabulary.has_word(line, *vocabulary.UNIT_NAMES, "in|en|watts?"):
-        return None
+def _find_title_unit(line: str) -> UnitMention | None:
     # "Contracted power (kW);6" states an amount.
-    return None if re.search(r"(?i)wh?\W+\d[\d.,]*\W*$", line) else unit
+    return None if re.search(r"(?i)wh?\W+\d[\d.,]*\W*$", line) else find_remark_unit(line)
 
 
 def _states_end_labels(line: str) -> bool:
@@ -125,4 +150,6 @@ def _states_end_labels(line: str) -> bool:
 
 def _states_fixed_zone(remark: str) -> bool:
     """Return whether `remark` is like "Time zone: UTC", and not like "Created 10:00 UTC"."""
-    return vocabulary.has_word(remark, "utc|gmt") and not re.search(r"(?<![+\d-])\d+:\d\d", remark)
+    return vocabulary.has_word(remark, "utc|gmt") and not re.search(
+        r"(?<![+\d\u2010-\u2015\u2212-])\d+:\d\d", remark
+    )

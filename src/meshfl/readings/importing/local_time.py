@@ -37,9 +37,9 @@ class Localizer:
         timestamps = series.seconds - np.where(is_second, after, before)
         return Localized(timestamps, before < after, before > after)
 
-    def localize_midnights(self, day: int) -> NDArray[np.int64]:
-        """Return the Unix seconds at which the local `day` since 1970 starts and ends."""
-        midnights = np.array([day, day + 1]) * DAY_SECONDS
+    def localize_midnights(self, days: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the Unix seconds at which the local `days` since 1970 start."""
+        midnights = days * DAY_SECONDS
         return np.asarray(midnights - self._look_up_offsets(midnights)[:, 0])
 
     def _find_offsets(self, seconds: NDArray[np.int64]) -> NDArray[np.int64]:
@@ -65,9 +65,22 @@ def _find_second_occurrences(series: RawSeries, rows: NDArray[np.intp]) -> NDArr
     is_second = np.zeros(len(series.seconds), np.bool_)
     if len(rows) and np.sign(np.diff(series.seconds)).sum() < 0:
         rows = rows[::-1]
-    for _, indexes in group_indexes(series.seconds[rows]):
-        first, *others = rows[indexes]
-        # Rows before the last that repeat the first value are duplicates of the first occurrence.
-        is_second[others] = series.values[others] != series.values[first]
-        is_second[others[-1:]] = True
+    for _, indexes in group_indexes(series.seconds[rows] // DAY_SECONDS):
+        hour = rows[indexes]
+        is_second[hour] = _split_repeated_hour(series.seconds[hour], series.values[hour])
     return is_second
+
+
+def _split_repeated_hour(
+    seconds: NDArray[np.int64], values: NDArray[np.float64]
+) -> NDArray[np.bool_]:
+    """Return which rows of one repeated hour, given in file order, are in its second occurrence."""
+    is_second, is_single = np.zeros((2, len(seconds)), np.bool_)
+    for _, (first, *others) in group_indexes(seconds):
+        # Rows before the last that repeat the first value are duplicates of the first occurrence.
+        is_second[others] = values[others] != values[first]
+        is_second[others[-1:]] = True
+        is_single[first] = not others
+    # A time that appears once is in the second occurrence if the clock went back before its row.
+    is_restart = is_second | (np.diff(seconds, prepend=seconds[0]) < 0)
+    return np.asarray(is_second | (is_single & np.logical_or.accumulate(is_restart)))

@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 import numpy as np
 
 from meshfl.errors import InputError
+from meshfl.readings.identifiers import normalize_identifier
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.options import IntervalLabel
 from meshfl.readings.importing.records import Channel, Clock, RawReadings, RawSeries, SeriesKey
@@ -57,12 +58,14 @@ class Nem12Reader:
         self._readings.declared_zones.add(_MARKET_ZONE)
         handlers = {"200": self._read_meter, "300": self._read_day, "400": self._read_quality}
         with self._export.path.open(encoding="utf-8-sig", newline="") as file:
-            records, kind = csv.reader(file, delimiter=delimiter), "200"
+            records, kind = csv.reader(file, delimiter=delimiter, strict=True), "200"
             try:
                 for record in records:
                     if record and record[0].strip() in handlers:
                         kind = record[0].strip()
                         handlers[kind]([cell.strip() for cell in record])
+                    elif "".join(record).strip() and record[0].strip() not in ("100", "500", "900"):
+                        self._readings.counts["NEM12 lines of an unknown record type, skipped"] += 1
             except (ValueError, IndexError, csv.Error) as error:
                 raise InputError(
                     f"{self._export.display_name}, line {records.line_num}: expected a {kind} "
@@ -76,8 +79,9 @@ class Nem12Reader:
         if interval <= 0 or DAY_SECONDS % interval:
             raise ValueError(f"got {record[8]} minutes")
         unit = find_unit(record[7]) or MissingUnit.OTHER_QUANTITY
+        device_id = normalize_identifier(record[1])
         source, channel = self._export.display_name, Channel(record[4])
-        self._key = SeriesKey(source, record[1], channel, unit, IntervalLabel.START, interval)
+        self._key = SeriesKey(source, device_id, channel, unit, IntervalLabel.START, interval)
 
     def _read_day(self, record: list[str]) -> None:
         self._finish_day()

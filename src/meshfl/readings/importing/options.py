@@ -65,12 +65,16 @@ class ImportOptions:
     time_zone: str | None = None
     clock_zone: str | None = None
     encoding: str | None = None
+    # Of the member names that a zip archive does not mark as UTF-8.
+    archive_encoding: str = "utf-8"
     sheets: tuple[str, ...] = ()
     has_meter_sheets: bool = False
     day_first: bool | None = None
     decimal_mark: DecimalMark | None = None
     interval_label: IntervalLabel | None = None
     interval_minutes: int | None = None
+    # Whether the intervals of a day of 23 or 25 hours count from midnight, or follow the clock.
+    counts_elapsed_time: bool | None = None
     duplicates: DuplicatePolicy = DuplicatePolicy.ERROR
     devices_path: Path | None = None
     links_path: Path | None = None

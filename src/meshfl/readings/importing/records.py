@@ -51,6 +51,10 @@ class SeriesKey(NamedTuple):
     counts_from_midnight: bool = False
     # The header suggests register totals.
     is_named_register: bool = False
+    # Positions within a day are numbers, such as H3, which need not follow the wall clock.
+    has_numbered_intervals: bool = False
+    # The table has a column per meter, so an empty cell may lie in another meter's row.
+    shares_rows: bool = False
 
 
 class Meter(NamedTuple):
@@ -62,6 +66,13 @@ class RawSeries(NamedTuple):
     seconds: NDArray[np.int64]
     clocks: NDArray[np.int8]
     values: NDArray[np.float64]
+
+    def select_rows(self, is_kept: NDArray[np.bool_]) -> "RawSeries":
+        return RawSeries(self.seconds[is_kept], self.clocks[is_kept], self.values[is_kept])
+
+
+def format_wall_time(seconds: np.int64) -> str:
+    return str(seconds.astype("datetime64[s]").astype("datetime64[m]")).replace("T", " ")
 
 
 class RawReadings:
@@ -82,6 +93,10 @@ class RawReadings:
         if note not in self.notes:
             self.notes.append(note)
 
+    def add_finding(self, finding: str) -> None:
+        if finding not in self.findings:
+            self.findings.append(finding)
+
     def add_chunk(
         self, keys: Sequence[SeriesKey], key_indexes: NDArray[np.integer], chunk: RawSeries
     ) -> None:
@@ -89,6 +104,10 @@ class RawReadings:
         codes = np.array([self._codes.setdefault(key, len(self._codes)) for key in keys], np.int32)
         arrays = np.broadcast_arrays(codes[key_indexes], *chunk)
         self._chunks.append(tuple(array.ravel() for array in arrays))
+
+    def list_keys(self) -> list[SeriesKey]:
+        """Return the keys of all series in file order."""
+        return list(self._codes)
 
     def take_series(self) -> Iterator[tuple[SeriesKey, RawSeries]]:
         """Yield each series once, with its readings in file order."""

@@ -16,6 +16,10 @@ _MIN_REGISTER_LEVEL = 100
 # reaches only if it is nearly constant, and its range this many, which noise does not reach.
 _MIN_NET_LEVEL_CHANGES = 500
 _MIN_NET_RANGE_CHANGES = 10
+# Over this many days, load returns to its level, whereas a net register keeps at least this share
+# of the distance that it moved.
+_MIN_DRIFT_DAYS = 3
+_MIN_DRIFT_SHARE = 0.25
 # A reset is one fall, so a register is net if this many falls directly follow another.
 _MIN_REPEATED_FALLS = 3
 # A net register was reset if it falls by this many times the 90% quantile of those falls.
@@ -24,25 +28,32 @@ _MIN_RESET_FALLS = 10
 _MAX_SPAN_SECONDS = 3600
 
 
-def resembles_register(
-    seconds: NDArray[np.int64], kilo_values: NDArray[np.float64], is_named_register: bool
-) -> bool:
-    """Return whether a series, in any order, accumulates as a register does."""
+def resembles_register(seconds: NDArray[np.int64], kilo_values: NDArray[np.float64]) -> bool:
+    """Return whether a series, in any order, accumulates with or without its zeros."""
     rows = np.flatnonzero(np.isfinite(kilo_values))
     rows = rows[seconds[rows].argsort(kind="stable")]
-    values = kilo_values[rows]
+    nonzero_rows = rows[kilo_values[rows] != 0]
+    has_placeholders = _MIN_RISE_COUNT < len(nonzero_rows) < len(rows)
+    return _is_accumulating(seconds[rows], kilo_values[rows]) or (
+        has_placeholders and _is_accumulating(seconds[nonzero_rows], kilo_values[nonzero_rows])
+    )
+
+
+def _is_accumulating(seconds: NDArray[np.int64], values: NDArray[np.float64]) -> bool:
     changes = np.diff(values)
     rises, fall_count = changes[changes > 0], int((changes < 0).sum())
     if not len(rises) or len(rises) < _MIN_RISES_PER_FALL * fall_count:
-        return len(rises) >= _MIN_RISE_COUNT and _resembles_net_register(values, changes)
+        return len(rises) >= _MIN_RISE_COUNT and (
+            _resembles_net_register(values, changes) or _has_drift(seconds, changes)
+        )
     is_high = np.median(values) > _MIN_REGISTER_LEVEL * max(1.0, float(np.median(rises)))
     # Load has a daily cycle, so it falls at least once a day.
-    spans_days = np.ptp(seconds[rows]) > (fall_count + 1) * DAY_SECONDS
+    spans_days = np.ptp(seconds) > (fall_count + 1) * DAY_SECONDS
     # Equal rises within a day may be interpolated load.
     is_uneven = not np.allclose(rises, rises[0])
     if len(rises) >= _MIN_RISE_COUNT and (spans_days or is_uneven):
         return True
-    return bool(is_named_register or (is_high and len(rises) > 1))
+    return bool(is_high and len(rises) > 1)
 
 
 def _resembles_net_register(values: NDArray[np.float64], changes: NDArray[np.float64]) -> bool:
@@ -53,25 +64,48 @@ def _resembles_net_register(values: NDArray[np.float64], changes: NDArray[np.flo
     )
 
 
-def _find_resets(changes: NDArray[np.float64]) -> NDArray[np.bool_]:
-    repeated_falls = -changes[1:][(changes[1:] < 0) & (changes[:-1] < 0)]
-    if len(repeated_falls) < _MIN_REPEATED_FALLS:
-        return changes < 0
-    return changes < -_MIN_RESET_FALLS * float(np.quantile(repeated_falls, 0.9))
+def _has_drift(seconds: NDArray[np.int64], changes: NDArray[np.float64]) -> bool:
+    """Return whether the level moves one way, both by the size and by the number of `changes`."""
+    shares = [weights.sum() / np.abs(weights).sum() for weights in (changes, np.sign(changes))]
+    is_long = np.ptp(seconds) >= _MIN_DRIFT_DAYS * DAY_SECONDS
+    return bool(is_long and np.abs(shares).min() > _MIN_DRIFT_SHARE)
+
+
+def _find_discontinuities(values: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return which changes of `values` are resets, or lead into or out of a faulty reading."""
+    # A net register below zero is reset upward.
+    values = -values if (values < 0).sum() > (values > 0).sum() else values
+    changes = np.diff(values)
+    touches_zero = (values[:-1] == 0) | (values[1:] == 0)
+    is_fall = (changes < 0) & ~touches_zero
+    repeated_falls = -changes[1:][is_fall[1:] & is_fall[:-1]]
+    is_net = len(repeated_falls) >= _MIN_REPEATED_FALLS
+    max_fall = _MIN_RESET_FALLS * float(np.quantile(repeated_falls, 0.9)) if is_net else 0
+    is_reset = changes < -max_fall
+    # Each level of the register is entered by the change `first` and left by the change `last`.
+    moves = np.flatnonzero(changes)
+    first, last = moves[:-1], moves[1:]
+    before, level, after = values[first], values[last], values[last + 1]
+    # After a faulty reading the register returns to its course. That is no load.
+    is_return = 2 * np.abs(after - before) < np.abs(after - level) if is_net else after >= before
+    is_dropout = is_reset[first] | ((level == 0) & (before * after > 0))
+    is_excursion = is_return & (is_dropout | (is_reset[last] & (after != 0)))
+    is_discontinuity = is_reset.copy()
+    for start, stop in zip(first[is_excursion], last[is_excursion] + 1, strict=True):
+        is_discontinuity[start:stop] = True
+    # A placeholder at the start of the file has no earlier level to return to.
+    if largest := np.abs(changes[~(is_discontinuity | touches_zero)]).max(initial=0):
+        is_discontinuity |= touches_zero & (np.abs(changes) > _MIN_RESET_FALLS * largest)
+    return is_discontinuity
 
 
 def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
     """Return the mean kW from each of the sorted, distinct `totals` in kWh until the next one."""
     timestamps, values = totals
     spans, changes = np.diff(timestamps), np.diff(values)
-    is_reset = _find_resets(changes)
-    # After a dropout, such as one zero, the register returns to its old level. That is no load.
-    levels = np.flatnonzero(changes)
-    is_return = is_reset[levels[:-1]] & (values[levels[1:] + 1] >= values[levels[:-1]])
-    is_reset[levels[1:][is_return]] = True
-    for first, last in zip(levels[:-1][is_return], levels[1:][is_return], strict=True):
-        is_reset[first:last] = True
+    is_reset = _find_discontinuities(values)
     is_gap = spans > max(_MAX_SPAN_SECONDS, 1.5 * (measure_interval(timestamps) or 0))
     readings.counts["intervals in which a register was reset, left as gaps"] += int(is_reset.sum())
+    readings.counts["increases of a register over a gap, left as gaps"] += int(is_gap.sum())
     is_kept = ~(is_reset | is_gap)
     return Meter(timestamps[:-1][is_kept], (changes * 3600 / spans)[is_kept])

@@ -28,8 +28,9 @@ class RowTimeParser:
         self._parser = TimestampParser(table, times.timestamp, options.day_first, readings)
         self._utc_offset = None if options.clock_zone else _find_stated_offset(layout, readings)
         has_known_clock = options.clock_zone or self._utc_offset is not None
+        remark = None if has_known_clock else layout.zone_remark
         is_fleet_in_utc = options.time_zone in (None, "UTC")
-        self._zone_remark = None if has_known_clock or is_fleet_in_utc else layout.zone_remark
+        self._zone_remark = None if is_fleet_in_utc and _parse_zone(remark or "") == 0 else remark
 
     def parse_chunk(self, chunk: Chunk) -> tuple[NDArray[np.int64], NDArray[np.int8]]:
         """Return each row's seconds, or NO_TIMESTAMP, and the Clock that they refer to."""
@@ -47,7 +48,7 @@ class RowTimeParser:
         if self._zone_remark and is_local.any():
             raise InputError(
                 f"{self._table.display_name} says {self._zone_remark[:80]!r}; pass the zone of its "
-                f"timestamps, such as --clock-zone UTC or --clock-zone {self._options.time_zone}"
+                f"timestamps, such as --clock-zone UTC, or --clock-zone Etc/GMT-1 for UTC+1"
             )
         if self._utc_offset is not None:
             seconds, clocks[:] = seconds - self._utc_offset * is_local, Clock.UTC
@@ -105,6 +106,18 @@ def _find_stated_offset(layout: Layout, readings: RawReadings) -> int | None:
         return 0
     if times.time_of_day is not None:
         name += " " + table.names[times.time_of_day]
-    if match := re.search(r"(?i)(?:utc|gmt)\s*([+-])\s*(\d\d?(?::?\d\d)?)", name):
+    offset = _parse_zone(name)
+    if offset is None and has_word(name, r"(utc|gmt)\d*") and not has_word(name, "bst"):
+        raise InputError(
+            f"{table.display_name}: cannot read the offset in {name!r}; pass --clock-zone"
+        )
+    return offset
+
+
+def _parse_zone(text: str) -> int | None:
+    """Return the seconds ahead of UTC that `text` names, or None unless it names one offset."""
+    text = re.sub("[\u2010-\u2015\u2212]", "-", text).replace("\xb1", "+")
+    if match := re.search(r"(?i)(?:utc|gmt)\s*([+-])\s*(\d\d?(?::?\d\d)?)(?![.,:/]?[+-]?\d)", text):
         return parse_offset(match[1] + match[2])
-    return 0 if has_word(name, "utc|gmt") and not has_word(name, "bst") else None
+    has_number = re.search(r"(?i)(utc|gmt)\s*[+-]?\s*\d", text)
+    return 0 if has_word(text, "utc|gmt") and not (has_number or has_word(text, "bst")) else None

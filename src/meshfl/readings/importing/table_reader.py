@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
-from meshfl.errors import InputError
 from meshfl.readings.cells import (
     NO_TIMESTAMP,
     check_present,
@@ -22,14 +21,21 @@ from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.records import (
     EMPTY_VALUES,
     Channel,
+    Clock,
     RawReadings,
     RawSeries,
     SeriesKey,
 )
 from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overflow
+from meshfl.readings.importing.unit_evidence import (
+    UnitMention,
+    choose_unit,
+    find_meter_units,
+    find_quantity_unit,
+    find_remark_unit,
+)
 from meshfl.readings.importing.units import (
     MissingUnit,
-    find_declared_unit,
     find_unit,
     names_other_quantity,
     strip_unit_suffix,
@@ -56,6 +62,7 @@ class TableReader:
         self._numbers = NumberParser(table, layout.values.indexes, options.decimal_mark)
         self._offsets = np.array(list((layout.times.offsets or {0: 0}).values()))
         self._interval = layout.times.numbered_seconds or measure_interval(self._offsets)
+        self._header_units = self._find_header_units()
         self._keys: dict[tuple[str, str, str], list[SeriesKey]] = {}
 
     @property
@@ -69,6 +76,8 @@ class TableReader:
         unused = sorted(set(range(len(self._table.names))).difference(columns))
         if names := [name for index in unused if (name := self._table.names[index])]:
             self._readings.add_note(f"Unused columns: {', '.join(map(repr, names))}.")
+        if names := [repr(self._table.names[index]) for index in layout.unused_numeric_columns]:
+            self._readings.add_finding(f"columns of numbers that are not load: {', '.join(names)}")
         if names := [repr(self._table.names[index]) for index in layout.values.homonyms]:
             self._readings.add_note(
                 f"Taken as names of meters, not as quantities or units: {', '.join(names)} "
@@ -85,6 +94,8 @@ class TableReader:
         layout = self._layout
         values = self._numbers.parse_columns([chunk[index] for index in layout.values.indexes])
         if footer_rows := self._find_footer_rows(chunk, values):
+            count = int(np.isfinite(values[footer_rows]).any(axis=1).sum())
+            self._readings.counts["summary rows, skipped"] += count
             rows = np.delete(np.arange(len(values)), footer_rows)
             chunk, values = (
                 {index: cells.take(rows) for index, cells in chunk.items()},
@@ -110,10 +121,12 @@ class TableReader:
         series = RawSeries(seconds[rows, None] + self._offsets, clocks[rows, None], values[rows])
         is_overflow = self._offsets >= DAY_SECONDS + (layout.times.label == IntervalLabel.END)
         if is_overflow.any():
-            # The columns of a 25th hour are padding on all days but one.
-            is_kept = ~is_overflow | (np.nan_to_num(series.values) != 0)
-            clocks = mark_overflow(series.clocks, is_overflow)
-            series = RawSeries(series.seconds[is_kept], clocks[is_kept], series.values[is_kept])
+            # On a clock that does not change, the columns of a 25th hour are always padding.
+            series = series._replace(clocks=mark_overflow(series.clocks, is_overflow))
+            is_kept = (
+                ~is_overflow | (series.clocks != Clock.UTC) | (np.nan_to_num(series.values) != 0)
+            )
+            series = series.select_rows(is_kept)
             key_indexes = np.broadcast_to(key_indexes, is_kept.shape)[is_kept]
         self._readings.add_chunk(keys, key_indexes, series)
 
@@ -181,46 +194,54 @@ class TableReader:
         for index in indexes:
             header = self._table.names[index]
             meter = normalize_identifier(header if values.are_meters else device_cell)
-            meter = strip_unit_suffix(meter) if values.are_meters else meter
-            column = header if len(indexes) > 1 and not values.are_meters else ""
+            is_subtracted = index in values.subtracted
+            column = header if is_subtracted or (len(indexes) > 1 and not values.are_meters) else ""
             suffix = header.removeprefix(strip_unit_suffix(header))
             quantity = suffix if index in values.homonyms else header
+            mention = self._header_units[index]
+            unit = self._find_stated_unit(unit_cell, channel_cell, quantity, mention)
+            if values.are_meters and mention and (mention.is_explicit or mention.unit == unit):
+                meter = strip_unit_suffix(meter)
             key = SeriesKey(
                 source=self._table.display_name,
                 device_id=meter or normalize_identifier(self._export.default_device_id),
-                channel=Channel(
-                    normalize_identifier(channel_cell), column, index in values.subtracted
-                ),
-                unit=self._find_stated_unit(unit_cell, channel_cell, quantity),
+                channel=Channel(normalize_identifier(channel_cell), column, is_subtracted),
+                unit=unit,
                 label=times.label,
                 interval_seconds=self._interval,
                 counts_from_midnight=bool(times.offsets or times.numbered_seconds),
                 is_named_register=has_word(quantity, REGISTER_WORDS),
+                has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
+                shares_rows=values.are_meters and len(indexes) > 1,
             )
             keys.append(key)
         return keys
 
-    def _find_stated_unit(self, cell: str, channel: str, header: str) -> Unit | MissingUnit:
+    def _find_header_units(self) -> dict[int, UnitMention | None]:
+        values = self._layout.values
+        headers = [self._table.names[index] for index in values.indexes]
+        mentions = (
+            find_meter_units(headers) if values.are_meters else map(find_quantity_unit, headers)
+        )
+        return dict(zip(values.indexes, mentions, strict=True))
+
+    def _find_stated_unit(
+        self, cell: str, channel: str, header: str, header_unit: UnitMention | None
+    ) -> Unit | MissingUnit:
         if any(map(names_other_quantity, (f"({cell})", channel))):
             return MissingUnit.OTHER_QUANTITY
         if cell and not (find_unit(cell) or self._options.unit):
             raise self._table.build_value_error(
                 cell, f"is not one of the units {', '.join(Unit)}; remove those rows or pass --unit"
             )
-        if unit := find_unit(cell) or find_declared_unit(channel):
-            return unit
-        if names_other_quantity(header) and not self._layout.values.are_meters:
+        row_units = [unit for unit in (find_quantity_unit(cell), find_remark_unit(channel)) if unit]
+        if not row_units and names_other_quantity(header) and not self._layout.values.are_meters:
             return MissingUnit.OTHER_QUANTITY
-        if unit := find_unit(header):
-            return unit
-        units = sorted(self._layout.title_units)
-        if len(units) > 1 and not self._options.unit:
-            raise InputError(
-                f"{self._table.display_name}: the title lines name {' and '.join(units)}; "
-                "pass --unit"
-            )
-        if len(units) == 1:
-            self._readings.add_note(f"A title line names the unit {units[0]} (--unit).")
-            return units[0]
+        mentions = [*row_units, *filter(None, [header_unit])]
+        titles, source = self._layout.title_units, self._table.display_name
+        if chosen := choose_unit(mentions, titles, self._options.unit, source):
+            if chosen in titles:
+                self._readings.add_note(f"A title line names the unit {chosen.unit} (--unit).")
+            return chosen.unit
         is_energy = has_word(header, ENERGY_WORDS)
         return MissingUnit.UNSTATED_ENERGY if is_energy else MissingUnit.UNSTATED

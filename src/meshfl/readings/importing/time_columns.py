@@ -35,6 +35,8 @@ class TimeColumns:
     numbered_seconds: int | None = None
     # With one row per day: the seconds since midnight that label each value column.
     offsets: dict[int, int] | None = None
+    # Whether those columns have numbers, such as H3, instead of times.
+    has_numbered_columns: bool = False
 
 
 def take_timestamp_column(columns: Columns, options: ImportOptions) -> int:
@@ -57,7 +59,7 @@ def take_time_columns(columns: Columns, timestamp: int, options: ImportOptions) 
     if not (options.value_columns or options.has_meter_columns or options.time_column):
         day_row = _read_time_headers(columns, timestamp, options)
         if has_only_dates:
-            day_row = day_row or _read_numbered_headers(columns, timestamp)
+            day_row = day_row or _read_numbered_headers(columns, timestamp, options)
         if day_row:
             return day_row
     time_of_day = None
@@ -158,7 +160,9 @@ def _read_time_headers(
     return TimeColumns(timestamp, label, offsets=offsets)
 
 
-def _read_numbered_headers(columns: Columns, timestamp: int) -> TimeColumns | None:
+def _read_numbered_headers(
+    columns: Columns, timestamp: int, options: ImportOptions
+) -> TimeColumns | None:
     """Recognize one row per day, with headers such as H1 to H24, hh_0 to hh_47 or 0030 to 2400."""
     families: dict[str, dict[int, int]] = {}
     for index, name in columns.names.items():
@@ -176,8 +180,12 @@ def _read_numbered_headers(columns: Columns, timestamp: int) -> TimeColumns | No
             raise columns.build_choice_error(
                 list(numbers), "--meter-columns if they are meters, or name them H1, H2 and so on"
             )
-        offsets = {index: ordered.index(number) * seconds for index, number in numbers.items()}
-        return TimeColumns(timestamp, IntervalLabel.START, offsets=offsets)
+        # The columns fill the day either way, but a register total belongs to the labeled instant.
+        label = options.interval_label or (IntervalLabel.END if ordered[0] else IntervalLabel.START)
+        first = int(label == IntervalLabel.END)
+        offsets = {i: (first + ordered.index(number)) * seconds for i, number in numbers.items()}
+        is_numbered = _is_sequence(ordered, 1)
+        return TimeColumns(timestamp, label, offsets=offsets, has_numbered_columns=is_numbered)
     return None
 
 

@@ -16,6 +16,7 @@ from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.tables import TableFile
 
 _TIME = r"(\d{1,2})[:h](\d\d)(?::(\d\d)(?:[.,]\d+)?)?\s*(?:([ap])\.?m\.?)?"
+_ZONE = r"(?:utc|gmt)?\s*[+-]\d\d?(?::?\d\d)?|z|utc|gmt"
 _TIMESTAMP_PATTERN = re.compile(
     rf"(?P<date>.{{5,40}}?)(?:(?:t|[\s,:_]+)(?P<time>{_TIME})\s*"
     r"(?:(?P<utc>z|utc|gmt)?\s*(?P<offset>[+-]\d\d?(?::?\d\d)?)?|(?P<occurrence>[ab])))?"
@@ -26,7 +27,8 @@ _PERIOD_PATTERN = re.compile(
     r"(?:(.*?\d[:h]\d\d.{0,16}?)"
     r"(?:\s+(?:-|to|until|bis|à|au?|al|hasta|tot|till?)\s+|\s*[\u2013\u2014~/]\s*|-(?=\d+[./-]\d))"
     r"|(\d\d?[:h][\d:]+\s*(?:[ap]m)?)\s*-\s*)"
-    r".*\d[:h]\d\d(?::\d\d)?(?:\s*\(?(utc|gmt)\)?|.*)",
+    r".*?\d[:h]\d\d(?::\d\d(?:[.,]\d+)?)?(?:\s*[ap]\.?m\.?)?"
+    rf"(?:\s*\(?({_ZONE})\)?|.*)",
     re.IGNORECASE,
 )
 _YEAR_LAST_PATTERN = re.compile(r"(\d{1,2})([/.-])\s*(\d{1,2})\2\s*(\d{4}|\d\d)(?!\d)")
@@ -53,7 +55,12 @@ def parse_time_of_day(text: str) -> int | None:
 def strip_period_end(text: str) -> str:
     """Return the start of a period such as "2025-01-31 08:00 to 09:00", or else `text`."""
     match = _PERIOD_PATTERN.fullmatch(text[:120])
-    return " ".join(filter(None, match.groups())) if match else text
+    if not match:
+        return text
+    start, zone = match[1] or match[2], match[3]
+    # A zone after the end also applies to a start that has none.
+    has_zone = re.search(rf"{_TIME}\s*({_ZONE})$", start.strip().lower())
+    return f"{start} {zone}" if zone and not has_zone else start
 
 
 def has_time_of_day(text: str) -> bool:
@@ -182,7 +189,7 @@ def _are_hyphenated_periods(column: pa.Array) -> bool:
 
 
 def _match_timestamp(text: str) -> re.Match[str] | None:
-    start = re.sub(r"(utc|gmt) \1$", r"\1", strip_period_end(text).lower()[:80])
+    start = strip_period_end(text.replace("\u2212", "-")).lower()[:80]
     return _TIMESTAMP_PATTERN.fullmatch(_expand_compact_form(start))
 
 

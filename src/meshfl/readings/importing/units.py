@@ -2,6 +2,7 @@
 
 import re
 from enum import Enum, auto
+from functools import lru_cache
 
 from meshfl.readings.importing.options import Unit
 from meshfl.readings.importing.vocabulary import OTHER_QUANTITY_WORDS, has_word
@@ -52,15 +53,26 @@ _SHORT_OTHER_UNIT = re.compile(r"[(\[](k?v|m?a|vah?)[)\]]", re.IGNORECASE)
 
 def find_unit(text: str) -> Unit | None:
     """Return the unit that a text such as "KWH/hh", "load_kw" or "in kilowatt-hours" names."""
+    symbol = find_unit_symbol(text)
+    return _UNITS_BY_NAME[symbol[0].lower()] if symbol else None
+
+
+@lru_cache(1 << 12)
+def find_unit_symbol(text: str) -> re.Match[str] | None:
+    """Return the symbol of `find_unit`, matched in `text` with every unit spelled as a symbol."""
     text = _CYRILLIC_UNIT.sub(lambda match: match[0].translate(_LATIN_LETTERS), text)
     text = _SPELLED_UNIT.sub(lambda m: f" {m[1] or m[2] or ''}w{'h' if m[3] else ''} ", text)
     text = re.sub(r"(?i)\b([km]?w)[\s.·*-]h\b", r"\1h", text)
     text = re.sub(r"(?i)(?<![^\W_])k[\s_](?=wh\b)", "k", text)
     # Energy per hour is power.
     text = re.sub(r"(?i)wh\s*/\s*h\b", "w", text)
-    # In "Feeder W (kWh)", the longest symbol is the unit.
-    symbol = max((match[0] for match in _UNIT_SYMBOL.finditer(text)), key=len, default="")
-    return _UNITS_BY_NAME.get(symbol.lower())
+    return max(_UNIT_SYMBOL.finditer(text), key=_rank_symbol, default=None)
+
+
+def _rank_symbol(symbol: re.Match[str]) -> tuple[bool, int, int]:
+    """In "MW-01 (W)", "Feeder W kWh" and "MW-01_kW", the last symbol is the unit."""
+    is_bracketed = symbol.string[: symbol.start()].rstrip().endswith(("(", "[", "\uff08"))
+    return is_bracketed or len(symbol[0]) == len("kWh"), len(symbol[0]), symbol.start()
 
 
 def find_declared_unit(text: str) -> Unit | None:

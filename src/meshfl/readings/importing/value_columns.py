@@ -3,6 +3,7 @@
 import re
 from dataclasses import dataclass
 
+from meshfl.errors import InputError
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.headers import Columns
 from meshfl.readings.importing.options import ImportOptions
@@ -64,13 +65,33 @@ def take_value_columns(
     candidates = columns.find_by_name("loadkw") or list(loads)
     # Among several quantities of one meter, the load must have a usual name or state its unit.
     is_evident = has_device_column or has_usual_name or any(map(find_unit, loads.values()))
+    if subtracted and not any(_holds_number(columns, index) for index in candidates):
+        return ValueColumns(list(subtracted), subtracted)
     if len(candidates) == 1 and (is_evident or len(numeric) == 1):
+        if not subtracted:
+            return _choose_sign(columns, candidates[0])
         return ValueColumns([*candidates, *subtracted], subtracted)
     if not subtracted and (exports := _find_export_columns(loads)):
         return ValueColumns(candidates, exports)
     meter_flag = "" if has_device_column else ", or --meter-columns if each is a meter"
     choices = candidates if len(candidates) > 1 else list(numeric)
     raise columns.build_choice_error(choices, _VALUE_FLAGS + meter_flag)
+
+
+def _choose_sign(columns: Columns, index: int) -> ValueColumns:
+    """Return the table's only value column, which is negative load if it measures export."""
+    name = columns.names[index]
+    direction = find_direction(name) if _names_load(name) else None
+    if direction == Direction.GENERATION:
+        raise InputError(
+            f"{columns.table.display_name}: column {name!r} may measure generation; pass it as "
+            "--subtract-column to import it as negative load, or as --value-column to keep its sign"
+        )
+    return ValueColumns([index], (index,) if direction == Direction.EXPORT else ())
+
+
+def _holds_number(columns: Columns, index: int) -> bool:
+    return any(re.match(r"\W*\d", cell) for cell in columns.get_sample(index))
 
 
 def _find_numeric_columns(columns: Columns) -> dict[int, str]:
@@ -85,7 +106,7 @@ def _find_numeric_columns(columns: Columns) -> dict[int, str]:
     return {
         index: remaining[index]
         for index, cells in samples.items()
-        if any(re.match(r"\W*\d", cell) for cell in cells)
+        if _holds_number(columns, index)
         or not (cells or has_word(remaining[index], r"notes?|remarks?|comments?|events?"))
     } or remaining
 

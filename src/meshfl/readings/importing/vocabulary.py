@@ -38,10 +38,11 @@ VALUE_NAME = "(net|active)?(load|power|demand|consumption|energy|usage|value|rea
 
 START_WORDS = (
     r"start\w*|begin\w*|from|von|ab|anfang|debut|inicio|inicial|desde|inizio|van|fra|fran|od|alku\w*"
-    r"|(interval+|period|time)(start|beginn?)"
+    r"|\w+(start|beginn?|anfang)"
 )
 END_WORDS = (
-    r"end(ing|e|s|time\w*|date\w*|zeit\w*|datum)?|(interval+|period|hour|time)end(e|ing)?|he"
+    r"end(ing|e|s|time\w*|date\w*|zeit\w*|datum)?|\w+ende|he"
+    r"|\w*(interval+|period|hour|time|date|stamp|read|reading|slot)end(ing)?"
     r"|until|to|stop|bis|fin|fine|final|fim|hasta|tot|eind\w*|slut\w*|till?|loppu\w*|koniec"
 )
 HOUR_WORDS = "hour(ending)?|hr|he|hora|ora|heure|stunde|uur|timme|godzina|tunti"
@@ -82,6 +83,7 @@ SITE_WORDS = (
 )
 # After a quantity, these leave it a quantity, as in "Power total".
 QUALIFIER_WORDS = "total|sum|average|today|rate|output|input|yield|used|flow|meter|forecast|ac|dc"
+TOTAL_WORDS = r"tota+le?|sum(me)?|gesamt\w*"
 STATISTIC_WORDS = "min|max|avg|mean"
 REGISTER_WORDS = (
     r"cumul\w*|kumul\w*|ac+umul\w*|register|counter|lifetime|index|\w*(zae?hler|meter|maler)stand"
@@ -134,6 +136,13 @@ def names_only_part(name: str) -> bool:
     return has_word(name, PART_WORDS) and all(
         re.fullmatch(neutral_words, word) for word in split_words(name)
     )
+
+
+def names_single_part(name: str) -> bool:
+    """Return whether `name` is a phase, a tariff or a numbered register, and so not a total."""
+    is_tariff_code = re.search(r"(?<![\d.])[12]\.\d+\.[1-9]", name)
+    is_part = is_tariff_code or has_word(name, PART_WORDS, r"gc|[be]\d")
+    return bool(is_part) and not has_word(name, TOTAL_WORDS)
 
 
 def find_direction(name: str) -> Direction | None:

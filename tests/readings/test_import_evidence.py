@@ -1,0 +1,256 @@
+"""An import infers only from explicit evidence in its whole input, and reports what it skips."""
+
+import zipfile
+
+import numpy as np
+import pytest
+from openpyxl import Workbook
+
+from meshfl.errors import InputError
+from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, import_file, run_import
+
+START = "2024-02-20T00:00Z"
+
+
+def build_table(header, cells_by_minute):
+    start = np.datetime64(START[:-1])
+    lines = [f"{start + minute},{cells}\n" for minute, cells in cells_by_minute]
+    return f"time,{header}\n" + "".join(lines)
+
+
+def build_hours(header, rows):
+    return build_table(header, [(60 * hour, cells) for hour, cells in enumerate(rows)])
+
+
+def import_loads(directory, text, flags=""):
+    return [load for *_, load in import_csv(directory, text, f"{UTC} {flags}")]
+
+
+@pytest.mark.parametrize(
+    ("title", "header", "expected"),
+    [
+        ("", "Audi,BMW", {"Audi": 2, "BMW": 2}),
+        ("", "Oak Road,Watts Road", {"Oak Road": 2, "Watts Road": 2}),
+        ("Values in MW\n", "Feeder E,Feeder W", {"Feeder E": 2000, "Feeder W": 2000}),
+        ("", "MW-01 (kW),MW-02 (W)", {"MW-01": 2, "MW-02": 0.002}),
+        ("", "North MW,South MW", {"North": 2000, "South": 2000}),
+        ("Customer,BMW\n", "Value,Voltage", {"export": 2}),
+        ("", "LOADMW,Voltage", {"export": 2000}),
+    ],
+)
+def test_letters_of_a_name_are_no_unit(tmp_path, title, header, expected):
+    rows = import_csv(tmp_path, title + build_hours(header, ["2,2"]), UTC)
+    assert {name: load for name, _, load in rows} == expected
+
+
+@pytest.mark.parametrize(
+    ("title", "header"),
+    [("", "MW-01,MW-02"), ("Values in kW\n", "W-01,W-02"), ("", "Feeder MW,Feeder N")],
+)
+def test_a_symbol_that_may_be_a_name_needs_the_unit(tmp_path, title, header):
+    text = title + build_hours(header, ["2,2"])
+    with pytest.raises(InputError, match="--unit"):
+        import_csv(tmp_path, text, f"{UTC} --meter-columns")
+    rows = import_csv(tmp_path, text, f"{UTC} --meter-columns --unit kW")
+    assert {name: load for name, _, load in rows} == dict.fromkeys(header.split(","), 2)
+
+
+@pytest.mark.parametrize(
+    ("header", "rows", "flags", "expected"),
+    [
+        ("OBIS,kW", ["1.8.0,3", "1.8.1,3", "1.8.2,0"], "--ignore-channel 1.8.0", 3),
+        ("Channel,kW", ["Export,3", "Export L1,1", "Export L2,2"], "--ignore-channel Export", -3),
+        ("Channel,kW", ["Import,0", "Export,-3"], "--add-channel Export", -3),
+        ("Import,Export", ["0,-3"], "--value-column Import --value-column Export", -3),
+        ("Generation", ["3"], "--subtract-column Generation", -3),
+        ("Generation", ["3"], "--value-column Generation", 3),
+        ("Value (kW),Unit", ["3,MW"], "--unit MW", 3000),
+    ],
+)
+def test_ambiguous_channels_need_a_flag(tmp_path, header, rows, flags, expected):
+    text = build_table(header, [(0, row) for row in rows])
+    with pytest.raises(InputError, match=flags.split()[0]):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, flags) == [expected]
+
+
+def test_a_lone_export_column_is_negative_load(tmp_path):
+    assert import_loads(tmp_path, build_hours("Einspeisung (kW)", [3, 1])) == [-3, -1]
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_a_channel_that_is_empty_at_either_end_is_a_gap(tmp_path, direction):
+    text = build_hours("Import kW,Export kW", [*["3,1"] * 9, ",0"][::direction])
+    assert import_loads(tmp_path, text) == [2] * 9
+
+
+def test_overlapping_files_with_other_headers_are_not_added(tmp_path):
+    (tmp_path / "net.csv").write_text(build_hours("Meter,Load kW", ["a,3", "a,2"]))
+    text = build_hours("Meter,Import kW,Export kW", ["a,3,0", "a,2,0"])
+    with pytest.raises(InputError, match="may include"):
+        import_loads(tmp_path, text, str(tmp_path / "net.csv"))
+
+
+@pytest.mark.parametrize("header", ["kWh", "Cumulative energy (kWh)"])
+@pytest.mark.parametrize(
+    "totals",
+    [
+        900 + np.cumsum(([40, 50] * 9 + [-45] * 6) * 4),
+        (5000 + np.cumsum([40, 50] * 20)) * (np.arange(40) % 7 != 5),
+    ],
+)
+def test_register_totals_that_also_fall_need_the_flag(tmp_path, header, totals):
+    with pytest.raises(InputError, match="--register-totals"):
+        import_loads(tmp_path, build_hours(header, totals))
+
+
+@pytest.mark.parametrize(("level", "loads"), [(5e4, [3, -2]), (-5e4, [3, -2]), (5e4, [3, 2])])
+@pytest.mark.parametrize(("index", "faulty_total"), [(0, 0), (3, 0), (12, 0), (16, 0), (12, 1e6)])
+def test_a_faulty_total_is_a_gap(tmp_path, level, loads, index, faulty_total):
+    loads = np.repeat(loads, 8)
+    totals = level + np.cumsum([0, *loads])
+    totals[index] = faulty_total
+    expected = [load for row, load in enumerate(loads) if row not in (index - 1, index)]
+    assert import_loads(tmp_path, build_hours("kWh", totals), "--register-totals") == expected
+
+
+def test_the_interval_is_measured_across_files(tmp_path):
+    (tmp_path / "late.csv").write_text(build_table("Meter,kWh", [(1440, "a,1"), (1620, "a,1")]))
+    text = build_table("Meter,kWh", [(minute, "a,1") for minute in range(0, 1440, 15)])
+    assert import_loads(tmp_path, text, str(tmp_path / "late.csv")) == [4] * 98
+
+
+@pytest.mark.parametrize("fine_start", [0, 2880])
+def test_an_interval_changes_beside_gaps(tmp_path, fine_start):
+    fine = [(fine_start + 15 * index, 1) for index in range(48) if index % 10 != 5]
+    coarse = [(minute, 4) for minute in range(720, 2880, 60)]
+    assert set(import_loads(tmp_path, build_table("kWh", fine + coarse))) == {4}
+
+
+@pytest.mark.parametrize("interval", [300, 900, 3600])
+def test_late_timestamps_do_not_scale_energy(tmp_path, interval):
+    seconds = (
+        1_708_387_200 + interval * np.arange(200) + np.random.default_rng(0).integers(60, size=200)
+    )
+    text = "time,kWh\n" + "".join(f"{second},1\n" for second in seconds)
+    assert set(import_loads(tmp_path, text)) == {3600 / interval}
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        [(0, 1), (180, 1), (1425, 1)],
+        [(minute, "" if minute % 60 else 1) for minute in range(0, 1440, 15)],
+        [(minute, 1) for minute in [*range(0, 1440, 60), 615]],
+    ],
+)
+def test_an_interval_without_evidence_needs_the_flag(tmp_path, rows):
+    with pytest.raises(InputError, match="--interval-minutes"):
+        import_loads(tmp_path, build_table("kWh", rows))
+    assert set(import_loads(tmp_path, build_table("kWh", rows), "--interval-minutes 15")) == {4}
+
+
+@pytest.mark.parametrize("missing", [(1, 2), (0,), (3,), (5, 6), (0, 7)])
+def test_gaps_in_the_autumn_hours(tmp_path, missing):
+    loads = [None if index in missing else index for index in range(8)]
+    lines = [f"2024-10-27 02:{load % 4 * 15:02},{load}\n" for load in loads if load is not None]
+    rows = import_csv(tmp_path, "time,kW\n" + "".join(lines), ZURICH)
+    assert rows == build_rows("export", "2024-10-27T00:00Z", 15, loads)
+
+
+def build_day(date, cells):
+    header = ",".join(f"H{hour + 1}" for hour in range(len(cells)))
+    return f"Date,{header}\n{date},{','.join(map(str, cells))}\n"
+
+
+@pytest.mark.parametrize(("cell", "load"), [(0, 0), ("", None)])
+def test_a_25th_hour_without_load_shifts_nothing(tmp_path, cell, load):
+    rows = import_csv(tmp_path, build_day("2024-10-27", [*[1, 3, 2] * 8, cell]), ZURICH)
+    assert rows == build_rows("export", "2024-10-27T00:00+02:00", 60, [*[1, 3, 2] * 8, load])
+
+
+@pytest.mark.parametrize(
+    ("flag", "padding"), [("--elapsed-intervals", 23), ("--clock-intervals", 2)]
+)
+def test_a_spring_day_with_two_possible_paddings_needs_the_flag(tmp_path, flag, padding):
+    cells = [0] * 7 + [1, 3, 2] * 4 + [0] * 5
+    text = build_day("2024-03-31", cells)
+    with pytest.raises(InputError, match=flag):
+        import_csv(tmp_path, text, ZURICH)
+    expected = build_rows("export", "2024-03-31T00:00+01:00", 60, np.delete(cells, padding))
+    assert import_csv(tmp_path, text, f"{ZURICH} {flag}") == expected
+
+
+@pytest.mark.parametrize(
+    ("start", "count"), [("2024-02-20T01:00+01", 24), ("2024-10-27T01:00+02", 25)]
+)
+def test_a_numbered_total_belongs_to_the_end_of_its_hour(tmp_path, start, count):
+    text = build_day(start[:10], 900 + np.cumsum(range(count)))
+    rows = import_csv(tmp_path, text, f"{ZURICH} --unit kWh --register-totals")
+    assert rows == build_rows("export", start, 60, range(1, count))
+
+
+@pytest.mark.parametrize(
+    ("header", "cell"),
+    [
+        ("Time (UTC\u22125)", "2024-02-19 19:00"),
+        ("Time", "2024-02-19 19:00\u221205:00"),
+        ("Period", "2024-02-20 00:00 - 00:15 +00:00"),
+        ("Period", "2024-02-20 03:00 - 03:15 (UTC+3)"),
+        ("Period", "2024-02-20 02:00+02:00 - 2024-02-20 01:15+01:00"),
+        ("Periodenende", "2024-02-20 01:15"),
+    ],
+)
+def test_a_stated_clock_applies(tmp_path, header, cell):
+    rows = import_csv(tmp_path, f"{header},kW\n{cell},1\n", f"{ZURICH} --interval-minutes 15")
+    assert rows == build_rows("export", START, 15, [1])
+
+
+@pytest.mark.parametrize("head", ["Time zone: UTC+1\nTime", "Time (UTC+5.5)"])
+def test_a_stated_offset_is_not_read_as_utc(tmp_path, head):
+    with pytest.raises(InputError, match="--clock-zone"):
+        import_loads(tmp_path, f"{head},kW\n2024-02-20 00:00,1\n")
+
+
+def test_row_numbers_are_no_meters(tmp_path):
+    text = build_hours("id,power_kw", ["1,5", "2,4", "3,6"])
+    with pytest.raises(InputError, match="--ignore-column id"):
+        import_loads(tmp_path, text)
+    rows = import_csv(tmp_path, text, f"{UTC} --ignore-column id")
+    assert rows == build_rows("export", START, 60, [5, 4, 6])
+
+
+@pytest.mark.parametrize("number_format", ["h:mm", "[h]:mm"])
+def test_a_workbook_keeps_its_column_of_midnight(tmp_path, number_format):
+    workbook = Workbook()
+    workbook.active.append(["Date", 1 / 3, 2 / 3, 1])
+    for cell in workbook.active[1]:
+        cell.number_format = number_format
+    workbook.active.append(["2024-02-20", 5, 4, 6])
+    workbook.save(tmp_path / "a.xlsx")
+    assert import_file(tmp_path / "a.xlsx", UTC) == build_rows("a", START, 480, [5, 4, 6])
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp850"])
+def test_member_names_without_the_utf8_flag(tmp_path, encoding):
+    path, name = tmp_path / "all.zip", "Zähler Süd".encode(encoding)
+    with zipfile.ZipFile(path, "w") as archive:
+        archive.writestr("x" * len(name) + ".csv", build_hours("kW", [1]))
+    path.write_bytes(path.read_bytes().replace(b"x" * len(name), name))
+    flags = UTC
+    if encoding != "utf-8":
+        with pytest.raises(InputError, match="--archive-encoding"):
+            import_file(path, flags)
+        flags += f" --archive-encoding {encoding}"
+    assert import_file(path, flags) == build_rows("Zähler Süd", START, 60, [1])
+
+
+def test_skipped_members_columns_and_rows_are_findings(tmp_path):
+    text = build_hours("kW,Voltage", ["1,230"]) + "Total,1,\n"
+    with zipfile.ZipFile(tmp_path / "all.zip", "w") as archive:
+        archive.writestr("Licensing Office.csv", text)
+        archive.writestr("LICENSE.txt", "Terms")
+    output = run_import(tmp_path / "all.zip", "-o", tmp_path / "fleet", *UTC.split())
+    findings = output.partition("Data quality")[2].partition("Notes")[0]
+    for expected in ("'Licensing Office'", "LICENSE.txt skipped", "'Voltage'", "1 summary rows"):
+        assert expected in findings
