@@ -2,9 +2,14 @@ from dataclasses import replace
 
 from msgspec import structs
 
+from meshfl.faults.actions import StartNode, StopNode
+from meshfl.host.archive import list_versions, read_model
+from meshfl.protocol.history import Save
+from meshfl.protocol.records import compute_hash
 from meshfl.simulator.light_fleet import plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
+from meshfl.simulator.store import MemoryStore
 
 
 def create_simulation(fleet, settings=None, **options):
@@ -27,3 +32,62 @@ def run_to_round(simulation, round_number, timeout_seconds=600):
 
 def list_events(simulation, event_type):
     return [entry.event for entry in simulation.entries if isinstance(entry.event, event_type)]
+
+
+def restart_node(simulation, node, *disk):
+    simulation.apply_action(StopNode(node, "power_loss"))
+    simulation.apply_action(StartNode(node, *disk))
+    simulation.run_for(1e-3)
+
+
+def run_until_ready(simulation, node, timeout_seconds=3000):
+    host = simulation.get_hosts()[node]
+
+    def is_ready():
+        is_confirmed = all(host.get_status(index).epoch is not None for index in host.specs)
+        return is_confirmed and not host.count_restoring_devices()
+
+    assert simulation.run_until(is_ready, timeout_seconds)
+
+
+def list_missing_copies(simulation, saves):
+    """Return each witness of `saves` whose node's last disk lacks the version."""
+    placement, held = simulation.plan.placement, set()
+    for node, outcome in simulation.outcomes.items():
+        store = MemoryStore(outcome.disk_images[-1].rows)
+        for stored in list_versions(store):
+            version = stored.version
+            assert compute_hash(read_model(store, version.model_hash)) == version.model_hash
+            for index in placement.node_ranges[node] if stored.witnesses else ():
+                held.add((placement.device_ids[index], version.cluster_id, version.version))
+    return [
+        copy
+        for save in saves
+        for witness in save.witnesses
+        if (copy := (witness, save.cluster_id, save.version)) not in held
+    ]
+
+
+def list_saves(simulation, last_round):
+    return [save for save in list_events(simulation, Save) if save.round <= last_round]
+
+
+def find_nodes(simulation, device_ids):
+    placement = simulation.plan.placement
+    indexes = [list(placement.device_ids).index(device_id) for device_id in device_ids]
+    return [int(node) for node in placement.get_nodes(indexes)]
+
+
+def run_rounds(simulation, round_count):
+    run_to_round(simulation, max(get_rounds(simulation).values()) + round_count)
+
+
+def list_held_versions(simulation):
+    """Return the versions on the last disks of a finished simulation."""
+    stores = (MemoryStore(outcome.disk_images[-1].rows) for outcome in simulation.outcomes.values())
+    return {
+        (stored.version.cluster_id, stored.version.version)
+        for store in stores
+        for stored in list_versions(store)
+        if stored.witnesses and read_model(store, stored.version.model_hash)
+    }

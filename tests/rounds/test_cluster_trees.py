@@ -15,14 +15,21 @@ from meshfl.host.port import DevicePort
 from meshfl.protocol.cluster_messages import SumReply
 from meshfl.protocol.history import Candidate, Decide, WaveEnd
 from meshfl.protocol.mesh_messages import Flush, Reply
+from meshfl.protocol.round_messages import ModelPush
 from meshfl.protocol.settings import CLUSTER_TREE_COUNT
 from meshfl.rounds.trainer import Trainer
 from meshfl.simulator.campaign import Case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation, find_wrong_weights
-from meshfl.simulator.light_fleet import LightFleet, LightWorkload, plan_light_fleet
+from meshfl.simulator.light_fleet import (
+    LightAggregation,
+    LightFleet,
+    LightWorkload,
+    plan_light_fleet,
+)
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
+from tests.rounds import support
 from tests.rounds.support import list_events, run_to_round
 from tests.support.process_fleet import ProcessFleet
 from tests.support.simulated_fleet import check_promises, collect_entries, set_running
@@ -249,3 +256,33 @@ def test_a_hub_whose_training_ends_after_a_flush_counts_its_update_once(monkeypa
         run_to_round(simulation, 5)
     assert list_events(simulation, Candidate)[-1].update_count == FLEET.device_count
     assert list(find_wrong_weights(simulation)) == []
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_an_unsampled_member_that_missed_a_delta_catches_up_during_short_rounds(monkeypatch, mode):
+    # The models of LightAggregation are too short to travel as deltas.
+    build_candidate = LightAggregation.build_candidate
+    padding = np.random.default_rng(0).bytes(992)
+    monkeypatch.setattr(
+        LightAggregation,
+        "build_candidate",
+        lambda *arguments: padding + build_candidate(*arguments),
+    )
+    victims, receive_message = set(), Device.receive_message
+
+    def drop_one_push(device, source, message):
+        if isinstance(message, ModelPush) and device.port.index in victims:
+            victims.remove(device.port.index)
+        else:
+            receive_message(device, source, message)
+
+    fleet = LightFleet(200, 5, 1, round_interval_seconds=0.2, aggregation_mode=mode)
+    with support.create_simulation(fleet, {"training_sample_size": 8}) as simulation:
+        run_to_round(simulation, 6)
+        monkeypatch.setattr(Device, "receive_message", drop_one_push)
+        for index in range(39, 200, 40):
+            victims.add(index)
+            first_round = max(support.get_rounds(simulation).values())
+            while max((rounds := support.get_rounds(simulation)).values()) < first_round + 10:
+                assert max(rounds.values()) - max(first_round, min(rounds.values())) <= 3
+                simulation.run_for(0.05)

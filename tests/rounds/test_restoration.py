@@ -30,48 +30,21 @@ from meshfl.rounds.archive_search import ArchiveSearch
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.store import MemoryStore
-from tests.rounds.support import create_simulation, get_rounds, list_events, run_to_round
+from tests.rounds.support import (
+    create_simulation,
+    find_nodes,
+    get_rounds,
+    list_events,
+    list_missing_copies,
+    list_saves,
+    restart_node,
+    run_rounds,
+    run_to_round,
+    run_until_ready,
+)
 
 # LightWorkload's models are SHA-256 digests.
 MODEL_BYTES = 32
-
-
-def restart_node(simulation, node, *disk):
-    simulation.apply_action(StopNode(node, "power_loss"))
-    simulation.apply_action(StartNode(node, *disk))
-    simulation.run_for(1e-3)
-
-
-def run_until_ready(simulation, node):
-    host = simulation.get_hosts()[node]
-
-    def is_ready():
-        is_confirmed = all(host.get_status(index).epoch is not None for index in host.specs)
-        return is_confirmed and not host.count_restoring_devices()
-
-    assert simulation.run_until(is_ready, 3000)
-
-
-def list_missing_copies(simulation, saves):
-    """Return each witness of `saves` whose node's last disk lacks the version."""
-    placement, held = simulation.plan.placement, set()
-    for node, outcome in simulation.outcomes.items():
-        store = MemoryStore(outcome.disk_images[-1].rows)
-        for stored in list_versions(store):
-            version = stored.version
-            assert compute_hash(read_model(store, version.model_hash)) == version.model_hash
-            for index in placement.node_ranges[node] if stored.witnesses else ():
-                held.add((placement.device_ids[index], version.cluster_id, version.version))
-    return [
-        copy
-        for save in saves
-        for witness in save.witnesses
-        if (copy := (witness, save.cluster_id, save.version)) not in held
-    ]
-
-
-def list_saves(simulation, last_round):
-    return [save for save in list_events(simulation, Save) if save.round <= last_round]
 
 
 @pytest.mark.parametrize(
@@ -190,16 +163,6 @@ def test_after_a_blackout_only_the_witnesses_of_recent_versions_ask(received_mes
     recent_witnesses = {witness for save in saves if save.round >= 15 for witness in save.witnesses}
     assert requesters <= recent_witnesses < {w for save in saves for w in save.witnesses}
     assert list_missing_copies(simulation, list_saves(simulation, 23)) == []
-
-
-def find_nodes(simulation, device_ids):
-    placement = simulation.plan.placement
-    indexes = [list(placement.device_ids).index(device_id) for device_id in device_ids]
-    return [int(node) for node in placement.get_nodes(indexes)]
-
-
-def run_rounds(simulation, round_count):
-    run_to_round(simulation, max(get_rounds(simulation).values()) + round_count)
 
 
 @pytest.mark.parametrize("is_healed_first", [True, False])

@@ -44,7 +44,12 @@ class ClusterModelCache(ModelCache):
 
     def request_head_model(self, cluster_index: int, head: Version) -> None:
         request = ClusterModelRequest(cluster_index, head.model_hash)
-        if head.round < FIRST_CLUSTER_TREE_ROUND or head.model_hash in self.requests:
+        if self._is_lagging(head):
+            # No push can help, since it is a delta, and the caches drop a model at the next commit.
+            self._timed_hashes = frozenset()
+            self.repeat_requests()
+            self.request_model(head.model_hash)
+        elif head.round < FIRST_CLUSTER_TREE_ROUND or head.model_hash in self.requests:
             self.request_model(head.model_hash)
         elif self._routes.is_relay(cluster_index):
             # The commit can overtake the push, whose path is longer.
@@ -67,6 +72,11 @@ class ClusterModelCache(ModelCache):
         }
         super().repeat_requests()
         self.requests |= timed
+
+    def _is_lagging(self, head: Version) -> bool:
+        """Return whether the device itself still waits for the model of a version before `head`."""
+        earlier_hashes = self._timed_hashes - {head.model_hash}
+        return any(NO_DEVICE in self.requests.get(key, ()) for key in earlier_hashes)
 
     def _request_from_parent(self, requester: int, request: ClusterModelRequest) -> None:
         self.request_model(request.model_hash, requester)
