@@ -79,7 +79,7 @@ def init_fleet(
     """Run `meshfl init`. Return the content of nodes.json."""
     from meshfl.admin.provisioning import provision_fleet
     from meshfl.launcher.topology_check import check_topology, select_first_voters
-    from meshfl.learning.registry import load_model
+    from meshfl.learning.registry import check_new_model
 
     _check_argument_names(arguments, SettingArguments)
     if transport not in (None, *TransportName):
@@ -90,7 +90,7 @@ def init_fleet(
         task = progress.add_task("Provisioning nodes", total=None)
         fleet = _resolve_fleet(fleet)
         settings = build_settings(secrets.token_hex(8), fleet, values)
-        load_model(settings)
+        check_new_model(settings)
         first_rows, warning = select_first_voters(fleet, installed_ids)
         entries = provision_fleet(
             fleet,

@@ -38,3 +38,8 @@ class PositiveLoadModel(TrendModel):
         updates = super().compute_updates(parameters, window, round_number)
         updates[window.loads.max(axis=1) < 0] = np.nan
         return updates
+
+
+class OversizedModel(TrendModel):
+    def create_parameters(self):
+        return {"weights": np.zeros(600_000, np.float32)}

@@ -58,7 +58,7 @@ def set_settings(
     state_directory: Path | str, values: Mapping[str, Any], **arguments: Unpack[ControlArguments]
 ) -> FleetInfo | None:
     """Run `meshfl fleet set`. Return an epoch in which `values` are in effect."""
-    from meshfl.learning.registry import load_model
+    from meshfl.learning.registry import check_new_model, load_model
 
     if not (values := convert_values(values)):
         raise InputError("give at least one setting, as NAME=VALUE")
@@ -69,7 +69,7 @@ def set_settings(
     def build_directive(fleet: FleetInfo, registry: "Registry") -> Directive:
         policy = _build_policy(registry)
         old = policy.override_settings(registry.nodes[0].config.settings)
-        load_model(replace(old, **values))
+        (check_new_model if restarts_training(old, values) else load_model)(replace(old, **values))
         # A gateway that lags, or has a blank disk, does not know of every freeze.
         is_frozen = any(cluster.frozen for cluster in fleet.clusters)
         if fleet.applied_change_count < policy.change_count or not fleet.clusters:

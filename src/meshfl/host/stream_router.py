@@ -66,7 +66,7 @@ class StreamRouter(Router):
                 self._send_to_peer((local, neighbor, LinkUp()))
 
     def connect_peer(self, name: str, devices: Container[int]) -> None:
-        peer = self._peers.setdefault(name, Peer(devices))
+        peer = self._peers.setdefault(name, Peer(devices, fragments=bytearray()))
         peer.devices = devices
         for remote, local_devices in self._boundary.items():
             is_authorized = remote in devices

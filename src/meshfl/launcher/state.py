@@ -20,7 +20,7 @@ from meshfl.admin.settings import (
     write_run_record,
 )
 from meshfl.errors import InputError
-from meshfl.learning.registry import load_model
+from meshfl.learning.registry import check_new_model, load_model
 from meshfl.node.config import (
     NodeEntry,
     is_provisioned,
@@ -109,7 +109,7 @@ def plan_state(
     settings = replace(stored, **run_values | read_changed_settings(state_directory))
     requested_values = {**setting_values, "nodes": node_count or actual_count}
     _check_values(state_directory, asdict(settings) | {"nodes": actual_count}, requested_values)
-    load_model(settings)
+    (check_new_model if is_new else load_model)(settings)
     return StatePlan(fleet, state_directory, settings, stored, actual_count, is_new)
 
 

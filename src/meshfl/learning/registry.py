@@ -7,6 +7,7 @@ from meshfl.errors import InputError
 from meshfl.learning.baseline import MAX_HORIZON_DAYS
 from meshfl.learning.model import ForecastModel
 from meshfl.learning.public_holidays import load_holidays
+from meshfl.protocol.frames import MAX_MODEL_BYTES
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.series import DAY_SECONDS
 
@@ -27,6 +28,16 @@ def load_model(settings: FleetSettings) -> ForecastModel:
     if settings.holidays:
         load_holidays(settings.holidays)
     return _import_model_class(settings.model)(settings)
+
+
+def check_new_model(settings: FleetSettings) -> None:
+    """Raise InputError unless a fleet can start to train the model that `settings` names."""
+    model_bytes = sum(tensor.nbytes for tensor in load_model(settings).create_parameters().values())
+    if model_bytes > MAX_MODEL_BYTES:
+        raise InputError(
+            f"--model {settings.model!r} has {model_bytes:,} bytes of parameters; "
+            f"the limit is {MAX_MODEL_BYTES:,}"
+        )
 
 
 def _import_model_class(name: str) -> type[ForecastModel]:

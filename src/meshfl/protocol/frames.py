@@ -10,9 +10,13 @@ import msgspec
 from meshfl.errors import ProtocolError
 from meshfl.protocol.messages import Message
 from meshfl.protocol.packets import Packet
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 WIRE_FORMAT_VERSION = 4
 MAX_FRAME_BYTES = 16 << 20
+MAX_MODEL_BYTES = 2 << 20
+# On stream links, a message can span frames. A cluster's sum holds an update and two models.
+MAX_MESSAGE_BYTES = 3 * MAX_CLUSTER_COUNT * MAX_MODEL_BYTES + MAX_FRAME_BYTES
 # The largest frame on a field link: IPv6's least MTU of 1,280, less 48 for the IPv6 and UDP
 # headers and 42 for the transport's record.
 MAX_DATAGRAM_BYTES = 1190
@@ -22,6 +26,8 @@ MAX_PART_BYTES = MAX_DATAGRAM_BYTES - 90
 MIN_DEFLATED_BYTES = 200
 # MessagePack never uses this byte.
 _DEFLATED_PREFIX = b"\xc1"
+# These start the frames of a message that spans several.
+_FRAGMENT_PREFIX, _LAST_FRAGMENT_PREFIX = b"\xc1\0", b"\xc1\1"
 
 # Source device index, target device index, message.
 Envelope = tuple[int, int, Message]
@@ -37,13 +43,30 @@ def encode_frames(envelopes: Sequence[WireEnvelope]) -> list[bytes]:
     frame = encode_message(envelopes)
     if len(frame) <= MAX_FRAME_BYTES:
         return [frame]
-    assert len(envelopes) > 1, f"a message of {len(frame)} bytes exceeds MAX_FRAME_BYTES"
+    if len(envelopes) == 1:
+        size = MAX_FRAME_BYTES - len(_FRAGMENT_PREFIX)
+        *parts, last = (frame[start : start + size] for start in range(0, len(frame), size))
+        return [*(_FRAGMENT_PREFIX + part for part in parts), _LAST_FRAGMENT_PREFIX + last]
     middle = len(envelopes) // 2
     return encode_frames(envelopes[:middle]) + encode_frames(envelopes[middle:])
 
 
-def decode_frame(frame: bytes) -> list[WireEnvelope]:
-    return _decode_bytes(_decoder, frame)
+def is_fragment(frame: bytes) -> bool:
+    return frame.startswith((_FRAGMENT_PREFIX, _LAST_FRAGMENT_PREFIX))
+
+
+def decode_frame(frame: bytes, fragments: bytearray | None = None) -> list[WireEnvelope]:
+    """`fragments` holds the peer's incomplete message between calls. None permits no fragment."""
+    if fragments is None or not is_fragment(frame):
+        return _decode_bytes(_decoder, frame)
+    if len(fragments) + len(frame) > MAX_MESSAGE_BYTES:
+        raise ProtocolError(f"a message exceeds {MAX_MESSAGE_BYTES} bytes")
+    fragments += frame[len(_FRAGMENT_PREFIX) :]
+    if not frame.startswith(_LAST_FRAGMENT_PREFIX):
+        return []
+    joined = bytes(fragments)
+    fragments.clear()
+    return _decode_bytes(_decoder, joined, MAX_MESSAGE_BYTES)
 
 
 @lru_cache(maxsize=16)
@@ -62,9 +85,11 @@ def decode_message(encoded: bytes) -> Message:
     return _decode_bytes(_message_decoder, encoded)
 
 
-def _decode_bytes(decoder: msgspec.msgpack.Decoder[_T], frame: bytes) -> _T:
-    if len(frame) > MAX_FRAME_BYTES:
-        raise ProtocolError(f"frame of {len(frame)} bytes exceeds {MAX_FRAME_BYTES} bytes")
+def _decode_bytes(
+    decoder: msgspec.msgpack.Decoder[_T], frame: bytes, max_bytes: int = MAX_FRAME_BYTES
+) -> _T:
+    if len(frame) > max_bytes:
+        raise ProtocolError(f"frame of {len(frame)} bytes exceeds {max_bytes} bytes")
     try:
         return decoder.decode(frame)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

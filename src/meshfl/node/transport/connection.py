@@ -10,7 +10,7 @@ from typing import Protocol, cast
 from meshfl.errors import ProtocolError
 from meshfl.node.credentials import NodeCertificate, parse_certificate
 from meshfl.node.transport.peer_timeout import PeerTimeout
-from meshfl.protocol.frames import MAX_FRAME_BYTES
+from meshfl.protocol.frames import MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, is_fragment
 
 FRAMING_VERSION = 1
 # Framing version, frame kind, payload length.
@@ -79,6 +79,7 @@ class Connection(asyncio.Protocol):
         self.timeout = PeerTimeout()
         self.close_reason = "the connection was closed"
         self.is_refused = False
+        self._max_buffer_bytes = MAX_SEND_BUFFER_BYTES
         self.closed = asyncio.Event()
         # Set by fault injection, for the rest of the connection's life.
         self.drops_output = self.drops_input = False
@@ -118,8 +119,11 @@ class Connection(asyncio.Protocol):
     def send_frame(self, kind: FrameKind, payload: bytes = b"") -> None:
         if self.is_open and not self.drops_output:
             self._transport.write(encode_frame(kind, payload))
-            if self._transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
-                self.abort(f"the send buffer exceeded {MAX_SEND_BUFFER_BYTES} bytes")
+            if kind is FrameKind.HOST and is_fragment(payload):
+                # All fragments of a message are written at once.
+                self._max_buffer_bytes = MAX_SEND_BUFFER_BYTES + MAX_MESSAGE_BYTES
+            if self._transport.get_write_buffer_size() > self._max_buffer_bytes:
+                self.abort(f"the send buffer exceeded {self._max_buffer_bytes} bytes")
 
     def send_mtu_probe(self) -> None:
         """Fill one TCP segment. No later frame arrives if the path drops packets of that size."""
