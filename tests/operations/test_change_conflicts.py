@@ -85,8 +85,6 @@ def test_an_offline_enrollment_with_a_taken_identity_never_joins(create_fleet, t
     device_ids, copy = read_registry(fleet.state).device_ids, copy_state(fleet)
     run_device_command(fleet.state, "enroll", "first", "--neighbors", device_ids[0])
     run_device_command(copy, "enroll", "second", "--neighbors", device_ids[0])
-    run_device_command(copy, "replace", device_ids[1])
-    run_device_command(copy, "revoke", device_ids[2], "--force")
     for node in range(3):
         fleet.start_node(node)
     fleet.wait_for_new_version(0, 1, 2)
@@ -130,7 +128,8 @@ def test_changes_on_both_sides_of_a_cut_are_reported_until_one_side_is_kept(crea
         api.set_frozen(copy, True, urls=[minority_url])
 
     run_device_command(fleet.state, "publish", "--keep", "local", "--url", majority_url)
-    wait_until(lambda: list_device_ids(fleet, 2) == device_ids)
+    wait_until(lambda: list_device_ids(fleet, 2) == device_ids - {min(device_ids)})
+    wait_until(lambda: clients[0].get_fleet().roster_size == 11)
     fleet.wait_for_new_version(0, 1, 2)
     fleet.stop_node(2)
     fleet.start_node(2)
@@ -138,6 +137,57 @@ def test_changes_on_both_sides_of_a_cut_are_reported_until_one_side_is_kept(crea
     assert clients[2].get_changes().changes == read_registry(fleet.state).changes
     assert not any(client.get_fleet().change_conflict for client in clients)
     assert api.set_frozen(fleet.state, True, urls=[minority_url]).clusters[0].frozen
+    fleet.check_histories()
+
+
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_a_node_that_a_discarded_change_revoked_leaves_the_roster(create_fleet, transport):
+    fleet = create_fleet(5, 5, "uniform", transport)
+    fleet.start_all()
+    copy, device_id, config = copy_state(fleet), fleet.get_device_id(4), fleet.get_entry(4).config
+    urls = [fleet.get_entry(node).api_url for node in range(5)]
+    fleet.stop_node(3)
+    fleet.stop_node(4)
+    api.set_frozen(fleet.state, False, wait_seconds=0)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    for node in range(3):
+        fleet.send_command(node, BlockPeers(*[["node-3", "node-4"]] * 2))
+    fleet.start_node(3)
+    wait_until(fleet.get_client(3).get_fleet)
+    run_device_command(copy, "revoke", device_id, "--url", urls[3])
+    for node in range(3):
+        fleet.send_command(node, BlockPeers([], []))
+    fleet.stop_node(3)
+    fleet.start_node(3)
+    wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 4)
+    wait_until(lambda: all(fleet.get_client(n).get_changes().branch_revocations for n in range(4)))
+    for node in range(4):
+        fleet.stop_node(node)
+    for node in range(5):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(*range(4))
+    wait_until(lambda: "node-4 is revoked" in "".join(map(fleet.read_log, range(4))))
+    assert fleet.get_client(0).get_fleet().roster_size == 4
+    run_device_command(fleet.state, "publish", "--url", urls[0])
+    assert config not in {entry.config for entry in read_node_list(fleet.state)}
+
+
+def test_unpublished_revocations_outlast_keeping_the_fleet(create_fleet):
+    fleet = create_fleet(5, 5)
+    copy, registry = copy_state(fleet), read_registry(fleet.state)
+    device_ids = [registry.device_ids[record.initial_devices[0]] for record in registry.nodes]
+    for arguments in (("replace", device_ids[3]), ("revoke", device_ids[4])):
+        run_device_command(copy, *arguments)
+    fleet.start_all()
+    api.set_frozen(fleet.state, False)
+    assert "key of node-3 for good" in run_device_command(copy, "publish", "--keep", "fleet")
+    assert fleet.wait_for_exit(3) == fleet.wait_for_exit(4) == ExitCode.REVOKED
+    with pytest.raises(api.InputError, match="key of node-3"):
+        run_device_command(fleet.state, "renew")
+    run_device_command(fleet.state, "replace", device_ids[3])
+    fleet.start_node(3)
+    fleet.wait_for_new_version(*range(4))
+    assert fleet.get_client(3).get_fleet().roster_size == 4
     fleet.check_histories()
 
 
@@ -151,7 +201,8 @@ def test_a_shorter_chain_can_replace_the_one_that_took_effect(create_fleet):
     api.set_frozen(fleet.state, True)
     run_device_command(copy, "publish", "--keep", "local")
     assert api.set_frozen(copy, False).changed_settings == {"horizon": 8}
-    wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 13)
+    wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 12)
+    assert device_ids[11] not in list_device_ids(fleet, 2) | set(read_registry(copy).device_ids)
     fleet.wait_for_new_version(0, 2)
     fleet.check_histories()
 

@@ -192,6 +192,31 @@ def revoke_devices(
     return list(entries.values())
 
 
+def repeat_branch_revocations(state: OperatorState) -> None:
+    """Revoke on this chain, and in the registry, the devices that another branch has revoked."""
+    registry = state.registry
+    indexes = sorted(registry.build_change_log().revoked_devices)
+    if device_ids := [device_id for index in indexes if (device_id := registry.device_ids[index])]:
+        revoke_devices(state, device_ids, force=True)
+
+
+def list_nodes_with_revoked_keys(registry: Registry) -> list[str]:
+    """Return the nodes that have devices, but whose key another branch has revoked."""
+    is_revoked = registry.build_change_log().is_key_revoked
+    return [
+        record.entry.name
+        for record in registry.nodes
+        if record.entry.device_count and is_revoked(record.entry.name, record.serial)
+    ]
+
+
+def describe_revoked_keys(node_names: Sequence[str]) -> str:
+    return (
+        f"a conflicting or discarded change has revoked the key of {format_names(node_names)} for "
+        "good; run `meshfl device replace --whole-node` for a device of each"
+    )
+
+
 def change_link(
     state: OperatorState, device_ids: tuple[str, str], *, is_added: bool, force: bool = False
 ) -> None:
@@ -237,6 +262,8 @@ def renew_certificates(
             f"this copy of the state directory lacks the key of {format_names(unknown_names)}; "
             "renew from the copy that created them, or use `meshfl device replace`"
         )
+    if revoked_names := sorted(set(names) & set(list_nodes_with_revoked_keys(state.registry))):
+        raise InputError(describe_revoked_keys(revoked_names))
     renewal_serial = state.registry.allocate_serial()
     state.save_registry()
     directories = [Path(record.entry.config).parent for record in records]

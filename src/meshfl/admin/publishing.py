@@ -12,6 +12,8 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import Literal
 
+from msgspec import msgpack
+
 from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways
 from meshfl.admin.generations import (
     adopt_generation,
@@ -20,12 +22,13 @@ from meshfl.admin.generations import (
     read_generations,
     write_fleet_id,
 )
-from meshfl.admin.life_cycle import issue_change
+from meshfl.admin.life_cycle import issue_change, repeat_branch_revocations
 from meshfl.admin.registry import Generation, OperatorState, open_operator_state
 from meshfl.admin.replay import adopt_changes, discard_changes
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.node import NodeError
 from meshfl.errors import InputError, MeshflError, ProtocolError
+from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
 from meshfl.node.changes import PolicyChange, list_chain_hashes, open_change
 from meshfl.protocol.policy import ResolveConflict
 
@@ -87,7 +90,8 @@ def synchronize_changes(
         adopted_count = catch_up_registry(state, gateways, ignores_conflicts=bool(kept_side))
         if kept_side:
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
-            issue_change(state, lambda n: PolicyChange(n, ResolveConflict()), max(terms) + 1)
+            known = tuple(map(msgpack.encode, state.registry.branch_revocations.values()))
+            issue_change(state, lambda n: PolicyChange(n, ResolveConflict(), known), max(terms) + 1)
             for directory in filter(Path.exists, discarded_directories):
                 directory.rename(directory.with_name(f"discarded-{max(terms)}-{directory.name}"))
         if adopted_count:
@@ -96,6 +100,7 @@ def synchronize_changes(
             write_changed_settings(state_directory, newest.changed_settings)
         if adopted_count or kept_side:
             state.save_registry()
+        repeat_branch_revocations(state)
         return FleetChange(state, gateways, _send_changes(state, gateways)), adopted_count
 
 
@@ -108,6 +113,10 @@ def catch_up_registry(
     if gateways:
         registry.adopt_edited_settings(gateways[0].head.shared_settings)
     for gateway in gateways:
+        revocations = list(map(decode_branch_revocation, gateway.head.branch_revocations))
+        for revocation in revocations:
+            open_change(revocation.signed_change, state.authority.verify_signature)
+        registry.add_branch_revocations(revocations)
         common_count = gateway.count_common_changes(chain_hashes)
         while common_count < gateway.head.change_count and _repair_change(
             state, gateway, common_count
@@ -119,7 +128,13 @@ def catch_up_registry(
         if common_count == len(registry.changes):
             adopt_changes(state, gateway.download_changes(common_count))
             chain_hashes = list_chain_hashes(registry.changes)
-        elif not ignores_conflicts:
+        elif ignores_conflicts:
+            branch = gateway.download_changes(common_count)
+            fork_hash = chain_hashes[common_count]
+            registry.add_branch_revocations(
+                list_branch_revocations(common_count, fork_hash, branch)
+            )
+        else:
             raise ChangeConflictError(
                 f"nothing was changed, because {gateway.client.url} has another change "
                 f"{common_count}"

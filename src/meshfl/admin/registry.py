@@ -27,6 +27,7 @@ from meshfl.node.agreed_settings import (
     select_fixed_settings,
     select_shared_settings,
 )
+from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
@@ -90,6 +91,14 @@ class Registry(Struct, kw_only=True):
     first_roster: bytes | None = None
     # Read them with meshfl.admin.generations.read_generations.
     generations: list[Generation] = []
+    # By key.
+    branch_revocations: dict[int, BranchRevocation] = {}
+
+    def add_branch_revocations(self, revocations: Iterable[BranchRevocation]) -> None:
+        for revocation in revocations:
+            self.branch_revocations.setdefault(revocation.compute_key(), revocation)
+            change = open_change(revocation.signed_change, skip_verification)
+            self.last_serial = max(self.last_serial, getattr(change, "minimum_serial", 0))
 
     def update_settings(self, values: Mapping[str, Any]) -> None:
         """Set `values` in the configuration of all present and future nodes."""
@@ -131,6 +140,8 @@ class Registry(Struct, kw_only=True):
         change_log = ChangeLog(skip_verification)
         for signed_change in self.changes:
             change_log.add_change(signed_change)
+        for revocation in self.branch_revocations.values():
+            change_log.add_branch_revocation(revocation)
         return change_log
 
 

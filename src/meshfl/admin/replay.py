@@ -20,6 +20,7 @@ from meshfl.admin.registry import NodeRecord, OperatorState
 from meshfl.admin.sites import Site
 from meshfl.errors import ProtocolError
 from meshfl.node.addresses import LOOPBACK_HOST, Address, parse_address
+from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.changes import (
     CertificateRevocation,
     DeviceRevocation,
@@ -70,18 +71,19 @@ def discard_changes(state: OperatorState, kept_count: int) -> list[Path]:
             case DeviceRevocation(index=index):
                 registry.device_ids[index] = device_ids[index]
                 adjust_device_count(hosts[index], 1)
-            case CertificateRevocation(node=name, has_successor=True):
-                _restore_predecessor(state, registry.nodes[parse_node_number(name)])
+            case CertificateRevocation(node=name, has_successor=True, minimum_serial=serial):
+                _restore_predecessor(state, registry.nodes[parse_node_number(name)], serial)
     while not (registry.nodes[-1].enrolled_devices or range(*registry.nodes[-1].initial_devices)):
         registry.nodes.pop()
-    del registry.changes[kept_count:]
+    discarded, registry.changes = registry.changes, registry.changes[:kept_count]
+    registry.add_branch_revocations(list_discarded_revocations(discarded, registry.changes))
     config_paths -= {record.entry.config for record in registry.nodes}
     return [Path(path).parent for path in config_paths]
 
 
-def _restore_predecessor(state: OperatorState, record: NodeRecord) -> None:
-    # Release 0.2 kept no predecessor.
-    record.public_key = b""
+def _restore_predecessor(state: OperatorState, record: NodeRecord, minimum_serial: int) -> None:
+    """The predecessor's key stays revoked. Release 0.2 kept no predecessor."""
+    record.public_key, record.serial = b"", minimum_serial - 1
     if record.predecessors:
         config, entry, record.public_key = record.predecessors.pop()
         record.config = replace(config, settings=record.config.settings)

@@ -15,10 +15,16 @@ from meshfl.admin.replay import adopt_changes
 from meshfl.errors import InputError, StorageError
 from meshfl.host import archive
 from meshfl.host.store import Store
+from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
 from meshfl.node.config import DATA_DIRECTORY
 from meshfl.node.files import lock_directory
-from meshfl.node.storage.change_store import build_replacement_batch, read_stored_changes
+from meshfl.node.storage.change_store import (
+    build_replacement_batch,
+    build_revocation_rows,
+    read_branch_revocations,
+    read_stored_changes,
+)
 from meshfl.node.storage.data_directory import (
     GENERATIONS_KEY,
     READINGS_FILE,
@@ -183,6 +189,7 @@ def adopt_surviving_changes(operator: OperatorState, survivors: Sequence[Survivo
     registry = operator.registry
     for survivor, store in open_state_stores(survivors):
         stored = read_stored_changes(store)
+        registry.add_branch_revocations(read_branch_revocations(store))
         count = min(len(stored), len(registry.changes))
         if stored[:count] == registry.changes[:count] or list_chain_hashes(
             stored[:count]
@@ -195,6 +202,8 @@ def adopt_surviving_changes(operator: OperatorState, survivors: Sequence[Survivo
                 "of the state directory; recover with the copy that issued them, or move that "
                 "directory aside and convert it later with --rejoin"
             )
+        else:
+            registry.add_branch_revocations(list_discarded_revocations(stored, registry.changes))
 
 
 def open_state_stores(survivors: Sequence[Survivor]) -> Iterator[tuple[Survivor, Store]]:
@@ -243,6 +252,9 @@ def convert_directory(
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             if file_name == STATE_FILE:
                 batch |= build_replacement_batch(store, signed_changes)
+                if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
+                    discarded = list_discarded_revocations(stored, signed_changes)
+                    batch |= build_revocation_rows(discarded)
             store.write_batch(batch | rows)
 
 

@@ -155,12 +155,15 @@ def run_publish(
     ] = None,
 ) -> None:
     """Exchange signed changes with running nodes, in both directions. Exits 1 if none responds."""
+    from meshfl.admin.life_cycle import describe_revoked_keys, list_nodes_with_revoked_keys
     from meshfl.admin.publishing import synchronize_changes
 
     change, adopted_count = synchronize_changes(state, urls or (), kept_side)
     if adopted_count:
         print(f"Adopted {adopted_count:,} changes that another copy of {state} issued.")
     report_publication(change)
+    if names := list_nodes_with_revoked_keys(change.state.registry):
+        typer.echo(f"warning: {describe_revoked_keys(names)}", err=True)
     raise typer.Exit(0 if change.published_urls else 1)
 
 

@@ -221,6 +221,7 @@ class ChangePage(Struct, frozen=True):
 
     `parent_hash` covers the changes before `start`, and is null if the node lacks some.
     `shared_settings` are the values of its node.toml that a peer must have too.
+    The first page lists the `branch_revocations`: those of conflicting or discarded changes.
     """
 
     fleet_id: str
@@ -231,6 +232,7 @@ class ChangePage(Struct, frozen=True):
     parent_hash: str | None
     changes: list[bytes]
     shared_settings: dict[str, bool | int | float | str] = {}
+    branch_revocations: list[bytes] = []
 
 
 class ChangeReceipt(Struct, frozen=True):

@@ -13,6 +13,7 @@ from meshfl.checker.capture import CaptureWriter
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.host.host import Host
+from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import (
     DeviceReset,
@@ -32,7 +33,11 @@ from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
-from meshfl.node.storage.change_store import ChangeStore, read_provisioned_changes
+from meshfl.node.storage.change_store import (
+    ChangeStore,
+    read_branch_revocations,
+    read_provisioned_changes,
+)
 from meshfl.node.storage.data_directory import Stores, scrub_archive
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.change_driver import describe_conflict
@@ -96,6 +101,7 @@ class Node:
         if forecasting := self.forecasting:
             self.host.health.find_stale_causes = self._find_stale_causes
             self.driver.is_pacing = lambda: forecasting.workload.is_pacing()
+        self.changes.on_branch_revocation = self._queue_branch_revocation
         self.transport.apply_access_rules()
         self.host.start(self.driver.get_time())
 
@@ -200,6 +206,19 @@ class Node:
             return describe_conflict("the newest epoch")
         return None
 
+    def _queue_branch_revocation(self, revocation: BranchRevocation) -> None:
+        """The chain may be in the middle of discarding a branch."""
+        self._change_store.add_branch_revocation(revocation)
+        asyncio.get_running_loop().call_soon(self._apply_branch_revocations)
+
+    def _apply_branch_revocations(self) -> None:
+        self.store_changes()
+        self.transport.change_driver.send_messages()
+        self.transport.apply_access_rules()
+        self._follow_new_term(now := self.driver.get_time())
+        self.host.request_roster_update(self.changes.incarnations, now)
+        self.driver.schedule_slice()
+
     def _follow_new_term(self, now: float) -> None:
         """Make the host match a chain that may have replaced any of the earlier changes."""
         host = self.host
@@ -262,6 +281,8 @@ class Node:
         try:
             for signed_change in self._change_store.load_changes(config_path):
                 self.changes.add_change(signed_change)
+            for revocation in read_branch_revocations(self.store):
+                self.changes.add_branch_revocation(revocation)
         except ProtocolError as error:
             raise InputError(f"a device change of {self.config.name} is invalid: {error}") from None
         return self._build_specs(config_path)

@@ -3,13 +3,20 @@
 Two copies of the operator's directory can sign different changes with one sequence number. A chain
 never mixes such branches, and never leaves its own for another of the same *term*. The operator
 ends a conflict with a change of a higher term. A chain stages the other branch in memory, and
-adopts it in one step when that signed change arrives.
+adopts it in one step when that signed change arrives. Only revocations outlast their branch; see
+meshfl.node.branch_revocations.
 """
 
 from collections.abc import Callable
 
+from meshfl.node.branch_revocations import (
+    BranchRevocation,
+    decode_branch_revocation,
+    list_branch_revocations,
+)
 from meshfl.node.changes import (
     Change,
+    PolicyChange,
     SignedChanges,
     compute_chain_hash,
     issues_identity,
@@ -35,6 +42,10 @@ class ChangeChain:
         self._staged_changes: list[bytes] = []
         self._fork_count = 0
         self.staged_hash: bytes | None = None
+        # By key, in the order of their arrival, and the XOR of the keys.
+        self.branch_revocations: dict[int, BranchRevocation] = {}
+        self.branch_digest = 0
+        self.on_branch_revocation: Callable[[BranchRevocation], None] | None = None
 
     @property
     def change_count(self) -> int:
@@ -72,6 +83,36 @@ class ChangeChain:
             return signed_change in self._staged_changes[-1:]
         return not self._contains_change(sequence, signed_change)
 
+    def add_branch_revocation(self, revocation: BranchRevocation) -> None:
+        """Verify and keep `revocation`, unless it is known."""
+        if (key := revocation.compute_key()) in self.branch_revocations:
+            return
+        open_change(revocation.signed_change, self._verify_signature)
+        self.branch_revocations[key] = revocation
+        self.branch_digest ^= key
+        if self._has_fork_point(revocation):
+            self._apply_branch_revocation(revocation)
+        if self.on_branch_revocation:
+            self.on_branch_revocation(revocation)
+
+    def share_revocations(self, fork_count: int) -> None:
+        """Make this chain's revocations count on those that share only `fork_count` changes."""
+        branch = map(self.signed_changes.__getitem__, range(fork_count, self.change_count))
+        applied = list(filter(self._has_fork_point, self.branch_revocations.values()))
+        for item in list_branch_revocations(fork_count, self._hashes[fork_count], branch, applied):
+            self.add_branch_revocation(item)
+
+    def _has_fork_point(self, revocation: BranchRevocation) -> bool:
+        return self.get_hash(revocation.fork_count) == revocation.fork_hash
+
+    def _apply_branch_revocation(self, revocation: BranchRevocation) -> None:
+        """Called once the chain has both `revocation` and the changes before its fork."""
+
+    def _apply_revocations_at_head(self) -> None:
+        for revocation in self.branch_revocations.values():
+            if revocation.fork_hash == self.head_hash:
+                self._apply_branch_revocation(revocation)
+
     def _contains_change(self, sequence: int, signed_change: bytes) -> bool:
         expected_hash = compute_chain_hash(self._hashes[sequence], signed_change)
         return self.get_hash(sequence + 1) == expected_hash
@@ -83,12 +124,15 @@ class ChangeChain:
         if change.term <= self.term:
             return None
         staged_changes, self._staged_changes, self.staged_hash = self._staged_changes, [], None
+        self.share_revocations(self._fork_count)
         while len(self.signed_changes) > self._fork_count:
             self.signed_changes.pop()
         self._clear_state()
+        self._apply_revocations_at_head()
         for sequence in range(self._fork_count):
             kept = self.signed_changes[sequence]
             self._apply_change(open_change(kept, self._verify_signature), kept)
+            self._apply_revocations_at_head()
         for staged in staged_changes:
             self._append_change(open_change(staged, self._verify_signature), staged)
         return change
@@ -96,6 +140,9 @@ class ChangeChain:
     def _append_change(self, change: Change, signed_change: bytes) -> None:
         self.signed_changes.append(signed_change)
         self._apply_change(change, signed_change)
+        self._apply_revocations_at_head()
+        for encoded in change.branch_revocations if isinstance(change, PolicyChange) else ():
+            self.add_branch_revocation(decode_branch_revocation(encoded))
 
     def _clear_state(self) -> None:
         """Undo all calls of `_apply_change`."""

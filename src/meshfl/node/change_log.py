@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from meshfl.node.branch_revocations import BranchRevocation
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import (
     CertificateRevocation,
@@ -20,6 +21,9 @@ from meshfl.node.changes import (
     SignedChanges,
     SingleChange,
     decode_specs,
+    list_issued_serials,
+    open_change,
+    skip_verification,
     split_change,
 )
 from meshfl.node.config import parse_node_number
@@ -58,6 +62,10 @@ class ChangeLog(ChangeChain):
     def _clear_state(self) -> None:
         super()._clear_state()
         self._minimum_serials: dict[str, int] = {}
+        # By fork_count, the serial numbers of the keys that this chain has issued after that fork.
+        self._issued_serials: dict[int, set[int]] = {}
+        # By node, the minimum_serial and fork_count of each revocation on another branch.
+        self._branch_serials: dict[str, list[tuple[int, int]]] = defaultdict(list)
         # None for a node without a successor.
         self._new_addresses: dict[str, str | None] = {}
         # Each enrolled device, and the number of its node. Any node may yet become a peer.
@@ -71,6 +79,8 @@ class ChangeLog(ChangeChain):
 
     def _apply_change(self, change: Change, signed_change: bytes) -> None:
         super()._apply_change(change, signed_change)
+        for serials in self._issued_serials.values():
+            serials.update(list_issued_serials(change))
         if isinstance(change, EnrollmentBatch):
             for spec in decode_specs(change):
                 self._record_owner(spec.index, change.device_nodes[spec.index])
@@ -79,8 +89,34 @@ class ChangeLog(ChangeChain):
         for single_change in split_change(change, self._node):
             self._record_change(single_change)
 
+    def _apply_branch_revocation(self, revocation: BranchRevocation) -> None:
+        fork_count, limit = revocation.fork_count, revocation.device_limit
+        if fork_count not in self._issued_serials:
+            own_changes = (
+                open_change(self.signed_changes[sequence], skip_verification)
+                for sequence in range(fork_count, self.change_count)
+            )
+            self._issued_serials[fork_count] = set().union(*map(list_issued_serials, own_changes))
+        for change in split_change(open_change(revocation.signed_change, skip_verification), ""):
+            if isinstance(change, DeviceRevocation) and change.index < limit:
+                self.revoked_devices.add(change.index)
+            elif isinstance(change, CertificateRevocation):
+                self._branch_serials[change.node].append((change.minimum_serial, fork_count))
+                if self.is_key_revoked(change.node, self._minimum_serials.get(change.node, 0)):
+                    indexes = (index for index in decode_indexes(change.devices) if index < limit)
+                    self.incarnations |= {
+                        index: max(change.minimum_serial, self.incarnations.get(index, 0))
+                        for index in indexes
+                    }
+
     def is_revoked(self, certificate: NodeCertificate) -> bool:
-        return certificate.key_serial < self._minimum_serials.get(certificate.name, 0)
+        return self.is_key_revoked(certificate.name, certificate.key_serial)
+
+    def is_key_revoked(self, node: str, key_serial: int) -> bool:
+        return key_serial < self._minimum_serials.get(node, 0) or any(
+            key_serial < minimum_serial and key_serial not in self._issued_serials[fork_count]
+            for minimum_serial, fork_count in self._branch_serials.get(node, ())
+        )
 
     def get_devices(self, node: str, initial_devices: range) -> Container[int]:
         is_hosted = np.asarray(self._enrolled_nodes) == parse_node_number(node)

@@ -77,7 +77,7 @@ class CertificateRevocation(BaseChange, frozen=True, tag="certificate-revocation
     has_successor: bool
     # Set if the successor listens on another address.
     new_address: str | None = None
-    # Encoded by meshfl.admin for other copies of the operator's directory. Nodes ignore it.
+    # Encoded by meshfl.admin for other copies of the operator's directory.
     new_nodes: bytes = b""
     # From encode_indexes: the devices whose incarnation becomes `minimum_serial`. Releases up to
     # 0.3 list none.
@@ -121,6 +121,8 @@ class PolicyChange(BaseChange, frozen=True, tag="policy"):
     """Takes effect with the first epoch whose proposer knows it."""
 
     directive: Directive
+    # With ResolveConflict, the encoded BranchRevocations that the operator knows.
+    branch_revocations: tuple[bytes, ...] = ()
 
 
 SingleChange = (
@@ -201,6 +203,15 @@ def issues_identity(change: Change) -> bool:
     if isinstance(change, CertificateRevocation):
         return change.has_successor
     return isinstance(change, Enrollment | EnrollmentBatch)
+
+
+def list_issued_serials(change: Change) -> list[int]:
+    """Return the serial numbers of the keys that the change comes with."""
+    if isinstance(change, EnrollmentBatch) and change.new_nodes:
+        return [serial for _, serial, *_ in msgpack.decode(change.new_nodes).values()]
+    if isinstance(change, CertificateRevocation) and change.has_successor:
+        return [change.minimum_serial]
+    return []
 
 
 def skip_verification(payload: bytes, signature: bytes) -> None:

@@ -4,7 +4,7 @@ import sys
 from typing import Annotated
 
 from aiohttp import web
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, msgpack
 
 from meshfl.client import schema
 from meshfl.client.node import CHANGE_LOG_PATH, CHANGES_PATH
@@ -39,6 +39,7 @@ class ChangeHandlers:
             if (byte_count := byte_count + len(signed_changes[-1])) >= schema.CHANGE_PAGE_BYTES:
                 break
         parent_hash = changes.get_hash(query.start)
+        revocations = () if query.start else changes.branch_revocations.values()
         page = schema.ChangePage(
             fleet_id=self._node.config.settings.fleet_id,
             authority_hash=hash_certificate(self._node.credentials.authority_pem),
@@ -48,6 +49,7 @@ class ChangeHandlers:
             parent_hash=None if parent_hash is None else parent_hash.hex(),
             changes=signed_changes,
             shared_settings=select_shared_settings(self._node.config.settings),
+            branch_revocations=list(map(msgpack.encode, revocations)),
         )
         return build_json(page)
 

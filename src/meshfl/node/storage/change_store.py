@@ -2,7 +2,7 @@
 
 import asyncio
 import mmap
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -11,12 +11,14 @@ from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import CorruptStoreError, InputError
 from meshfl.host.store import Store
+from meshfl.node.branch_revocations import BranchRevocation, decode_branch_revocation
 from meshfl.node.config import CHANGES_FILE, read_provisioning_header
 from meshfl.node.heap import trim_heap
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
 from meshfl.node.storage.store_writer import StoreWriter
 
 CHANGE_KEY_PREFIX = b"node/change/"
+BRANCH_REVOCATION_KEY_PREFIX = b"node/branch-revocation/"
 # Handling a change takes buffers of about 10 times its size. Releasing them takes a few ms.
 MIN_RELEASED_BYTES = 100_000
 
@@ -51,6 +53,9 @@ class ChangeStore:
     def pop(self) -> None:
         self._count -= 1
         self._unstored[_build_key(self._count)], self._cached = None, (-1, b"")
+
+    def add_branch_revocation(self, revocation: BranchRevocation) -> None:
+        self._unstored |= build_revocation_rows([revocation])
 
     def load_changes(self, config_path: Path) -> Iterator[bytes]:
         """Yield the stored and the provisioned changes, for the caller to verify and append."""
@@ -116,6 +121,18 @@ def read_stored_changes(store: Store) -> list[bytes]:
     while signed_change := store.read_value(_build_key(len(signed_changes))):
         signed_changes.append(signed_change)
     return signed_changes
+
+
+def read_branch_revocations(store: Store) -> list[BranchRevocation]:
+    rows = store.scan_prefix(BRANCH_REVOCATION_KEY_PREFIX)
+    return [decode_branch_revocation(value) for _, value in rows]
+
+
+def build_revocation_rows(revocations: Iterable[BranchRevocation]) -> dict[bytes, bytes]:
+    return {
+        BRANCH_REVOCATION_KEY_PREFIX + item.compute_key().to_bytes(8): msgpack.encode(item)
+        for item in revocations
+    }
 
 
 def build_replacement_batch(

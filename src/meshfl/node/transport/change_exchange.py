@@ -7,8 +7,9 @@ A *peer* is one session with one boot of a node. Its messages may be lost, repea
 2. A side whose hash differs from a claimed one adds that position to its own claim. The two claims
    thus step back to the first change that differs, and both sides know of the conflict.
 3. A side that is behind, or has a lower term, requests one chunk at a time from one peer.
+4. A side whose branch revocations differ from the claimed ones requests those in the same way.
 
-Each peer has at most one claim and one request outstanding, and every message gets at most one
+Each peer has at most one claim and two requests outstanding, and every message gets at most one
 reply. Nothing is sent once all claims are acknowledged and no peer is ahead.
 """
 
@@ -17,9 +18,11 @@ from collections.abc import Container, Hashable
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.errors import ProtocolError
+from meshfl.node.branch_revocations import decode_branch_revocation
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import compute_chain_hash
 from meshfl.node.transport.change_messages import (
@@ -31,6 +34,8 @@ from meshfl.node.transport.change_messages import (
     ExchangeMessage,
     Mismatch,
     Request,
+    RevocationChunk,
+    RevocationRequest,
     Status,
     decode_exchange_message,
     encode_exchange_message,
@@ -70,6 +75,17 @@ class PeerState:
     request_timer: RetryTimer = field(default_factory=RetryTimer)
     # Set once the peer is revoked. It may download up to its revocation, which makes it stop.
     visible_count: int | None = None
+    # How many of its branch revocations were received, and the received bytes of the next.
+    revocation_count: int = 0
+    revocation_bytes: bytes = b""
+    revocation_timer: RetryTimer = field(default_factory=RetryTimer)
+    pending_revocation_request: RevocationRequest | None = None
+
+    def list_timers(self) -> tuple[RetryTimer, ...]:
+        return self.status_timer, self.request_timer, self.revocation_timer
+
+    def build_revocation_request(self) -> RevocationRequest:
+        return RevocationRequest(self.revocation_count, len(self.revocation_bytes))
 
 
 @dataclass(slots=True)
@@ -88,13 +104,12 @@ class ChangeExchange(Generic[PeerKey]):
         self.chain = chain
         self._chunk_bytes = max_message_bytes - CHUNK_OVERHEAD_BYTES
         self._download: Download[PeerKey] | None = None
+        # By the number of changes before a conflict, the head whose revocations were shared.
+        self._shared_hashes: dict[int, bytes] = {}
 
     @property
     def next_deadline(self) -> float:
-        deadlines = (
-            min(peer.status_timer.deadline, peer.request_timer.deadline)
-            for peer in self.peers.values()
-        )
+        deadlines = (timer.deadline for peer in self.peers.values() for timer in peer.list_timers())
         return min(deadlines, default=math.inf)
 
     @property
@@ -117,7 +132,7 @@ class ChangeExchange(Generic[PeerKey]):
     def reset_backoff(self, key: PeerKey, now: float) -> bool:
         """Call this for other traffic from the peer. Return whether a deadline became earlier."""
         peer, deadline, is_earlier = self.peers[key], now + RETRY_SECONDS, False
-        for timer in (peer.status_timer, peer.request_timer):
+        for timer in peer.list_timers():
             if deadline < timer.deadline < math.inf:
                 timer.deadline, is_earlier = deadline, True
         return is_earlier
@@ -154,6 +169,10 @@ class ChangeExchange(Generic[PeerKey]):
                 peer.pending_request = message
             case Chunk() if self._download and self._download.source == key:
                 return self._receive_chunk(self._download, message)
+            case RevocationRequest():
+                peer.pending_revocation_request = message
+            case RevocationChunk() if message.request == peer.build_revocation_request():
+                self._receive_revocation_chunk(peer, message)
         return []
 
     def take_messages(
@@ -161,15 +180,28 @@ class ChangeExchange(Generic[PeerKey]):
     ) -> list[tuple[PeerKey, bytes]]:
         """A new claim for one of `pushed_keys` carries the newest change, whatever its size."""
         messages: list[tuple[PeerKey, ExchangeMessage | None]] = []
+        self._share_conflicting_revocations()
         for key, peer in self.peers.items():
             messages.append((key, self._take_status(peer, now, key in pushed_keys)))
             messages.append((key, self._take_chunk(peer)))
+            messages.append((key, self._take_revocation_request(peer, now)))
+            messages.append((key, self._take_revocation_chunk(peer)))
         if download := self._select_download():
             timer = self.peers[download.source].request_timer
             if timer.deadline <= now:
                 timer.start_attempt(now)
                 messages.append((download.source, download.request))
         return [(key, encode_exchange_message(message)) for key, message in messages if message]
+
+    def _share_conflicting_revocations(self) -> None:
+        for key, peer in self.peers.items():
+            fork_count = self.get_conflict(key) if peer.claim.mismatch else None
+            if (
+                fork_count is not None
+                and self._shared_hashes.get(fork_count) != self.chain.head_hash
+            ):
+                self._shared_hashes[fork_count] = self.chain.head_hash
+                self.chain.share_revocations(fork_count)
 
     def _get_visible_count(self, peer: PeerState) -> int:
         return min(peer.visible_count or self.chain.change_count, self.chain.change_count)
@@ -206,6 +238,8 @@ class ChangeExchange(Generic[PeerKey]):
             chain.get_hash(count) or b"",
             chain.identity_count,
             self._find_mismatch(peer.claim),
+            len(chain.branch_revocations),
+            chain.branch_digest,
         )
         if claim != peer.sent_claim:
             if is_pushed and peer.claim.change_count < count:
@@ -236,6 +270,38 @@ class ChangeExchange(Generic[PeerKey]):
                 return Chunk(request, parts, is_truncated=True)
             offset, free_bytes = 0, free_bytes - len(parts[-1])
         return Chunk(request, parts) if parts else None
+
+    def _take_revocation_request(self, peer: PeerState, now: float) -> RevocationRequest | None:
+        claim, timer = peer.claim, peer.revocation_timer
+        if (
+            claim.branch_digest == self.chain.branch_digest
+            or claim.branch_revocation_count <= peer.revocation_count
+            or peer.visible_count is not None
+        ):
+            timer.deadline = math.inf
+        elif not now < timer.deadline < math.inf:
+            timer.start_attempt(now)
+            return peer.build_revocation_request()
+        return None
+
+    def _take_revocation_chunk(self, peer: PeerState) -> RevocationChunk | None:
+        request, peer.pending_revocation_request = peer.pending_revocation_request, None
+        if request is None or request.position >= len(self.chain.branch_revocations):
+            return None
+        encoded = msgpack.encode(list(self.chain.branch_revocations.values())[request.position])
+        stop = request.offset + self._chunk_bytes
+        return RevocationChunk(request, encoded[request.offset : stop], stop < len(encoded))
+
+    def _receive_revocation_chunk(self, peer: PeerState, chunk: RevocationChunk) -> None:
+        peer.revocation_bytes, peer.revocation_timer = (
+            peer.revocation_bytes + chunk.part,
+            RetryTimer(),
+        )
+        if len(peer.revocation_bytes) > MAX_FRAME_BYTES:
+            raise ProtocolError(f"a revocation exceeds {MAX_FRAME_BYTES} bytes")
+        if not chunk.is_truncated:
+            self.chain.add_branch_revocation(decode_branch_revocation(peer.revocation_bytes))
+            peer.revocation_count, peer.revocation_bytes = peer.revocation_count + 1, b""
 
     def _plan_first_request(self, peer: PeerState) -> Request | None:
         """Return None unless this chain must follow that of `peer`."""

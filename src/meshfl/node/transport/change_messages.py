@@ -31,6 +31,8 @@ class Claim(WireStruct, frozen=True):
     head_hash: ChainHash
     identity_count: Count = 0
     mismatch: Mismatch | None = None
+    branch_revocation_count: Count = 0
+    branch_digest: int = 0
 
 
 EMPTY_CLAIM = Claim(0, 0, b"")
@@ -62,7 +64,20 @@ class Chunk(WireStruct, frozen=True, tag=2):
     is_truncated: bool = False
 
 
-ExchangeMessage = Status | Request | Chunk
+class RevocationRequest(WireStruct, frozen=True, tag=3):
+    """Asks for the receiver's encoded BranchRevocation number `position`, from byte `offset` on."""
+
+    position: Count = 0
+    offset: Count = 0
+
+
+class RevocationChunk(WireStruct, frozen=True, tag=4):
+    request: RevocationRequest
+    part: bytes
+    is_truncated: bool = False
+
+
+ExchangeMessage = Status | Request | Chunk | RevocationRequest | RevocationChunk
 
 encode_exchange_message = msgpack.Encoder().encode
 _DECODER: msgpack.Decoder[ExchangeMessage] = msgpack.Decoder(ExchangeMessage)
