@@ -28,8 +28,8 @@ after the commit, it is a lower bound, and a power loss can only make it lower. 
 stores its number in a row and then in a 12-byte file. That costs one more page in the log and one `pwrite`.
 Recording the log's size instead was rejected on paper: a reused log keeps its size, and SQLite shrinks it too.
 
-**Left.** `state.sqlite` has no counter: its commits are on a round's critical path, and consensus tolerates an
-older state. A power loss together with a truncation can hide the commits of the last seconds.
+**Later.** Salvaging an interrupted commit did lose readings, so the counter now
+[decides what is damaged](interrupted-commit.md). See also [truncated logs](truncated-log.md).
 
 ## A truncated store
 

@@ -7,6 +7,7 @@ import struct
 from collections import defaultdict
 from contextlib import suppress
 from functools import wraps
+from unittest.mock import Mock
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -16,7 +17,7 @@ from numpy.testing import assert_array_equal
 from meshfl.errors import StorageError
 from meshfl.node.storage.reading_migration import migrate_readings
 from meshfl.node.storage.reading_writer import ReadingWriter
-from meshfl.node.storage.store import SqliteStore
+from meshfl.node.storage.store import SqliteStore, UncertainWriteError
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
 from meshfl.readings.log import ReadingLog
@@ -197,6 +198,19 @@ async def test_readings_of_many_devices_take_one_commit(tmp_path):
         await node.post_readings(range(2000), [START] * 2000, range(2000))
         assert [node.buffer.get_window(d).values[-1] for d in range(2000)] == list(range(2000))
     assert node.store.write_count == 1
+
+
+@pytest.mark.parametrize(
+    ("error_type", "message"),
+    [(StorageError, "were not stored"), (UncertainWriteError, "may be after a restart")],
+)
+@run_async
+async def test_a_refusal_says_whether_the_readings_can_reappear(tmp_path, error_type, message):
+    async with ReadingNode(tmp_path / "store") as node:
+        node.store.write_batch = Mock(side_effect=error_type("injected failure"))
+        with pytest.raises(StorageError, match=message):
+            await node.post_readings(1, [START], [1])
+        assert not node.log.has_readings(1)
 
 
 @run_async

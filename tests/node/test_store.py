@@ -2,6 +2,7 @@ import asyncio
 import json
 import random
 import threading
+from itertools import islice
 
 import pytest
 from msgspec import msgpack
@@ -12,6 +13,7 @@ from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.versions import NodeQuery, iterate_version_pages
 from meshfl.node.request_gate import RequestGate
 from meshfl.node.storage.data_directory import (
+    SCRUB_PAUSE_STEPS,
     Identity,
     format_directory,
     open_directory,
@@ -108,19 +110,7 @@ def test_salvage_finds_rows_after_many_deletions(tmp_path):
         assert dict(stores.readings.scan_prefix(b"readings/")) == rows
 
 
-def test_large_store_of_readings_is_salvaged_after_a_corrupt_row_was_read(tmp_path, monkeypatch):
-    monkeypatch.setattr("meshfl.node.storage.data_directory.MAX_VERIFIED_READINGS_BYTES", 0)
-    with open_directory(tmp_path, IDENTITY) as stores:
-        stores.readings.write_batch({b"readings/1": b"marker", b"readings/2": b"reading"})
-    damage_marker(tmp_path / "readings.sqlite", b"marker")
-    with pytest.raises(CorruptStoreError), open_directory(tmp_path, IDENTITY) as stores:
-        stores.readings.scan_prefix(b"readings/")
-    with open_directory(tmp_path, IDENTITY) as stores:
-        assert stores.readings.scan_prefix(b"readings/") == [(b"readings/2", b"reading")]
-
-
-def test_the_scrub_of_a_large_state_finds_a_damaged_version(tmp_path, monkeypatch):
-    monkeypatch.setattr("meshfl.node.storage.data_directory.MAX_VERIFIED_STATE_BYTES", 0)
+def test_a_damaged_version_is_found_at_the_start_and_by_the_scrub(tmp_path):
     rows = {}
     for number in range(1, 601):
         model = b"model %d." % number
@@ -129,10 +119,20 @@ def test_the_scrub_of_a_large_state_finds_a_damaged_version(tmp_path, monkeypatc
     with open_directory(tmp_path, IDENTITY) as stores:
         stores.state.write_batch(rows)
     damage_marker(tmp_path / "state.sqlite", b"model 600.")
-    with pytest.raises(CorruptStoreError), open_directory(tmp_path, IDENTITY) as stores:
-        list(scrub_archive(stores.state))
+    with pytest.raises(CorruptStoreError), SqliteStore(tmp_path / "state.sqlite") as store:
+        list(islice(scrub_archive(store), SCRUB_PAUSE_STEPS + len(rows)))
     with open_directory(tmp_path, IDENTITY) as stores:
         assert [stored.version.round for stored in list_versions(stores.state)] == [*range(1, 600)]
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_only_the_owner_can_read_the_files_of_an_existing_directory(tmp_path, is_copied):
+    tmp_path.chmod(0o755)
+    if is_copied:
+        (tmp_path / "readings.sqlite").write_bytes(encode_store({}))
+        (tmp_path / "readings.sqlite").chmod(0o644)
+    with open_directory(tmp_path, IDENTITY):
+        assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
 
 
 def test_state_that_refers_to_a_missing_row_is_set_aside(tmp_path):

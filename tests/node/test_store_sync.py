@@ -1,13 +1,11 @@
 """Each write of the store is synced before it returns. No kill of a process can show that."""
 
-import shutil
 import sqlite3
 import subprocess
 import sys
 
-import pytest
-
 from meshfl.node.storage.store import SqliteStore
+from tests.support.tracing import require_strace
 
 SYNCHRONOUS_FULL = 2
 WRITER = """
@@ -21,8 +19,7 @@ with SqliteStore(pathlib.Path(sys.argv[1])) as store:
 
 
 def test_each_write_is_followed_by_an_fsync_of_the_log(tmp_path):
-    if not shutil.which("strace") or subprocess.run(["strace", "-qqe", "none", "true"]).returncode:
-        pytest.skip("strace cannot run here")
+    require_strace()
     command = ["strace", "-y", "-e", "trace=write,pwrite64,fsync,fdatasync", sys.executable]
     trace = subprocess.run(
         [*command, "-c", WRITER, tmp_path / "store"], capture_output=True, text=True, check=True

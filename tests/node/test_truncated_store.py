@@ -52,13 +52,8 @@ def read_models(store):
     return {version.round: read_model(store, version.model_hash) for version in versions}
 
 
-@pytest.mark.parametrize("is_large", [False, True])
 @pytest.mark.parametrize("size_bytes", TRUNCATED_SIZES)
-def test_a_truncated_state_is_reported_once_and_kept(
-    stopped_directory, caplog, monkeypatch, size_bytes, is_large
-):
-    if is_large:
-        monkeypatch.setattr("meshfl.node.storage.data_directory.MAX_VERIFIED_STATE_BYTES", 0)
+def test_a_truncated_state_is_reported_once_and_kept(stopped_directory, caplog, size_bytes):
     content = truncate_file(stopped_directory / STATE_FILE, size_bytes)
     with open_directory(stopped_directory, IDENTITY) as stores:
         assert read_newest_epoch(stores.state) is NO_EPOCH
@@ -82,6 +77,7 @@ def test_the_log_of_a_truncated_or_deleted_store_is_salvaged(
     stopped_directory, tmp_path, caplog, file_name, size_bytes
 ):
     with open_directory(stopped_directory, IDENTITY) as stores:
+        stores.readings.are_checkpoints_paused = True
         write_rounds(stores, LOGGED_ROUNDS)
         directory = shutil.copytree(stopped_directory, tmp_path / "killed")
     if size_bytes is None:

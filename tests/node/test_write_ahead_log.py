@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from meshfl.errors import StorageError
 from meshfl.host.archive import read_model, read_newest_epoch
 from meshfl.node.storage.data_directory import Identity, format_directory, open_directory
 from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
@@ -14,15 +15,20 @@ from meshfl.protocol.records import build_epoch, compute_hash
 IDENTITY = Identity("fleet", "node-0")
 LOG_NAME = "readings.sqlite-wal"
 COUNT_NAME = "readings.sqlite-commits"
+RESTART_COMMIT_INDEX = 48
 
 
 def write_killed_directory(tmp_path, commit_count):
-    """Return the files of a node that was killed after its last commit, and the rows."""
+    """Return the files of a node that was killed after its last commit, and the rows.
+
+    Its checkpoints were paused, as during a backup, so that only the logs hold the newest commits.
+    """
     generator, rows = random.Random(0), {}
     format_directory(tmp_path / "live", IDENTITY, [0], build_epoch(0, range(3)), [b"model"])
     with open_directory(tmp_path / "live", IDENTITY) as stores:
         for number in range(commit_count):
             batch = {b"row/%d" % number: generator.randbytes(100), b"row/count": b"%4d" % number}
+            stores.readings.are_checkpoints_paused = number != RESTART_COMMIT_INDEX
             stores.readings.write_batch(batch)
             stores.state.write_batch(batch)
             rows |= batch
@@ -145,15 +151,22 @@ def test_a_damaged_commit_count_reports_no_loss(tmp_path, caplog, content):
     assert not caplog.text
 
 
-@pytest.mark.parametrize(("frame_index", "expected_epoch"), [(1, -1), (-1, 0)])
-def test_only_damage_before_the_last_commit_discards_votes(tmp_path, frame_index, expected_epoch):
+@pytest.mark.parametrize(
+    ("frame_index", "counted_commit_count", "expected_epoch"),
+    [(1, 8, -1), (2, 1, -1), (-1, 8, -1), (-1, 7, 0)],
+)
+def test_only_damage_to_a_completed_commit_discards_votes(
+    tmp_path, frame_index, counted_commit_count, expected_epoch
+):
     directory, _ = write_killed_directory(tmp_path, 8)
+    counted_directory, _ = write_killed_directory(tmp_path / "counted", counted_commit_count)
+    shutil.copy(counted_directory / "state.sqlite-commits", directory)
     log_path = directory / "state.sqlite-wal"
     flip_bit(log_path, list_frame_offsets(log_path.read_bytes())[frame_index] + 2000)
     with open_directory(directory, IDENTITY) as stores:
         assert read_newest_epoch(stores.state).number == expected_epoch
         assert read_model(stores.state, compute_hash(b"model")) == b"model"
-    assert any(directory.glob("corrupt-*/state.sqlite-wal"))
+    assert any(directory.glob("corrupt-*/state.sqlite-wal")) == (expected_epoch < 0)
 
 
 def test_a_crash_after_the_log_was_removed_loses_no_row(tmp_path, monkeypatch):
@@ -166,7 +179,7 @@ def test_a_crash_after_the_log_was_removed_loses_no_row(tmp_path, monkeypatch):
             raise OSError("simulated crash")
         return replace_path(path, target)
 
-    with monkeypatch.context() as patch, pytest.raises(OSError, match="simulated crash"):
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="simulated crash"):
         patch.setattr(Path, "replace", fail_at_installation)
         read_rows(directory)
     assert read_rows(directory) == rows

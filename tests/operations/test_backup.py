@@ -62,7 +62,7 @@ def test_copy_is_consistent_while_the_log_is_restarted(tmp_path, monkeypatch):
     (tmp_path / "copy").mkdir()
     monkeypatch.setattr(shutil, "copyfile", copy_then_write)
     with SqliteStore(tmp_path / "store", sync_writes=False) as store:
-        store.limit_log_size(16 << 10)
+        store.checkpoint_each_commit(16 << 10)
         copy_database(store.path, tmp_path / "copy")
         assert not is_being_copied(store.path)
     with SqliteStore(tmp_path / "copy/store") as copy:

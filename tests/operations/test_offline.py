@@ -55,7 +55,7 @@ def test_each_witness_exports_each_saved_version_without_modification(fleet, tmp
 def test_a_damaged_model_costs_only_its_own_version(fleet, tmp_path):
     data_directory = shutil.copytree(fleet.get_directory(0) / "data", tmp_path / "data")
     command = "export", "--data-dir", data_directory, "--output", tmp_path / "models"
-    first, second, *_ = run_json(*command, "--all")
+    first, second, *others = run_json(*command, "--all")
     database = data_directory / "state.sqlite"
     # Closing the store moves the log's content into the database file.
     SqliteStore(database).close()
@@ -64,6 +64,11 @@ def test_a_damaged_model_costs_only_its_own_version(fleet, tmp_path):
     assert run_json(*command, "--version", second["version"]) == [second]
     with pytest.raises(MeshflError, match="another witness"):
         run_command(*command, "--version", first["version"])
+    shutil.rmtree(tmp_path / "models")
+    with pytest.raises(MeshflError, match=f"version {first['version']}: model"):
+        run_command(*command, "--all")
+    written_paths = set(map(str, (tmp_path / "models").iterdir()))
+    assert written_paths == {saved["path"] for saved in (second, *others)}
 
 
 def test_export_refuses_another_directory(tmp_path):

@@ -28,7 +28,8 @@ def get_data_directory(fleet, node):
 
 def read_values(data_directory):
     with open_snapshot(data_directory) as store:
-        return {value for key, value in store.scan_prefix(b"") if key != b"node/identity"}
+        changing_keys = b"node/identity", b"node/commit-count"
+        return {value for key, value in store.scan_prefix(b"") if key not in changing_keys}
 
 
 @pytest.fixture
@@ -202,7 +203,7 @@ def test_recovery_from_a_copy_of_the_state_store_alone_keeps_readings(create_fle
     for path in get_data_directory(fleet, 0).glob("state.sqlite*"):
         shutil.move(path, tmp_path)
     run_json("recover", "--state", fleet.state, "--data-dir", tmp_path)
-    (converted_path,) = tmp_path.iterdir()
+    (converted_path,) = set(tmp_path.iterdir()) - {tmp_path / "state.sqlite-commits"}
     shutil.move(converted_path, get_data_directory(fleet, 0))
     fleet.start_all()
     assert fleet.get_client(0).get_forecast(device_id).origin == origin

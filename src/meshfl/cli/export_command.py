@@ -13,7 +13,7 @@ from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionCatalog, VersionSelection
-from meshfl.errors import InputError, MeshflError
+from meshfl.errors import InputError, MeshflError, StorageError
 from meshfl.node.files import write_file
 from meshfl.node.storage.export import VersionReader, open_snapshot
 from meshfl.protocol.archive_messages import MAX_VERSION
@@ -108,14 +108,26 @@ def plan_paths(versions: list[SavedVersion], output_path: Path) -> dict[Path, Sa
 def write_models(
     paths: dict[Path, SavedVersion], get_model: Callable[[SavedVersion], bytes], as_json: bool
 ) -> None:
+    """Write all models that are intact, and then report the others."""
+    written_paths, errors = {}, []
     for path, saved in paths.items():
-        model = get_model(saved)
+        try:
+            model = get_model(saved)
+        except StorageError as error:
+            errors.append(f"{describe_versions([saved])}: {error}")
+            continue
+        written_paths[path] = saved
         path.parent.mkdir(parents=True, exist_ok=True)
         write_file(path, model)
         if not as_json:
             print(f"{path}: {saved.cluster_id}, version {saved.version}, round {saved.round}")
     if as_json:
-        options.print_json([asdict(saved) | {"path": str(path)} for path, saved in paths.items()])
+        options.print_json(
+            [asdict(saved) | {"path": str(path)} for path, saved in written_paths.items()]
+        )
+    if errors:
+        summary = f"{len(errors):,} of {len(paths):,} models were not written:"
+        raise StorageError("\n".join([summary, *errors]))
 
 
 def print_versions(versions: list[SavedVersion], as_json: bool) -> None:

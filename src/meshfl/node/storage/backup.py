@@ -16,14 +16,11 @@ from pathlib import Path
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.backups import mark_backup
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
+from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
-from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.write_ahead_log import (
-    LOG_HEADER_BYTES,
-    find_log_damage,
-    get_log_path,
-    is_database_empty,
-)
+from meshfl.node.storage.log_damage import find_log_damage
+from meshfl.node.storage.repair import find_current_file, open_intact_store
+from meshfl.node.storage.write_ahead_log import LOG_HEADER_BYTES, get_log_path, is_database_empty
 
 # Attempts end when both limits are passed. A node looks for the lock every 2 s.
 MIN_COPY_ATTEMPT_COUNT = 5
@@ -46,15 +43,21 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
         for name in names:
             if is_database_empty(data_directory / name):
                 raise CorruptStoreError(f"{data_directory / name} is empty; start the node first")
+            if find_current_file(data_directory / name).name != name:
+                raise CorruptStoreError(
+                    f"the repair of {data_directory / name} is unfinished; start the node first"
+                )
             copy_database(data_directory / name, staging_directory)
-            with SqliteStore(
-                staging_directory / name, verify_last_commit=name == READINGS_FILE
-            ) as store:
-                store.verify_content()
+            with open_intact_store(staging_directory / name) as store:
+                if store.start_counting_commits():
+                    raise CorruptStoreError(
+                        f"{data_directory / name} lacks acknowledged commits; start the node first"
+                    )
                 if (owner := read_identity(store)) and owner.node != node_name:
                     raise InputError(f"{data_directory} belongs to {owner.node}, not {node_name}")
                 if name == STATE_FILE:
                     mark_backup(store)
+            get_counter_path(store.path).unlink(missing_ok=True)
         sync_trees([staging_directory])
         # STATE_FILE is moved last, and marks the backup as complete.
         for path in sorted(staging_directory.iterdir(), key=lambda path: path.name == STATE_FILE):
@@ -68,6 +71,10 @@ def copy_database(database_path: Path, copy_directory: Path) -> None:
     """Copy a database and its log, with every write that was acknowledged before the call."""
     log_path = get_log_path(database_path)
     deadline, attempt_count = time.monotonic() + COPY_TIMEOUT_SECONDS, 0
+    # The counter is copied first, so that it does not exceed the copy's commits.
+    with suppress(FileNotFoundError):
+        counter_path = get_counter_path(database_path)
+        shutil.copyfile(counter_path, copy_directory / counter_path.name)
     with ExitStack() as stack:
         with suppress(FileNotFoundError):
             fcntl.flock(stack.enter_context(log_path.open("rb")), fcntl.LOCK_SH)

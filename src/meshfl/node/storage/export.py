@@ -14,6 +14,7 @@ from meshfl.host.archive import StoredVersion, list_versions, read_model, read_n
 from meshfl.host.store import Store
 from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE
+from meshfl.node.storage.repair import find_current_file, open_intact_store, write_store
 from meshfl.node.storage.salvage import salvage_rows
 from meshfl.node.storage.store import SqliteStore
 from meshfl.node.storage.write_ahead_log import is_database_empty
@@ -83,17 +84,19 @@ def open_snapshot(data_directory: Path, file_name: str = STATE_FILE) -> Iterator
             f"{data_directory} has no {file_name}; "
             "pass a node's data directory, such as STATE/node-0/data"
         )
-    if is_database_empty(data_directory / file_name):
-        logger.warning("%s is empty; it may have been truncated", data_directory / file_name)
+    path = find_current_file(data_directory / file_name)
+    if is_database_empty(path):
+        logger.warning("%s is empty; it may have been truncated", path)
     with ExitStack() as stack:
         copy_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="meshfl-")))
-        copy_database(data_directory / file_name, copy_directory)
+        copy_database(path, copy_directory)
         try:
-            store = stack.enter_context(SqliteStore(copy_directory / file_name))
-            store.verify_content()
+            store = stack.enter_context(open_intact_store(copy_directory / path.name))
         except CorruptStoreError:
-            rows = salvage_rows(copy_directory / file_name)
-            logger.warning("%s is corrupt; using its %d intact rows", data_directory, len(rows))
+            with salvage_rows(copy_directory / path.name) as rows:
+                logger.warning("%s is corrupt; using its %d intact rows", data_directory, len(rows))
+                write_store(copy_directory / "salvaged.sqlite", rows, rows.__getitem__)
             store = stack.enter_context(SqliteStore(copy_directory / "salvaged.sqlite"))
-            store.write_batch(rows)
+        if lost_commit_count := store.start_counting_commits():
+            logger.warning("%s lacks its last %d acknowledged commits", path, lost_commit_count)
         yield store

@@ -69,6 +69,11 @@ class ReadingWriter:
         # Callbacks run in the order of the sequence numbers, which is the order after a restart.
         commit.add_done_callback(partial(self._finish_commit, journal_entries, clock_bound))
         if not await commit:
+            if self._writer.is_failure_uncertain:
+                raise StorageError(
+                    "the readings are not in use, but may be after a restart: the disk is "
+                    "failing; post them again"
+                )
             raise StorageError("the readings were not stored: the disk is full or failing")
         async with self._window_lock:
             await self._apply_entries(entries)

@@ -1,107 +1,162 @@
-"""Reads the intact rows of a corrupt SQLite store."""
+"""Reads the intact rows of a corrupt store, without modifying it and without disk space.
 
-import shutil
-import sqlite3
-import sys
-from contextlib import closing, suppress
+Rows are collected from all pages, so a damaged page costs only its own. Pages can also hold
+outdated and deleted rows, with valid checksums. Of each key, the newest row is therefore chosen,
+and it is kept only if the table or the index still lists the key.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from io import BytesIO
 from pathlib import Path
+from typing import BinaryIO, NamedTuple
 
-from meshfl.node.files import PRIVATE_FILE_MODE, create_file
-from meshfl.node.storage.store import SCHEMA, SELECT_ROWS, encode_store, is_row_intact
-from meshfl.node.storage.write_ahead_log import (
-    PAGE_BYTES,
-    apply_frames,
-    find_log_damage,
-    get_log_path,
-    is_database_empty,
+from meshfl.errors import StorageError
+from meshfl.node.storage.log_damage import find_log_damage
+from meshfl.node.storage.pages import (
+    INDEX_INTERIOR,
+    INDEX_LEAF,
+    TABLE_INTERIOR,
+    TABLE_LEAF,
+    TABLE_ROOT_PAGE,
+    PageImage,
+    Row,
 )
-
-MIN_ROW_BYTES = 32
-# Deleted rows leave gaps: a page of chunks can span a thousand row identifiers.
-MIN_FAILED_LOOKUPS = 20_000
-READ_ERRORS = sqlite3.DatabaseError, UnicodeDecodeError, MemoryError
-# Of the file header. Zero makes SQLite use the file's size.
-PAGE_COUNT_FIELD = slice(28, 32)
+from meshfl.node.storage.write_ahead_log import Frame, Log, read_log
 
 
-def salvage_rows(path: Path) -> dict[bytes, bytes]:
-    """Return the rows of a corrupt store that are still reachable and match their checksums.
+class _Rank(NamedTuple):
+    """Of two rows with one key, the one with the higher rank is current."""
 
-    The store is not modified. After damage to its log, the result is the union of the rows of each
-    variant of that log, and of those that SQLite reads if it discards only the last commit.
+    is_allocated: bool
+    frame_index: int
+    is_reachable: bool
+    # A write that misses its key in a damaged index adds a second row.
+    row_id: int
+
+
+class _Variant:
+    """The store as it is with some frames of its log, each given with its index."""
+
+    def __init__(self, file: BinaryIO, frames: Iterable[tuple[int, Frame]]) -> None:
+        self._frames = {frame.page_number: (index, frame.page) for index, frame in frames}
+        self.image = PageImage(file, {number: page for number, (_, page) in self._frames.items()})
+        self.index_keys, self.is_index_complete = self.image.read_index_keys()
+        self._free_pages = self.image.find_free_pages()
+        self._table_pages = {number for number, _ in self.image.walk_tree(TABLE_ROOT_PAGE)}
+
+    def list_used_pages(self) -> list[int]:
+        unused_pages = self._free_pages - self._table_pages
+        return [number for number in self.image.list_page_numbers() if number not in unused_pages]
+
+    def rank_row(self, page_number: int, row: Row) -> _Rank:
+        frame_index = self._frames[page_number][0] if page_number in self._frames else -1
+        is_allocated = page_number not in self._free_pages
+        return _Rank(is_allocated, frame_index, page_number in self._table_pages, row.row_id)
+
+
+class _Location(NamedTuple):
+    rank: _Rank
+    image: PageImage
+    page_number: int
+    offset: int
+
+
+class SalvagedRows(Mapping[bytes, bytes]):
+    """Values are read on demand, since a store can exceed the memory."""
+
+    def __init__(self, path: Path, file: BinaryIO) -> None:
+        self._path = path
+        self._locations: dict[bytes, _Location] = {}
+        log, damage = read_log(path), find_log_damage(path)
+        if damage is None:
+            readable_frames = log.frames[: log.list_commit_ends()[-1]]
+            variants = [_Variant(file, ((-1, frame) for frame in readable_frames))]
+            keys = self._collect_rows(variants[0]) | variants[0].index_keys
+        else:
+            variants = _build_variants(file, log, damage.frames)
+            keys = self._collect_variants(variants, damage.frames)
+        self._search_keys(variants, keys if damage else keys - self._locations.keys())
+        self._locations = {key: self._locations[key] for key in sorted(keys) if key in self}
+        # A flipped bit in the index counts too.
+        self.lost_row_count = len(keys) - len(self)
+
+    def __len__(self) -> int:
+        return len(self._locations)
+
+    def __iter__(self) -> Iterator[bytes]:
+        return iter(self._locations)
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._locations
+
+    def __getitem__(self, key: bytes) -> bytes:
+        _, image, page_number, offset = self._locations[key]
+        row = image.read_row(image.read_page(page_number), offset)
+        if row is None or row.key != key:
+            raise StorageError(f"two reads of {self._path} differ; the disk is failing")
+        return row.value
+
+    def _collect_rows(self, variant: _Variant) -> set[bytes]:
+        """Return the keys that the table of `variant` has."""
+        keys = set()
+        for page_number in variant.list_used_pages():
+            for row in variant.image.iterate_rows(variant.image.read_page(page_number)):
+                rank = self._add_row(variant, page_number, row)
+                if rank.is_allocated and (rank.is_reachable or not variant.is_index_complete):
+                    keys.add(row.key)
+        return keys
+
+    def _collect_variants(self, variants: list[_Variant], frames: list[Frame]) -> set[bytes]:
+        """Return the keys that exist after the last of `frames`."""
+        table_keys = list(map(self._collect_rows, variants))
+        page_types = {frame.page[0] for frame in frames if not frame.is_intact}
+        # Of the table and the index, one without a damaged frame is current.
+        if _match_types(page_types, TABLE_LEAF, TABLE_INTERIOR) and variants[0].is_index_complete:
+            return variants[0].index_keys
+        if _match_types(page_types, INDEX_LEAF, INDEX_INTERIOR):
+            return table_keys[0]
+        return variants[0].index_keys.union(variants[1].index_keys, *table_keys[:2])
+
+    def _search_keys(self, variants: list[_Variant], keys: set[bytes]) -> None:
+        """Find rows whose page header or cell header is damaged."""
+        for variant in variants if keys else ():
+            for page_number in variant.list_used_pages():
+                for row in variant.image.search_rows(variant.image.read_page(page_number), keys):
+                    self._add_row(variant, page_number, row)
+
+    def _add_row(self, variant: _Variant, page_number: int, row: Row) -> _Rank:
+        rank = variant.rank_row(page_number, row)
+        if row.key not in self or rank > self._locations[row.key].rank:
+            self._locations[row.key] = _Location(rank, variant.image, page_number, row.offset)
+        return rank
+
+
+@contextmanager
+def salvage_rows(path: Path) -> Iterator[SalvagedRows]:
+    with path.open("rb") if path.exists() else BytesIO() as file:
+        yield SalvagedRows(path, file)
+
+
+def _build_variants(file: BinaryIO, log: Log, frames: list[Frame]) -> list[_Variant]:
+    """Return the store with the intact `frames`, with all of them, and in further variants.
+
+    A damaged frame can name the wrong page, so the first variant has it as an additional page.
     """
-    damage, rows = find_log_damage(path), {}
-    copy_path = path.with_name(f"salvage-{path.name}")
-    try:
-        if damage is None or not damage.is_before_last_commit:
-            _copy_database_file(path, copy_path)
-            with suppress(FileNotFoundError):
-                shutil.copy(get_log_path(path), get_log_path(copy_path))
-            rows = _salvage_file(copy_path)
-        for frames in reversed(damage.variants if damage else []):
-            _copy_database_file(path, copy_path)
-            apply_frames(copy_path, frames)
-            rows |= _salvage_file(copy_path)
-    finally:
-        _delete_database(copy_path)
-    return rows
+    separated_frames = [
+        frame if frame.is_intact else frame._replace(page_number=-index)
+        for index, frame in enumerate(frames, 1)
+    ]
+    versions = [separated_frames, frames, frames[: log.list_commit_ends()[-1]]]
+    index = log.valid_frame_count
+    for page_number in log.repaired_page_numbers if index < len(frames) else ():
+        versions.append(frames.copy())
+        versions[-1][index] = frames[index]._replace(page_number=page_number)
+    return [_Variant(file, enumerate(version)) for version in versions]
 
 
-def _copy_database_file(path: Path, copy_path: Path) -> None:
-    _delete_database(copy_path)
-    if is_database_empty(path):
-        create_file(copy_path, encode_store({}), PRIVATE_FILE_MODE)
-    else:
-        shutil.copy(path, copy_path)
-
-
-def _delete_database(path: Path) -> None:
-    for file_path in path.parent.glob(f"{path.name}*"):
-        file_path.unlink()
-
-
-def _salvage_file(path: Path) -> dict[bytes, bytes]:
-    with closing(sqlite3.connect(path)) as connection:
-        if rows := _read_intact_rows(connection, path):
-            return rows
-    # The first page holds only the header and the schema, which are the same in every store.
-    with closing(sqlite3.connect(":memory:")) as connection:
-        connection.executescript(SCHEMA)
-        content = bytearray(connection.serialize()[:PAGE_BYTES] + path.read_bytes()[PAGE_BYTES:])
-        content[PAGE_COUNT_FIELD] = bytes(4)
-        connection.deserialize(content)
-        return _read_intact_rows(connection, path)
-
-
-def _read_intact_rows(connection: sqlite3.Connection, path: Path) -> dict[bytes, bytes]:
-    """Look rows up by identifier, which skips damaged pages. A scan would end at the first."""
-    rows: dict[bytes, bytes] = {}
-    with suppress(*READ_ERRORS):
-        # With this setting SQLite reads on despite a truncated file or a damaged schema entry.
-        connection.execute("PRAGMA writable_schema=ON")
-        connection.execute(f"{SELECT_ROWS} LIMIT 0")
-        total_bytes = sum(file.stat().st_size for file in path.parent.glob(f"{path.name}*"))
-        max_failures = max(total_bytes // MIN_ROW_BYTES, MIN_FAILED_LOOKUPS)
-        row_id = failure_count = 0
-        while failure_count < max_failures and (row_id := _find_next_row_id(connection, row_id)):
-            failure_count += 1
-            with suppress(*READ_ERRORS):
-                for row in connection.execute(f"{SELECT_ROWS} WHERE rowid = ?", (row_id,)):
-                    if is_row_intact(*row):
-                        rows[row[0]], failure_count = row[2], 0
-    return rows
-
-
-def _find_next_row_id(connection: sqlite3.Connection, row_id: int) -> int:
-    """Return the next identifier to try, or 0 after the last row.
-
-    Identifiers have no checksum, so a gap is skipped only if a search from its other end agrees.
-    """
-    select = "SELECT rowid FROM entries NOT INDEXED WHERE rowid"
-    with suppress(*READ_ERRORS):
-        after = connection.execute(f"{select} > ? ORDER BY rowid LIMIT 1", (row_id,)).fetchone()
-        bound = after or (sys.maxsize,)
-        before = connection.execute(f"{select} < ? ORDER BY rowid DESC LIMIT 1", bound).fetchone()
-        if (before or (0,)) <= (row_id,) < bound:
-            return int(after[0]) if after else 0
-    return row_id + 1
+def _match_types(page_types: set[int], *expected_types: int) -> bool:
+    """Allow a flipped bit: the types of table and index pages differ in at least three."""
+    masks = 0, *(1 << bit for bit in range(8))
+    matching_types = {page_type ^ mask for page_type in expected_types for mask in masks} - {0}
+    return bool(page_types) and page_types <= matching_types

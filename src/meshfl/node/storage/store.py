@@ -1,11 +1,11 @@
 """A durable key-value store with checksummed rows in one SQLite file."""
 
+import os
 import sqlite3
 import sys
 import threading
-import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import lru_cache
 from itertools import chain, islice
 from pathlib import Path
@@ -13,36 +13,36 @@ from typing import Self
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import WriteBatch
-from meshfl.node.files import read_file_size, sync_directory, sync_path
-from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter
+from meshfl.node.files import PRIVATE_FILE_MODE, read_file_size, sync_directory, sync_path
+from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter, find_commit_count
+from meshfl.node.storage.pages import compute_checksum, is_row_intact
+from meshfl.node.storage.statements import (
+    ARE_NEIGHBORS_INTACT,
+    SCAN_ASCENDING,
+    SCAN_DESCENDING,
+    SCHEMA,
+    SCRUB_ROWS,
+    SELECT_ROWS,
+    SELECT_SCHEMA,
+)
 from meshfl.node.storage.write_ahead_log import (
-    PAGE_BYTES,
-    find_log_damage,
+    FRAME_BYTES,
+    LOG_HEADER_BYTES,
     get_log_path,
     is_database_empty,
+    read_log,
 )
 
-# Inserting into the view `changes` writes or deletes rows, so that a batch is one statement.
-# Every call into SQLite releases the GIL, and regaining it from the event loop takes a while.
-SCHEMA = """
-BEGIN;
-CREATE TABLE entries (key BLOB NOT NULL UNIQUE, checksum INTEGER NOT NULL, value BLOB NOT NULL);
-CREATE VIEW changes AS SELECT key, checksum, value FROM entries;
-CREATE TRIGGER apply_change INSTEAD OF INSERT ON changes BEGIN
-    DELETE FROM entries WHERE NEW.value IS NULL AND key = NEW.key;
-    INSERT INTO entries SELECT NEW.key, NEW.checksum, NEW.value WHERE NEW.value IS NOT NULL
-        ON CONFLICT (key) DO UPDATE SET checksum = excluded.checksum, value = excluded.value;
-END;
-COMMIT;
-"""
-SELECT_ROWS = "SELECT key, checksum, value FROM entries"
-KEY_RANGE = "WHERE key >= ? AND key < ?"
+# One step of a scrub ends at either limit.
+SCRUB_ROW_COUNT, SCRUB_BYTES = 256, 1 << 20
 # Sorts after the remainder of any key of up to 1,024 bytes.
 KEY_SUFFIX_BOUND = b"\xff" * 1025
 # SQLite allows 32,766 parameters in a statement.
 MAX_STATEMENT_ROWS = 10_000
 # SQLite's default for wal_autocheckpoint.
 DEFAULT_CHECKPOINT_PAGE_COUNT = 1000
+# After these, the log does not hold the whole commit.
+INCOMPLETE_WRITE_CODES = {sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE}
 # Result codes that are no evidence against the file's content.
 ENVIRONMENT_ERROR_CODES = {
     sqlite3.SQLITE_BUSY,
@@ -61,6 +61,10 @@ class UnavailableStoreError(StorageError):
     """The disk is full or failing, or the store is locked or not writable."""
 
 
+class UncertainWriteError(UnavailableStoreError):
+    """A write failed, and so did its removal from the disk: it can reappear after a restart."""
+
+
 class SqliteStore:
     """Implements host.store.Store. One thread may write while another reads.
 
@@ -68,20 +72,15 @@ class SqliteStore:
     space: a new store that cannot be initialized reads as empty, and each write tries again.
     """
 
-    def __init__(
-        self, path: Path, *, sync_writes: bool = True, verify_last_commit: bool = False
-    ) -> None:
-        """Without `sync_writes`, the caller must sync the file after closing the store.
-
-        Without `verify_last_commit`, a damaged last transaction of the log counts as an
-        interrupted write, and is discarded.
-        """
+    def __init__(self, path: Path, *, sync_writes: bool = True) -> None:
+        """Without `sync_writes`, the caller must sync the file after closing the store."""
         self.path = path
         self._connections: list[sqlite3.Connection] = []
         self._has_schema = False
         # While this is true, writes only append to the log, so that the files can be copied.
         self.are_checkpoints_paused = False
-        self._checkpoint_page_count = self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
+        self._checkpoints_each_commit = False
+        self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
         self._deferred_rows: dict[bytes, bytes | None] = {}
         self._commit_counter: CommitCounter | None = None
         # After a crash, the log can hold a commit that is readable but was never synced.
@@ -89,16 +88,16 @@ class SqliteStore:
             sync_path(get_log_path(path))
         if is_database_empty(path) and read_file_size(get_log_path(path)):
             raise CorruptStoreError(f"{path} is empty or missing, but has a write-ahead log")
-        if (damage := find_log_damage(path)) and (
-            damage.is_before_last_commit or verify_last_commit
-        ):
-            part = "its header" if damage.frame_index < 0 else f"frame {damage.frame_index}"
-            raise CorruptStoreError(f"{get_log_path(path)} has a wrong checksum in {part}")
+        # SQLite would let all users read it. The log gets the mode of the database.
+        with suppress(OSError):
+            path.touch(PRIVATE_FILE_MODE, exist_ok=False)
         try:
             with self._translate_errors():
                 self._writer = self._connect()
                 level = "FULL" if sync_writes else "OFF"
                 self._writer.execute(f"PRAGMA synchronous={level}")
+                # Deleted rows are overwritten, so that no salvage can take them for current ones.
+                self._writer.execute("PRAGMA secure_delete=ON").fetchall()
                 # This read must succeed, or a store with content could be taken for empty.
                 self._has_schema = self._find_schema()
                 with suppress(UnavailableStoreError):
@@ -123,7 +122,10 @@ class SqliteStore:
             self._connections.pop().close()
 
     def read_value(self, key: bytes) -> bytes | None:
-        return dict(self._select_rows("WHERE key = ?", key)).get(key)
+        value = dict(self._select_rows("WHERE key = ?", key)).get(key)
+        if value is None and self._has_schema:
+            self._verify_neighbors(key)
+        return value
 
     def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
         return self.scan_range(prefix, prefix + KEY_SUFFIX_BOUND, sys.maxsize)
@@ -137,9 +139,19 @@ class SqliteStore:
         descending: bool = False,
         key_suffix: bytes = b"",
     ) -> list[tuple[bytes, bytes]]:
-        clause = f"{KEY_RANGE} AND substr(key, -{len(key_suffix)}, {len(key_suffix)}) = ?"
-        clause += f" ORDER BY key {'DESC' if descending else 'ASC'} LIMIT ?"
-        return list(self._select_rows(clause, start, stop, key_suffix, row_count))
+        if not self._has_schema:
+            return []
+        self._verify_neighbors(stop if descending else start)
+        query, rows = SCAN_DESCENDING if descending else SCAN_ASCENDING, []
+        parameters = {"start": start, "stop": stop, "suffix": key_suffix, "row_count": row_count}
+        with self._translate_errors(), closing(self._reader.execute(query, parameters)) as cursor:
+            for is_entry_intact, key, checksum, value in cursor:
+                self._check_index(is_entry_intact and isinstance(key, bytes))
+                if not start <= key < stop:
+                    break
+                self._check_row(key, checksum, value)
+                rows.append((key, value))
+        return rows
 
     def scan_backward(self, start: bytes, stop: bytes, row_count: int) -> list[tuple[bytes, bytes]]:
         """Implements readings.log.RowReader."""
@@ -151,17 +163,17 @@ class SqliteStore:
         batch = {**self._deferred_rows, **batch}
         if self._commit_counter:
             batch |= self._commit_counter.build_next_row()
-        with self._translate_errors(), self._writer:
-            page_count = 0 if self.are_checkpoints_paused else self._checkpoint_page_count
-            if page_count != self._applied_page_count:
-                self._writer.execute(f"PRAGMA wal_autocheckpoint={page_count}").fetchall()
-                self._applied_page_count = page_count
-            if len(batch) > MAX_STATEMENT_ROWS:
-                self._writer.execute("BEGIN")
-            _insert_rows(self._writer, batch)
+        with self._translate_errors():
+            try:
+                self._commit_batch(batch)
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode not in INCOMPLETE_WRITE_CODES:
+                    self._remove_failed_commit()
+                raise
         self._deferred_rows.clear()
+        is_checkpoint_missing = self._checkpoints_each_commit and not self._run_checkpoint()
         if self._commit_counter:
-            self._commit_counter.record_commit()
+            self._commit_counter.record_commit(sync_file=is_checkpoint_missing)
 
     def start_counting_commits(self) -> int:
         """Return how many counted commits the store has lost. Counting adds a page to a commit."""
@@ -174,11 +186,15 @@ class SqliteStore:
         with suppress(UnavailableStoreError):
             self.write_batch({})
 
-    def limit_log_size(self, size_bytes: int) -> None:
-        """Checkpoint and truncate the write-ahead log at this size, instead of at 4 MB."""
-        self._checkpoint_page_count = size_bytes // PAGE_BYTES
+    def checkpoint_each_commit(self, max_log_bytes: int) -> None:
+        """Let a write return only once it is in the database file, so that its log is expendable.
+
+        While checkpoints are paused or fail, the commit counter is synced instead. A log that has
+        grown is truncated to `max_log_bytes`.
+        """
+        self._checkpoints_each_commit = True
         with self._translate_errors():
-            self._writer.execute(f"PRAGMA journal_size_limit={size_bytes}").fetchall()
+            self._writer.execute(f"PRAGMA journal_size_limit={max_log_bytes}").fetchall()
 
     def reclaim_space(self) -> None:
         """Shrink the file atomically if most of it is free, unless the disk is too full."""
@@ -192,14 +208,88 @@ class SqliteStore:
         """Raise CorruptStoreError unless the schema, all pages and all checksums are intact."""
         if not self._has_schema:
             return
+        expected_schema = list(_connect_empty_store(threading.get_ident()).execute(SELECT_SCHEMA))
         with self._translate_errors():
-            statements = self._reader.execute("SELECT sql FROM sqlite_master WHERE sql NOT NULL")
-            schema = "".join(f"{statement};\n" for (statement,) in statements)
-            problems = self._reader.execute("PRAGMA integrity_check(1)").fetchall()
-        if f"\nBEGIN;\n{schema}COMMIT;\n" != SCHEMA or problems != [("ok",)]:
+            schema = self._reader.execute(SELECT_SCHEMA).fetchall()
+            is_intact = schema == expected_schema and self._run_integrity_check()
+        if not is_intact:
             raise CorruptStoreError(f"{self.path} failed the integrity check")
         for _ in self._select_rows(""):
             pass
+
+    def scrub_rows(self, after_row_id: int) -> int:
+        """Verify the next few rows and their index entries. Return the last one's ID, or 0."""
+        if not self._has_schema:
+            return 0
+        parameters, row_id, byte_count = (after_row_id, SCRUB_ROW_COUNT), 0, 0
+        with (
+            suppress(UnavailableStoreError),
+            self._translate_errors(),
+            closing(self._reader.execute(SCRUB_ROWS, parameters)) as cursor,
+        ):
+            for row_id, indexed_row_id, key, checksum, value in cursor:
+                self._check_row(key, checksum, value)
+                self._check_index(row_id == indexed_row_id)
+                if (byte_count := byte_count + len(value)) >= SCRUB_BYTES:
+                    break
+        return row_id
+
+    def _run_integrity_check(self) -> bool:
+        self._writer.execute("BEGIN")
+        try:
+            # SQLite 3.40 skips the list of free pages if the schema's newest table is a view.
+            with suppress(UnavailableStoreError), self._translate_errors():
+                self._writer.execute("CREATE TABLE uncommitted (value)")
+            return self._writer.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+        finally:
+            self._writer.rollback()
+
+    def _commit_batch(self, batch: WriteBatch) -> None:
+        is_automatic = not (self.are_checkpoints_paused or self._checkpoints_each_commit)
+        page_count = DEFAULT_CHECKPOINT_PAGE_COUNT if is_automatic else 0
+        with self._writer:
+            if page_count != self._applied_page_count:
+                self._writer.execute(f"PRAGMA wal_autocheckpoint={page_count}").fetchall()
+                self._applied_page_count = page_count
+            if len(batch) > MAX_STATEMENT_ROWS:
+                self._writer.execute("BEGIN")
+            _insert_rows(self._writer, batch)
+
+    def _remove_failed_commit(self) -> None:
+        """SQLite leaves a commit whose fsync failed in the log, and would use it after a crash."""
+        if self._commit_counter is None:
+            return
+        try:
+            log = read_log(self.path)
+            start, stop = [0, *log.list_commit_ends()][-2:]
+            counts = (find_commit_count(frame.page) for frame in log.frames[start:stop])
+            if max(counts, default=0) > self._commit_counter.commit_count:
+                os.truncate(get_log_path(self.path), LOG_HEADER_BYTES + start * FRAME_BYTES)
+                sync_path(get_log_path(self.path))
+        except OSError as error:
+            raise UncertainWriteError(f"cannot use {self.path}: {error.strerror}") from None
+
+    def _run_checkpoint(self) -> bool:
+        """Return whether all commits are durable in the database file."""
+        with suppress(sqlite3.DatabaseError):
+            if not self.are_checkpoints_paused:
+                [(is_busy, *_)] = self._writer.execute("PRAGMA wal_checkpoint(RESTART)")
+                return not is_busy
+        return False
+
+    def _verify_neighbors(self, key: bytes) -> None:
+        """A search for `key` is right if the two index entries between which it ends are."""
+        with self._translate_errors():
+            [(are_intact,)] = self._reader.execute(ARE_NEIGHBORS_INTACT, {"key": key})
+        self._check_index(are_intact)
+
+    def _check_index(self, is_intact: bool) -> None:
+        if not is_intact:
+            raise CorruptStoreError(f"{self.path} has an index entry that differs from its row")
+
+    def _check_row(self, key: object, checksum: object, value: object) -> None:
+        if not is_row_intact(key, checksum, value):
+            raise CorruptStoreError(f"{self.path} has a row with a wrong checksum")
 
     def _find_schema(self) -> bool:
         return bool(self._writer.execute("SELECT 1 FROM sqlite_master").fetchall())
@@ -226,8 +316,7 @@ class SqliteStore:
             return
         with self._translate_errors():
             for key, checksum, value in self._reader.execute(f"{SELECT_ROWS} {clause}", parameters):
-                if not is_row_intact(key, checksum, value):
-                    raise CorruptStoreError(f"{self.path} has a row with a wrong checksum")
+                self._check_row(key, checksum, value)
                 yield key, value
 
     @contextmanager
@@ -240,6 +329,16 @@ class SqliteStore:
             # The message of the error can quote the content of a row.
             error_name = getattr(error, "sqlite_errorname", type(error).__name__)
             raise CorruptStoreError(f"{self.path} is corrupt ({error_name})") from None
+
+
+@contextmanager
+def translate_os_errors(path: Path) -> Iterator[None]:
+    """Raise UnavailableStoreError instead of OSError. `path` is named if the error has no file."""
+    try:
+        yield
+    except OSError as error:
+        message = f"cannot use {error.filename or path}: {error.strerror or error}"
+        raise UnavailableStoreError(message) from None
 
 
 def encode_store(batch: WriteBatch) -> bytes:
@@ -264,21 +363,9 @@ def _connect_empty_store(thread_id: int) -> sqlite3.Connection:
 
 
 def _insert_rows(connection: sqlite3.Connection, batch: WriteBatch) -> None:
-    rows = ((key, _compute_checksum(key, value or b""), value) for key, value in batch.items())
+    rows = ((key, compute_checksum(key, value or b""), value) for key, value in batch.items())
     while chunk := list(islice(rows, MAX_STATEMENT_ROWS)):
         placeholders = ",".join(["(?,?,?)"] * len(chunk))
         connection.execute(
             f"INSERT INTO changes VALUES {placeholders}", list(chain.from_iterable(chunk))
         )
-
-
-def _compute_checksum(key: bytes, value: bytes) -> int:
-    return zlib.crc32(value, zlib.crc32(key, len(key)))
-
-
-def is_row_intact(key: object, checksum: object, value: object) -> bool:
-    return (
-        isinstance(key, bytes)
-        and isinstance(value, bytes)
-        and checksum == _compute_checksum(key, value)
-    )

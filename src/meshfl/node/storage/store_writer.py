@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import time
 from collections.abc import Callable
@@ -10,11 +11,13 @@ from functools import partial
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import Store, WriteBatch
+from meshfl.node.storage.store import UncertainWriteError
 
 # A crash can leave this row behind. Nothing reads it, and the next probe deletes it.
 PROBE_KEY = b"node/probe"
 # Besides its rows, the failed write may have needed a few 4 kB pages for splits and the index.
 PROBE_MARGIN_BYTES = 64 * 1024
+STALLED_COMMIT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -26,6 +29,10 @@ class StoreWriter:
         self.store = store
         self.commit_seconds = 0.0
         self.is_failing = False
+        # Whether the last commit failed, and may yet be found on the disk after a restart.
+        self.is_failure_uncertain = False
+        # Of the commit in progress, by time.monotonic.
+        self._commit_start_time = math.inf
         self._failed_batch_bytes = 0
         self._fail_node = fail_node
         self._loop = asyncio.get_running_loop()
@@ -34,6 +41,10 @@ class StoreWriter:
         self._required_rows: dict[bytes, bytes | None] = {}
         self._queued_results: list[asyncio.Future[bool]] = []
         self._is_busy = self._is_closed = False
+
+    @property
+    def is_stalled(self) -> bool:
+        return time.monotonic() - self._commit_start_time >= STALLED_COMMIT_SECONDS
 
     def submit_batch(self, batch: WriteBatch) -> asyncio.Future[bool]:
         """Return a future that tells whether `batch` became durable. Futures complete in order."""
@@ -75,6 +86,7 @@ class StoreWriter:
                 partial(self._finish_commit, self._queued_rows, self._queued_results)
             )
             self._queued_rows, self._queued_results, self._is_busy = {}, [], True
+            self._commit_start_time = time.monotonic()
 
     def _write_rows(self, rows: WriteBatch) -> None:
         start_time = time.monotonic()
@@ -98,6 +110,8 @@ class StoreWriter:
             for key in self._required_rows.keys() & rows.keys():
                 del self._required_rows[key]
         self._is_busy, self.is_failing = False, error is not None
+        self.is_failure_uncertain = isinstance(error, UncertainWriteError)
+        self._commit_start_time = math.inf
         for result in results:
             if not result.cancelled():
                 result.set_result(error is None)

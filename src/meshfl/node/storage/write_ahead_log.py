@@ -1,8 +1,8 @@
-"""Finds damage in a SQLite write-ahead log, and applies the frames that follow it.
+"""Reads the frames of a SQLite write-ahead log, including those that SQLite ignores.
 
-SQLite takes the first frame with a wrong checksum for the end of the log, and discards all later
-commits without an error. A frame's checksum continues the one stored in its predecessor, so each
-frame can still be verified by itself.
+SQLite takes the first frame with a wrong checksum or salt for the end of the log, and discards all
+later commits without an error. A frame's checksum continues the one stored in its predecessor, so
+each frame can still be verified by itself.
 """
 
 import os
@@ -14,12 +14,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.node.files import read_file_size
+from meshfl.node.storage.pages import PAGE_BYTES
 
-PAGE_BYTES = 4096
 LOG_HEADER_BYTES = 32
-_RESTART_COUNT_OFFSET = 12
 # The page number, the database's page count if the frame is a commit, the salt and the checksum.
-_FRAME_HEADER = struct.Struct(">II8s8s")
+_FRAME_HEADER = struct.Struct(">II8s8x")
 FRAME_BYTES = _FRAME_HEADER.size + PAGE_BYTES
 _SALT, _CHECKSUM = slice(8, 16), slice(16, 24)
 # The lowest bit of the header's magic number selects the byte order of the checksums.
@@ -32,18 +31,26 @@ class Frame(NamedTuple):
     page_number: int
     # 0 unless the frame ends a transaction.
     page_count: int
+    salt: bytes
     page: bytes
+    # Whether the checksum matches. It does not cover the salt.
     is_intact: bool
 
 
-class DamagedLog(NamedTuple):
-    # Of the first damaged frame; -1 for the log's header.
-    frame_index: int
-    # False if only the last transaction is damaged, as after a power loss before its fsync.
-    is_before_last_commit: bool
-    # Versions of the log up to its last commit: with a repaired frame header, with the damaged
-    # frames as they are, and without them.
-    variants: list[list[Frame]]
+class Log(NamedTuple):
+    # The salt of the frames since the log's last restart; None if the header is damaged.
+    salt: bytes | None
+    frames: list[Frame]
+    # SQLite reads this many frames, and uses those up to the last commit among them.
+    valid_frame_count: int
+    # With these, which differ from its own in one bit, the first invalid frame would be intact.
+    # The checksum is linear, so such a match can also come from a flipped bit in the page.
+    repaired_page_numbers: list[int]
+
+    def list_commit_ends(self) -> list[int]:
+        """Return 0, and the frame count after each commit that SQLite reads."""
+        frames = enumerate(self.frames[: self.valid_frame_count], 1)
+        return [0, *(frame_count for frame_count, frame in frames if frame.page_count)]
 
 
 def get_log_path(database_path: Path) -> Path:
@@ -58,50 +65,28 @@ def is_database_empty(database_path: Path) -> bool:
     return read_file_size(database_path) <= 1
 
 
-def find_log_damage(database_path: Path) -> DamagedLog | None:
-    """Return None if SQLite will read every commit in the database's log."""
+def read_log(database_path: Path) -> Log:
     try:
         content = get_log_path(database_path).read_bytes()
     except FileNotFoundError:
-        return None
+        content = b""
     if (frame_count := (len(content) - LOG_HEADER_BYTES) // FRAME_BYTES) < 1:
-        return None
+        return Log(None, [], 0, [])
     header = np.frombuffer(content, np.uint8, LOG_HEADER_BYTES).reshape(1, -1)
     body = np.frombuffer(content, np.uint8, frame_count * FRAME_BYTES, LOG_HEADER_BYTES)
-    rows = body.reshape(frame_count, -1).copy()
+    rows = body.reshape(frame_count, -1)
     word_type = _WORD_TYPES.get(content[:4], "=u4")
     zeros = np.zeros((1, 8), np.uint8)
     is_header_intact = _verify_checksums(header[:, :24], zeros, header[:, 24:], word_type)[0]
-    is_header_intact &= content[:4] in _WORD_TYPES
-    word_type = word_type if is_header_intact else "=u4"
+    salt = content[16:24] if is_header_intact and content[:4] in _WORD_TYPES else None
     seeds = np.vstack([header[:, 24:], rows[:-1, _CHECKSUM]])
-    is_intact = _verify_frames(rows, seeds, word_type)
-    # Frames from before the log's last restart have another salt.
-    salt = header[0, 16:24] if is_header_intact else _find_salt(rows, is_intact)
-    is_current = (rows[:, _SALT] == salt).all(axis=1)
-    first_index = int(np.append(is_intact & is_current, False).argmin()) if is_header_intact else -1
-    if first_index == frame_count:
-        return None
-    repairs = []
-    if first_index >= 0 and (is_intact[first_index] or is_current[first_index]):
-        is_current[first_index] = True
-        repairs = _list_header_repairs(rows[first_index], seeds[first_index], word_type)
-    is_commit = is_current & rows[:, 4:8].any(axis=1)
-    lost_commit_count = int(np.count_nonzero(is_commit[max(first_index, 0) :]))
-    if not (lost_commit_count or any(frame.page_count for frame in repairs)):
-        # The frame after the last current one may have been a commit.
-        stop = first_index + int(np.append(is_current[first_index:], False).argmin()) + 1
-        is_damaged = first_index >= 0 and _has_invalid_header(rows[first_index:stop], content)
-        return DamagedLog(first_index, False, []) if is_damaged else None
-    last_index = np.flatnonzero(is_commit).max(initial=first_index)
-    frames = {
-        index: _decode_frame(rows[index].tobytes(), bool(is_intact[index]))
-        for index in np.flatnonzero(is_current[: last_index + 1]).tolist()
-    }
-    variants = [*(frames | {first_index: frame} for frame in repairs), frames]
-    variants.append({index: frame for index, frame in frames.items() if frame.is_intact})
-    frame_lists = [list(variant.values()) for variant in variants]
-    return DamagedLog(first_index, first_index < 0 or lost_commit_count > 1, frame_lists)
+    word_type = word_type if salt else "=u4"
+    frames = list(map(_decode_frame, rows, _verify_frames(rows, seeds, word_type).tolist()))
+    valid_count = [*(f.is_intact and f.salt == salt for f in frames), False].index(False)
+    page_numbers = []
+    if valid_count < frame_count and frames[valid_count].salt == salt:
+        page_numbers = _repair_page_number(rows[valid_count], seeds[valid_count], word_type)
+    return Log(salt, frames, valid_count, page_numbers)
 
 
 def is_log_truncated(database_path: Path) -> bool:
@@ -117,47 +102,18 @@ def is_log_truncated(database_path: Path) -> bool:
         return False
 
 
-def apply_frames(database_path: Path, frames: list[Frame]) -> None:
-    """Write the pages into a copy of the database file, as a checkpoint would."""
-    page_counts = [frame.page_count for frame in frames if frame.is_intact]
-    max_page_number = max([database_path.stat().st_size // PAGE_BYTES + len(frames), *page_counts])
-    with database_path.open("r+b") as file:
-        for frame in frames:
-            if 0 < frame.page_number <= max_page_number:
-                file.seek((frame.page_number - 1) * PAGE_BYTES)
-                file.write(frame.page)
+def _decode_frame(row: _Bytes, has_valid_checksum: bool) -> Frame:
+    page_number, page_count, salt = _FRAME_HEADER.unpack_from(row.data)
+    page = row[_FRAME_HEADER.size :].tobytes()
+    # Zeroed frames match their checksums too.
+    return Frame(page_number, page_count, salt, page, has_valid_checksum and page_number > 0)
 
 
-def _decode_frame(row: bytes, is_intact: bool) -> Frame:
-    page_number, page_count, *_ = _FRAME_HEADER.unpack_from(row)
-    return Frame(page_number, page_count, row[_FRAME_HEADER.size :], is_intact)
-
-
-def _has_invalid_header(rows: _Bytes, content: bytes) -> bool:
-    """Return whether SQLite cannot have written a header of `rows` to the log `content`.
-
-    Page numbers start at 1. Each restart of the log increments the first half of the salt.
-    """
-    restart_count, salt = struct.unpack_from(">II", content, _RESTART_COUNT_OFFSET)
-    page_numbers, _, salts = np.ascontiguousarray(rows[:, :12]).view(">u4").T
-    return bool(((page_numbers == 0) | (np.uint32(salt) - salts > restart_count)).any())
-
-
-def _find_salt(rows: _Bytes, is_intact: NDArray[np.bool_]) -> _Bytes:
-    """Return the salt of the first intact frame. Zeroed frames match their checksums too."""
-    salt: _Bytes = rows[(is_intact & rows[:, _SALT].any(axis=1)).argmax(), _SALT]
-    return salt
-
-
-def _list_header_repairs(row: _Bytes, seed: _Bytes, word_type: str) -> list[Frame]:
-    """Return the intact frames that differ from `row` in one bit of the page number or count.
-
-    The checksum is linear, so such a match can also come from a flipped bit in the page.
-    """
-    candidates = np.tile(row, (64, 1))
-    candidates[:, :8] ^= np.packbits(np.eye(64, dtype=np.uint8), axis=1)
-    is_intact = _verify_frames(candidates, np.tile(seed, (64, 1)), word_type)
-    return [_decode_frame(candidate.tobytes(), True) for candidate in candidates[is_intact]]
+def _repair_page_number(row: _Bytes, seed: _Bytes, word_type: str) -> list[int]:
+    candidates = np.tile(row, (32, 1))
+    candidates[:, :4] ^= np.packbits(np.eye(32, dtype=np.uint8), axis=1)
+    is_intact = _verify_frames(candidates, np.tile(seed, (32, 1)), word_type)
+    return [int.from_bytes(candidate[:4].tobytes()) for candidate in candidates[is_intact]]
 
 
 def _verify_frames(rows: _Bytes, seeds: _Bytes, word_type: str) -> NDArray[np.bool_]:

@@ -1,0 +1,17 @@
+# One damaged page cost every row below it
+
+**Found by** independent tests of storage (`flipped_bit_in_root_page_loses_all_rows`) and of export
+(`export_skips_intact_models`). A flipped bit in the table's root gave "kept 0 rows". `export --all` also stopped at
+the first damaged model, and wrote 2 of 20.
+
+**Cause.** Salvage looked rows up through SQLite's B-tree.
+
+**Fix.** `node/storage/pages.py` parses every page by itself. A row whose page header or cell pointer is damaged is
+found by its record header. Such a scan also meets outdated and deleted rows, so free pages are skipped, and an
+unreachable row counts only if the index lists its key or is itself unreadable. Stores now set `secure_delete`.
+`export` writes all intact models, then names the others and exits 2.
+
+**Rejected.** SQLite's recovery extension: Python's `sqlite3` does not expose it.
+
+**Test.** `tests/node/test_flipped_bits.py` flips bits in the header, the pointers and the cells of every kind of
+page, and in every frame of a log, also with outdated rows on free pages. `tests/operations/test_offline.py` covers export.
