@@ -423,6 +423,45 @@ def test_revoked_node_learns_of_it_and_is_heard_again_only_with_a_new_certificat
     uvloop.run(run_scenario())
 
 
+@with_both_carriers
+def test_nodes_with_other_source_addresses_dial_each_other_once(fleet, monkeypatch, carrier):
+    async def report_mismatch(*_):
+        return False
+
+    monkeypatch.setattr(field, "resolves_to_host", report_mismatch)
+    monkeypatch.setattr(field, "REFUSAL_BACKOFF_SECONDS", 0)
+    admit_session, sessions = field.FieldTransport.admit_session, []
+
+    def record_session(transport, session):
+        sessions.append(session)
+        admit_session(transport, session)
+
+    monkeypatch.setattr(field.FieldTransport, "admit_session", record_session)
+
+    async def run_scenario():
+        sender, receiver = Endpoint(fleet, 0, carrier), Endpoint(fleet, 1, carrier)
+        await sender.deliver_frame(receiver, b"first")
+        await await_condition(lambda: len(sessions) >= 4)
+        for number in range(20):
+            await sender.deliver_frame(receiver, b"%d" % number)
+        assert len(sessions) == 4
+
+    uvloop.run(run_scenario())
+
+
+def test_a_frame_that_is_held_at_the_timeout_of_a_dial_gets_another(fleet, monkeypatch):
+    monkeypatch.setattr(dtls_carrier, "INITIAL_RETRY_SECONDS", 2 * TIMEOUT_SECONDS)
+    monkeypatch.setattr(field, "DIAL_DEMAND_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr(field, "HANDSHAKE_TIMEOUT_SECONDS", 1)
+
+    async def run_scenario():
+        sender, _, receiver = await create_relayed_pair(fleet, [0])
+        sender.transport.send_frame("node-1", b"frame")
+        await await_condition(lambda: receiver.frames)
+
+    uvloop.run(run_scenario())
+
+
 def test_a_copy_that_dials_from_another_host_is_compared_with_the_idle_node(fleet):
     async def run_scenario():
         original, receiver = Endpoint(fleet, 0), Endpoint(fleet, 1)

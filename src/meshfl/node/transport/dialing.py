@@ -1,10 +1,13 @@
 """Resolves a peer's address for each dial, and tries every IP address that it has."""
 
 import asyncio
+import errno
+import os
 import socket
 from asyncio.staggered import staggered_race
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import ExitStack
 from functools import partial
 from typing import TypeVar
 
@@ -39,6 +42,32 @@ async def resolves_to_host(address: Address, host: str) -> bool:
     return parse_ip_address(host.removeprefix("::ffff:").partition("%")[0]) in {
         parse_ip_address(entry.host.partition("%")[0]) for entry in resolved
     }
+
+
+async def connect_socket(address: Address) -> socket.socket:
+    """Return a TCP socket that is connected to the numeric `address`, or raise OSError.
+
+    uvloop's own connect drops the zone of a link-local address, and so uses any interface.
+    """
+    family, kind, _, _, target = socket.getaddrinfo(
+        *address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
+    )[0]
+    loop, is_writable = asyncio.get_running_loop(), asyncio.Event()
+    with ExitStack() as cleanup:
+        connected_socket = cleanup.enter_context(socket.socket(family, kind))
+        connected_socket.setblocking(False)
+        if (error_number := connected_socket.connect_ex(target)) == errno.EINPROGRESS:
+            loop.add_writer(connected_socket.fileno(), is_writable.set)
+            try:
+                await is_writable.wait()
+            finally:
+                loop.remove_writer(connected_socket.fileno())
+            error_number = connected_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        if error_number:
+            raise OSError(error_number, os.strerror(error_number))
+        connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        cleanup.pop_all()
+    return connected_socket
 
 
 async def dial_any_address(

@@ -89,6 +89,8 @@ class Peer:
     host_check: asyncio.Task[None] | None = None
     # When the peer last dialed from another host than the configured one.
     mismatch_time: float = -math.inf
+    # When the newest session that this node dialed was established.
+    dialed_session_time: float = -math.inf
     receive_time: float = -math.inf
     # When the oldest datagram that awaits an answer was sent.
     request_time: float = math.inf
@@ -102,6 +104,13 @@ class Peer:
 
     def is_unanswered(self) -> bool:
         return time.monotonic() - self.request_time > UNANSWERED_SECONDS
+
+    def has_recent_dial(self) -> bool:
+        """Return whether a dial of the peer may be its host check of this node's own dial."""
+        age_seconds = time.monotonic() - self.dialed_session_time
+        return age_seconds < REFUSAL_BACKOFF_SECONDS + HANDSHAKE_TIMEOUT_SECONDS and any(
+            session.dialed_name is not None for session in self.sessions
+        )
 
     def needs_session(self) -> bool:
         demand_time = max(self.held_time if self.held_records else -math.inf, self.mismatch_time)
@@ -229,7 +238,9 @@ class FieldTransport(Transport):
             peer.sessions[0].close()
         self._compare_sessions(peer)
         is_checking = peer.host_check is not None and not peer.host_check.done()
-        if session.dialed_name is None and peer.name in self._addresses and not is_checking:
+        if session.dialed_name is not None:
+            peer.dialed_session_time = time.monotonic()
+        elif peer.name in self._addresses and not (is_checking or peer.has_recent_dial()):
             address = parse_address(self._addresses[peer.name])
             peer.host_check = asyncio.create_task(self._check_host(peer, session, address))
         unlisted_names = [name for name in self._peers if name not in self._addresses]
@@ -283,7 +294,8 @@ class FieldTransport(Transport):
         if session.dialed_name is None or not self._carrier.is_datagram:
             return False
         host = parse_address(self._addresses[session.dialed_name]).host
-        return parse_ip_address(host) is not None
+        # A zone names an interface, whose index changes when it is recreated.
+        return parse_ip_address(host) is not None and "%" not in host
 
     def _get_peer(self, name: str) -> Peer:
         return self._peers.get(name) or self._peers.setdefault(name, Peer(name))
@@ -319,12 +331,18 @@ class FieldTransport(Transport):
         await self._is_listening.wait()
         if peer.dial_count >= MAX_FAILED_DIAL_COUNT:
             await asyncio.sleep(REFUSAL_BACKOFF_SECONDS)
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                await self._carrier.dial_peer(peer.name, parse_address(address), peer.needs_session)
-            peer.dial_count += 1
-        except OSError as error:
-            self._record_dial_failure(peer.name, address, error)
+        target = parse_address(address)
+        while True:
+            try:
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                    await self._carrier.dial_peer(peer.name, target, peer.needs_session)
+                peer.dial_count += 1
+            except OSError as error:
+                self._record_dial_failure(peer.name, address, error)
+                if isinstance(error, TimeoutError) and peer.needs_session():
+                    # A datagram that arrived just before the timeout has had no attempt.
+                    continue
+            break
         self._discard_held_records(peer)
 
     def _discard_held_records(self, peer: Peer) -> None:

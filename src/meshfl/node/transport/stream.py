@@ -38,7 +38,7 @@ from meshfl.node.transport.base import LinkListener, Transport
 from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
-from meshfl.node.transport.dialing import Resolver, dial_any_address
+from meshfl.node.transport.dialing import Resolver, connect_socket, dial_any_address
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.peer_timeout import TICKS_PER_TIMEOUT, PeerTimeout
 from meshfl.node.transport.suspension import PeerSuspension
@@ -330,7 +330,10 @@ class StreamTransport(Transport):
             lag_factor = self._dial_timeout.timeout_ticks / TICKS_PER_TIMEOUT
             async with asyncio.timeout(self._config.peer_timeout_seconds * lag_factor):
                 _, connection = await asyncio.get_running_loop().create_connection(
-                    lambda: Connection(self, name), *ip_address, ssl=self._credentials.dial_context
+                    lambda: Connection(self, name),
+                    sock=await connect_socket(ip_address),
+                    ssl=self._credentials.dial_context,
+                    server_hostname="",
                 )
             return connection
 

@@ -13,7 +13,7 @@ from meshfl.node.transport.carrier import (
     Carrier,
     Session,
 )
-from meshfl.node.transport.dialing import dial_any_address
+from meshfl.node.transport.dialing import connect_socket, dial_any_address
 from meshfl.node.transport.secure_channel import RECORD_OVERHEAD_BYTES, SecureChannel
 
 # With the timestamp option.
@@ -22,6 +22,8 @@ TCP_HEADER_BYTES = 32
 UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 30_000
 # The delay between the dials of a name's IP addresses. It covers a handshake on an idle radio.
 NEXT_ADDRESS_SECONDS = 1.5
+# Covers 4 SYN packets. The kernel's later ones are over 8 s apart, so a new attempt is faster.
+CONNECT_TIMEOUT_SECONDS = 9.0
 
 
 class TlsSession(Session, asyncio.Protocol):
@@ -108,8 +110,11 @@ class TlsCarrier(Carrier):
 
     async def dial_peer(self, name: str, address: Address, is_needed: Callable[[], bool]) -> None:
         async def dial_address(ip_address: Address) -> None:
-            loop = asyncio.get_running_loop()
-            _, session = await loop.create_connection(lambda: TlsSession(self, name), *ip_address)
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                connected_socket = await connect_socket(ip_address)
+            _, session = await asyncio.get_running_loop().create_connection(
+                lambda: TlsSession(self, name), sock=connected_socket
+            )
             await session.handshake_ended.wait()
 
         addresses = await self._resolver.resolve_address(address)
