@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Restart the nodes of a fleet in batches that keep the mesh connected and every quorum intact.
 
+A node that a quorum or a route needs by itself is restarted alone, with a message.
+
 Example: rolling_restart.py --state state -- ssh {host} sudo systemctl restart meshfl-node
 """
 
@@ -10,6 +12,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from threading import Event
 
 from meshfl.admin.rolling_restart import RollingRestart
 from meshfl.errors import MeshflError
@@ -26,8 +29,18 @@ def restart_node(entry: NodeEntry, command: list[str]) -> None:
 
 def restart_nodes(entries: list[NodeEntry], command: list[str], concurrency: int) -> None:
     """After a failure, no further command starts."""
+    is_aborted = Event()
+
+    def restart_unless_aborted(entry: NodeEntry) -> None:
+        try:
+            if not is_aborted.is_set():
+                restart_node(entry, command)
+        except Exception:
+            is_aborted.set()
+            raise
+
     with ThreadPoolExecutor(concurrency) as executor:
-        list(executor.map(partial(restart_node, command=command), entries))
+        list(executor.map(restart_unless_aborted, entries))
 
 
 def main() -> None:

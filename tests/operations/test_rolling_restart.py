@@ -1,7 +1,17 @@
+import runpy
 import subprocess
 import sys
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from meshfl.admin.rolling_restart import RollingRestart, wait_until_ready
+from meshfl.client.node import NodeClient
+from meshfl.errors import MeshflError
+from tests.support.waiting import TIMEOUT_SECONDS
 
 SCRIPT = Path(__file__).parents[2] / "deploy/rolling_restart.py"
 # The test owns the node processes, so the command asks it for each restart and awaits the reply.
@@ -44,3 +54,25 @@ def test_nothing_restarts_while_a_node_is_down(create_fleet, tmp_path):
     assert "node-1: Connection refused" in result.stderr
     assert "node-1: Connection refused" in result.stdout
     assert not list(tmp_path.iterdir())
+
+
+def test_no_command_starts_after_a_failure(tmp_path):
+    restart_nodes = runpy.run_path(str(SCRIPT))["restart_nodes"]
+    entries = [SimpleNamespace(name=f"node-{n}", mesh_address="127.0.0.1:1") for n in range(3)]
+    with pytest.raises(MeshflError, match="node-0 exited with code 1"):
+        restart_nodes(entries, ["sh", "-c", f"touch {tmp_path}/{{name}}; sleep 0.1; exit 1"], 1)
+    assert [path.name for path in tmp_path.iterdir()] == ["node-0"]
+
+
+def test_nothing_restarts_while_a_ready_node_is_absent_from_the_rounds(create_fleet, monkeypatch):
+    fleet, get_summary = create_fleet(9, 3), NodeClient.get_summary
+    fleet.start_all()
+
+    def get_lagging_summary(client, **options):
+        summary = get_summary(client, **options)
+        return replace(summary, epoch=1) if client.name == "node-1" else summary
+
+    monkeypatch.setattr(NodeClient, "get_summary", get_lagging_summary)
+    wait_until_ready([fleet.get_client(node) for node in range(3)], TIMEOUT_SECONDS)
+    with pytest.raises(MeshflError, match="node-1: it is at epoch 1, and the fleet at epoch"):
+        RollingRestart(fleet.state, (), 3).restart_fleet(lambda _: pytest.fail("restarted"), print)

@@ -1,4 +1,4 @@
-"""Restarts a running fleet in batches, each only while all other nodes are ready."""
+"""Restarts a running fleet in batches, each only while all other nodes are ready and current."""
 
 import time
 from collections.abc import Callable, Collection, Sequence
@@ -16,6 +16,7 @@ from meshfl.client.schema import NodeSummary
 from meshfl.client.status import format_names
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import NodeEntry
+from meshfl.protocol.status import NO_QUORUM
 
 POLL_INTERVAL_SECONDS = 0.5
 # Lengthens that interval for large batches, because the requests may cross the radio network.
@@ -77,6 +78,7 @@ class RollingRestart:
         client, skipped = FleetClient(list(self._clients.values())), set(ready_nodes)
         others = [node for node in client.nodes if node not in skipped]
         wait_until_ready(others, self._timeout_seconds, report_progress)
+        wait_until_current(client.nodes, self._timeout_seconds, report_progress)
         summaries = client.get_summaries(with_devices=True)
         self._is_down[:] = True
         for summary in summaries.values():
@@ -105,17 +107,58 @@ def wait_until_ready(
     timeout_seconds: float,
     report_delay: Callable[[str], None] | None = None,
 ) -> None:
-    """Return once each node has answered GET /readyz with success.
+    """Return once each node has answered GET /readyz with success."""
 
-    `report_delay` is called once if the first poll fails.
+    def find_causes(client: FleetClient) -> dict[NodeClient, str]:
+        results = client.query_nodes(lambda node: node.send_request("GET", "/readyz"))
+        return {node: result.cause for node, result in results if isinstance(result, NodeError)}
+
+    _poll_nodes(nodes, find_causes, timeout_seconds, report_delay)
+
+
+def wait_until_current(
+    nodes: Sequence[NodeClient],
+    timeout_seconds: float,
+    report_delay: Callable[[str], None] | None = None,
+) -> None:
+    """Return once each node has a quorum, and the newest epoch that the first poll found.
+
+    A node that is absent from the rounds stays ready, and would count toward the quorums.
     """
+    min_epoch: int | None = None
+
+    def find_causes(client: FleetClient) -> dict[NodeClient, str]:
+        nonlocal min_epoch
+        results = dict(client.query_nodes(lambda node: node.get_summary()))
+        if min_epoch is None:
+            epochs = [s.epoch for s in results.values() if isinstance(s, NodeSummary)]
+            min_epoch = max(epochs, default=0)
+        causes = {node: _describe_absence(result, min_epoch) for node, result in results.items()}
+        return {node: cause for node, cause in causes.items() if cause}
+
+    _poll_nodes(nodes, find_causes, timeout_seconds, report_delay)
+
+
+def _describe_absence(result: NodeSummary | NodeError, min_epoch: int) -> str | None:
+    if isinstance(result, NodeError):
+        return result.cause
+    groups = [group for group in result.groups if group.state != "stopped"]
+    if groups and result.epoch < min_epoch:
+        return f"it is at epoch {result.epoch}, and the fleet at epoch {min_epoch}"
+    return next((g.reason for g in groups if g.reason and NO_QUORUM in g.reason), None)
+
+
+def _poll_nodes(
+    nodes: Sequence[NodeClient],
+    find_causes: Callable[[FleetClient], dict[NodeClient, str]],
+    timeout_seconds: float,
+    report_delay: Callable[[str], None] | None,
+) -> None:
+    """Poll each node until `find_causes` omits it. `report_delay` gets the first poll's causes."""
     deadline = time.monotonic() + timeout_seconds
-    while nodes:
-        results = FleetClient(nodes).query_nodes(lambda node: node.send_request("GET", "/readyz"))
-        errors = {node: result for node, result in results if isinstance(result, NodeError)}
-        if not (nodes := list(errors)):
-            return
-        causes = format_names([f"{node.name}: {error.cause}" for node, error in errors.items()])
+    while nodes and (node_causes := find_causes(FleetClient(nodes))):
+        nodes = list(node_causes)
+        causes = format_names([f"{node.name}: {cause}" for node, cause in node_causes.items()])
         if report_delay:
             report_delay(f"Waiting up to {timeout_seconds:g} s for {causes}")
             report_delay = None
