@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from meshfl.errors import ProtocolError
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.records import compute_hash, open_model
 from meshfl.protocol.round_messages import ModelPush, ModelTransfer
@@ -19,7 +20,7 @@ def test_a_delta_reproduces_the_model(length):
     assert len(transfer.model) < 50
     assert apply_delta(transfer.model, base).data == model.data
     for malformed in (transfer.model[:-1], transfer.model + bytes(8), transfer.model[:2]):
-        with pytest.raises(ValueError):
+        with pytest.raises(ProtocolError):
             apply_delta(malformed, base)
 
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from meshfl.device import proposal_parts
 from meshfl.device.proposal_parts import ProposalRelay
+from meshfl.errors import ProtocolError
 from meshfl.mesh.link import Link, LinkOptions
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.history import WaveEnd
@@ -21,7 +22,7 @@ CHILD, LATE_CHILD = 1, 2
 def send_proposal(record_bytes):
     """Return a proposal, and the messages that its root sends to CHILD and to LATE_CHILD."""
     header = WaveHeader(1, 1, 1, 2**63 - 1, 65_000, 1, 900, 0, b"")
-    bundle = Bundle(Random(0).randbytes(record_bytes), None, None)
+    bundle = Bundle(Random(0).randbytes(record_bytes), None, None, is_delta=True)
     proposal, messages = Propose(header, (1, 1), bundle, {}, None), {CHILD: [], LATE_CHILD: []}
     port = Mock(send=lambda child, message: messages[child].append(message))
     port.multicast = lambda children, message: [port.send(child, message) for child in children]
@@ -66,7 +67,7 @@ def test_parts_after_a_gap_or_of_another_wave_are_refused():
 def test_parts_of_another_message_type_are_an_error():
     relay = ProposalRelay(Mock(), [])
     relay.add_part(ProposalPart(1, 0, True, encode_message(Wake())))
-    with pytest.raises(ValueError, match="hold a Wake"):
+    with pytest.raises(ProtocolError, match="hold a Wake"):
         relay.join_parts()
 
 

@@ -9,6 +9,8 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from meshfl.device.message_checks import check_message
+from meshfl.errors import ProtocolError
 from meshfl.protocol.effects import Port
 from meshfl.protocol.frames import MAX_PART_BYTES, decode_message, deflate_message, encode_message
 from meshfl.protocol.round_messages import ProposalPart, Propose, Request
@@ -47,7 +49,8 @@ class ProposalRelay:
     def join_parts(self) -> Propose:
         proposal = decode_message(b"".join(part.data for part in self._parts))
         if not isinstance(proposal, Propose):
-            raise ValueError(f"the parts of a proposal hold a {type(proposal).__name__}")
+            raise ProtocolError(f"the parts of a proposal hold a {type(proposal).__name__}")
+        check_message(proposal)
         return replace(proposal, sweep_depth=self._parts[-1].sweep_depth)
 
     def send_proposal(self, children: Iterable[int], proposal: Request) -> None:

@@ -1,6 +1,7 @@
 """Delivers messages, timeouts and completions to the devices of a host, in bounded slices."""
 
 import heapq
+import logging
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from itertools import islice
@@ -9,6 +10,7 @@ from typing import Any
 import msgspec
 
 from meshfl.device.device import Device
+from meshfl.errors import ProtocolError
 from meshfl.host.jobs import Callback
 from meshfl.host.overload import OverloadDetector
 from meshfl.host.port import DevicePort, HostQueues
@@ -21,7 +23,9 @@ from meshfl.protocol.settings import DeviceSpec
 # A computation waits for at most this many events, so that constant traffic, such as
 # restoration after a blackout, cannot starve it. Fewer delay waves, and make batches smaller.
 MAX_DEFERRED_EVENT_COUNT = 16_000
-_DEVICE_ERRORS = (ValueError, msgspec.DecodeError)
+_DEVICE_ERRORS = (ValueError, msgspec.DecodeError, ProtocolError)
+
+_logger = logging.getLogger(__name__)
 
 
 class EventDispatcher:
@@ -36,6 +40,7 @@ class EventDispatcher:
     ) -> None:
         """`handle_error` receives a device's index, its exception and the event that raised it."""
         self._queues, self._router, self._jobs = queues, queues.router, queues.jobs
+        self._router.packets.get_aggregation = lambda: queues.jobs.workload.aggregation
         self._devices = devices
         self._ports = ports
         self._seals = seals
@@ -95,6 +100,10 @@ class EventDispatcher:
             elif target in devices:
                 try:
                     devices[target].receive_message(source, message)
+                except ProtocolError as error:
+                    # Only the device can decode a delta or the parts of a proposal.
+                    self._router.packets.invalid_count += 1
+                    _logger.warning("discarded a message of device index %d: %s", source, error)
                 except _DEVICE_ERRORS as error:
                     # Only the log names the source, so that `meshfl status` groups the devices.
                     error.add_note(f"the message came from device index {source}")

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Protocol
 
+from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.mesh.link import LinkOptions
 from meshfl.mesh.links import LinkEvent, Links
@@ -15,6 +16,7 @@ from meshfl.protocol.frames import Envelope, decode_message, encode_message
 from meshfl.protocol.mesh_messages import LinkStall
 from meshfl.protocol.messages import LinkDown, LinkUp, Message
 from meshfl.protocol.packets import Packet
+from meshfl.protocol.workload import Aggregation
 
 _EVENT_MESSAGES: dict[LinkEvent, Message] = {
     LinkEvent.UP: LinkUp(),
@@ -65,6 +67,9 @@ class PacketExchange:
         # Those that may have packets to send.
         self.changed_links: dict[int, Links] = {}
         self.invalid_count = self.link_failure_count = 0
+        self.get_aggregation: Callable[[], Aggregation | None] = lambda: None
+        # From a malformed message of the packet that is being received.
+        self._error: ProtocolError | None = None
         self._router = router
         self._options = options
         self._draw_nonce = draw_nonce
@@ -90,6 +95,16 @@ class PacketExchange:
             links = self.links[index] = Links(self._options.link, self._draw_nonce(), deliver)
         self.changed_links[index] = links
         return links
+
+    def receive_packet(self, source: int, target: int, packet: Packet, now: float) -> None:
+        """A malformed message takes the link down, and raises ProtocolError if it is remote."""
+        links = self.change_links(target)
+        links.receive_packet(source, packet, now)
+        if (error := self._error) is not None:
+            self._error = None
+            links.abort_link(source, now)
+            if self._router.is_remote(source):
+                raise error
 
     def remove_link(self, index: int, neighbor: int) -> bool:
         """Return False if the link layer has already reported the link down."""
@@ -152,6 +167,11 @@ class PacketExchange:
             self._router.inbox.append((source, target, _EVENT_MESSAGES[item]))
             return
         try:
-            self._router.inbox.append((source, target, decode_message(item)))
-        except ProtocolError:
+            message = decode_message(item)
+            if self._router.is_remote(source):
+                check_message(message, self.get_aggregation())
+        except ProtocolError as error:
             self.invalid_count += 1
+            self._error = error
+        if self._error is None:
+            self._router.inbox.append((source, target, message))

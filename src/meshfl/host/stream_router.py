@@ -7,6 +7,7 @@ has made lossy since they came up.
 
 from collections.abc import Container, Iterable
 
+from meshfl.device.message_checks import check_message
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.router import Peer, Router, Routes
 from meshfl.mesh.link import LinkOptions
@@ -105,7 +106,9 @@ class StreamRouter(Router):
                 self._drop_link(target, source)
             elif isinstance(message, Collect | Propose):
                 if self._last_request is None or self._last_request != message:
+                    check_message(message)
                     self._last_request = message
                 self.inbox.append((source, target, self._last_request))
             else:
+                check_message(message, self.packets.get_aggregation())
                 self.inbox.append((source, target, message))

@@ -10,6 +10,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.errors import ProtocolError
 from meshfl.protocol.records import Model, open_model
 from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
@@ -34,11 +35,13 @@ def build_transfer(model: Model, base: Model | None) -> ModelTransfer:
 
 @lru_cache(maxsize=CACHED_DELTA_COUNT)
 def apply_delta(delta: bytes, base: Model) -> Model:
-    """Raise ValueError if `delta` is malformed."""
+    """Raise ProtocolError if `delta` is malformed."""
     blocks, values = _split_blocks(base.data).copy(), np.frombuffer(delta, np.uint8)
     bitmap, changed_blocks = np.split(values, [(len(blocks) + 7) // 8])
     is_changed = np.unpackbits(bitmap, count=len(blocks)).astype(bool)
-    blocks[is_changed] = changed_blocks.reshape(np.count_nonzero(is_changed), BLOCK_BYTES)
+    if len(changed_blocks) != np.count_nonzero(is_changed) * BLOCK_BYTES:
+        raise ProtocolError(f"a model delta of {len(delta)} bytes does not match its bitmap")
+    blocks[is_changed] = changed_blocks.reshape(-1, BLOCK_BYTES)
     return open_model(blocks.tobytes()[: len(base.data)])
 
 

@@ -1,0 +1,22 @@
+# A neighbor's malformed message stopped the receiving device
+
+**Found by.** An independent test of the field transport, with the script `malformed_message_stops_relay`. Ten
+truncated `JoinRetry` messages kept a relay stopped for 51 s.
+
+**Cause.** The wire schema does not cover the encodings inside byte strings. Their errors arose in the device,
+which the host then restarted. A malformed `ProposalPart` raised an exception that the host did not catch at all.
+
+**Fix.** `device/message_checks.py` decodes those strings when a message arrives from another node, and an error
+closes that connection. The link goes down too, since it has lost a message. Model deltas and proposal parts need
+the device's state, and are discarded there.
+
+Ignoring every exception of a handler was rejected. A handler may have changed half of its state, and votes are
+decoded only when they are merged, so the error can arise in a later message of an innocent neighbor.
+
+An update that decodes, but has another length than the model's, still restarts the device that merges it. The
+receiver's own model is no reference, since it lags behind a change of `horizon`. The same holds for other content
+that decodes and is false, which is outside the fault model.
+
+**Cost.** Each such encoding is decoded once more. Messages within a node are not checked.
+
+**Test.** `tests/host/test_malformed_messages.py`.

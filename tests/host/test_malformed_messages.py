@@ -1,0 +1,105 @@
+"""Messages that match the wire schema, but hold a malformed encoding."""
+
+import numpy as np
+import pytest
+
+from meshfl.device.message_checks import check_message
+from meshfl.errors import ProtocolError
+from meshfl.host.host import Host
+from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.codec import encode_updates
+from meshfl.learning.registry import load_model
+from meshfl.protocol.answers import ClusterSum, CollectAnswer, Survey
+from meshfl.protocol.archive_messages import RestoreRequest, WitnessGroup
+from meshfl.protocol.mesh_messages import Reply
+from meshfl.protocol.messages import ForkNotice
+from meshfl.protocol.records import Bundle
+from meshfl.protocol.round_messages import (
+    HeadTransfer,
+    JoinRetry,
+    ModelTransfer,
+    ProposalPart,
+    Signature,
+)
+from meshfl.protocol.settings import FleetSettings
+from meshfl.protocol.votes import Votes
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import list_roots, plan_fleet, wait_until_served
+
+BUNDLE = Bundle(b"\0", None, None)
+
+
+def build_reply(**fields):
+    return Reply(1, True, 1, 0, 0, (), CollectAnswer(**fields))
+
+
+def send_from_root(monkeypatch, profile, build_message):
+    """Return the errors of refused frames, and the counters of the receiving node."""
+    receive_frame, errors = Host.receive_frame, []
+
+    def record_error(*arguments):
+        try:
+            receive_frame(*arguments)
+        except ProtocolError as error:
+            errors.append(str(error))
+
+    monkeypatch.setattr(Host, "receive_frame", record_error)
+    with Simulation(plan_fleet(3, 3, profile, links=[(0, 1), (1, 2), (0, 2)])) as simulation:
+        wait_until_served(simulation, 3, 100)
+        hosts = {index: host for host in simulation.get_hosts().values() for index in host.specs}
+        [root] = list_roots(simulation)
+        sender = hosts[root].find_current_device()
+        child = min(sender.waves.children)
+        serving = hosts[child].get_status(child).serving
+        sender.port.send(child, build_message(serving))
+        simulation.run_for(1)
+        assert hosts[child].get_status(child).serving == serving
+        wait_until_served(simulation, 4, 1000)
+        assert hosts[child].counters.device_errors == 0
+        return errors, hosts[child].counters
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize(
+    "message",
+    [
+        JoinRetry(1, b"", {0: b"\0"}),
+        ForkNotice(BUNDLE, None, False),
+        HeadTransfer(BUNDLE),
+        RestoreRequest(1, "d0", (0, ""), 9, 1, ((WitnessGroup("c1"), b"\1"),)),
+        Signature(b"\0", False),
+        build_reply(votes=Votes(b"\0")),
+        build_reply(survey=Survey(summary=b"\0")),
+    ],
+)
+def test_a_malformed_encoding_closes_only_its_connection(monkeypatch, profile, message):
+    [error], _ = send_from_root(monkeypatch, profile, lambda _: message)
+    assert error.startswith(f"malformed {type(message).__name__}")
+
+
+@pytest.mark.parametrize(
+    "build_message",
+    [
+        lambda _: ProposalPart(1, 0, True, b"\0"),
+        lambda serving: ModelTransfer(b"\xff", serving.model_hash),
+    ],
+)
+def test_a_message_that_only_the_device_can_decode_is_discarded(monkeypatch, build_message):
+    _, counters = send_from_root(monkeypatch, "wisun-150", build_message)
+    assert counters.invalid_messages == 1
+
+
+@pytest.mark.parametrize(
+    "update",
+    [
+        b"\0",
+        pytest.param(
+            encode_updates(np.ones((1, 2), np.float32), quantize=False)[0],
+            marks=pytest.mark.xfail(strict=True, reason="only a merge finds a wrong length"),
+        ),
+    ],
+)
+def test_a_malformed_update_is_refused(update):
+    aggregation = ModelAggregation(load_model(FleetSettings(fleet_id="fleet")))
+    with pytest.raises(ProtocolError, match="malformed Reply"):
+        check_message(build_reply(sums=(ClusterSum(0, 1, update=update),)), aggregation)
