@@ -116,6 +116,21 @@ def test_a_suspended_node_also_leaves_a_peer_that_is_too_busy_to_suspend_it():
     assert network.nodes["c"].active_peers == {"a", "b"}
 
 
+def test_a_recovered_node_skips_its_backoff_once_a_second_fault_pauses_a_cluster():
+    network = VirtualNetwork()
+    recovered = network.nodes["a"]
+    for _ in range(8):
+        while not recovered.active_peers:
+            network.run_for(1)
+        network.block_nodes("a", 2)
+    network.run_for(20)
+    assert not recovered.active_peers
+    for node in network.nodes.values():
+        node.progress = node.progress._replace(has_paused_cluster=True)
+    network.run_for(2 * network.epoch_seconds)
+    assert recovered.active_peers == {"b", "c"}
+
+
 def test_evenly_loaded_nodes_are_never_suspended():
     network, random = VirtualNetwork(), Random(0)
     network.block_nodes("abc", 2)

@@ -59,8 +59,14 @@ class StarvationDetector:
     def cpu_share(self) -> float:
         return min(self._cpu_shares.values())
 
-    def add_sample(self, clocks: ProcessClocks, window_seconds: float) -> None:
-        """Call this at least every SAMPLE_SECONDS; any longer interval counts as a late timer."""
+    def add_sample(
+        self, clocks: ProcessClocks, window_seconds: float, *, skips_backoff: bool = False
+    ) -> None:
+        """Call this at least every SAMPLE_SECONDS; any longer interval counts as a late timer.
+
+        With `skips_backoff`, earlier relapses do not delay the recovery.
+        """
+        recovery_seconds = MIN_RECOVERY_SECONDS if skips_backoff else self._recovery_seconds
         previous, self._previous, now = self._previous or clocks, clocks, clocks.now
         elapsed_seconds = now - previous.now
         runnable_seconds = max(
@@ -76,7 +82,7 @@ class StarvationDetector:
             self._pauses.append((now, paused_seconds))
         if lost_seconds > max(CLOCK_ERROR_SECONDS, elapsed_seconds / 2):
             self._add_loss(now, lost_seconds, max(window_seconds, MIN_WINDOW_SECONDS))
-        elif self.is_starved and now - self._loss_time >= self._recovery_seconds:
+        elif self.is_starved and now - self._loss_time >= recovery_seconds:
             self.starved_share, self._recovery_time = None, now
             self._losses.clear()
             self._pauses.clear()

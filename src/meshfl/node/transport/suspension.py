@@ -41,6 +41,8 @@ STALL_EPOCH_COUNT = 4
 MIN_STALL_SECONDS = 5.0
 # A peer that is needed stays for this many epochs: to catch up, to be counted, and to serve.
 RESUMED_EPOCH_COUNT = 3
+# The first epoch of a suspension may still hold the updates of the suspended node.
+MIN_COMPLETE_EPOCH_COUNT = 2
 
 logger = logging.getLogger(__name__)
 
@@ -54,6 +56,8 @@ class PeerStatus(Struct, frozen=True, array_like=True):
     suspends_peer: bool = False
     is_withdrawn: bool = False
     needs_peers: bool = False
+    # A cluster gets no version, although all did during this suspension. So a second fault exists.
+    has_new_pause: bool = False
 
     @property
     def accepts_frames(self) -> bool:
@@ -75,6 +79,8 @@ class _LinkState:
     sent: PeerStatus
     received: PeerStatus
     is_active: bool = False
+    # The epochs since this node suspended the peer in which each cluster got a version.
+    complete_epoch_count: int = 0
 
     def is_suspended(self) -> bool:
         return self.sent.suspends_peer or self.received.is_withdrawn
@@ -132,8 +138,10 @@ class PeerSuspension:
         starved_share = detector.starved_share if is_dispensable else None
         self._is_withdrawn = any(status.suspends_peer for status in statuses)
         is_equally_slow = detector.is_starved or detector.cpu_share < 1 - MAX_LOST_SHARE
+        is_new_epoch = self._progress.epoch_count != previous_epoch_count
+        has_pause = self._progress.has_paused_cluster
         # A peer that returned during a collect wave would start to train late, and be awaited.
-        may_resume = self._progress.epoch_count != previous_epoch_count or not self._has_new_epochs
+        may_resume = is_new_epoch or not self._has_new_epochs
         for name, link in self._links.items():
             peer_share = link.received.starved_share
             if needs_peers or is_equally_slow:
@@ -142,7 +150,14 @@ class PeerSuspension:
                 suspends_peer = peer_share is not None or not may_resume
             else:
                 suspends_peer = peer_share is not None and self._is_faster(peer_share)
-            status = PeerStatus(0, starved_share, suspends_peer, self._is_withdrawn, needs_peers)
+            if not suspends_peer:
+                link.complete_epoch_count = 0
+            elif is_new_epoch and not has_pause:
+                link.complete_epoch_count += 1
+            has_new_pause = has_pause and link.complete_epoch_count >= MIN_COMPLETE_EPOCH_COUNT
+            status = PeerStatus(
+                0, starved_share, suspends_peer, self._is_withdrawn, needs_peers, has_new_pause
+            )
             self._update_link(name, status)
 
     def _is_faster(self, peer_share: float) -> bool:
@@ -167,7 +182,9 @@ class PeerSuspension:
     def _add_sample(self, clocks: ProcessClocks, progress: Progress) -> bool:
         """Return whether this node needs its starved peers."""
         now, epoch_seconds = clocks.now, min(progress.epoch_seconds, MAX_PAUSE_SECONDS)
-        self._detector.add_sample(clocks, WINDOW_EPOCH_SHARE * epoch_seconds)
+        is_urgent = any(link.received.has_new_pause for link in self._links.values())
+        window_seconds = WINDOW_EPOCH_SHARE * epoch_seconds
+        self._detector.add_sample(clocks, window_seconds, skips_backoff=is_urgent)
         if progress.epoch_count != self._progress.epoch_count:
             self._epoch_time = now
         self._progress = progress
