@@ -13,15 +13,14 @@ from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from tests.learning.support import create_buffer, create_workload, generate_loads
 
 
-def create_application(workload, turns):
+def create_application(forecasting, turns):
     node = SimpleNamespace(
         config=SimpleNamespace(settings=FleetSettings(fleet_id="test")),
         host=SimpleNamespace(
             specs={i: DeviceSpec(i, str(i), (), i) for i in range(5)},
-            newest_epoch=SimpleNamespace(record=SimpleNamespace(policy=None)),
         ),
         driver=SimpleNamespace(request_gate=SimpleNamespace(wait_for_listing_turn=turns.acquire)),
-        forecasting=SimpleNamespace(workload=workload),
+        forecasting=forecasting,
         get_status=lambda _: STOPPED_STATUS,
     )
     application = web.Application()
@@ -32,11 +31,12 @@ def create_application(workload, turns):
 def test_a_waiting_listing_sends_whitespace_and_an_abandoned_one_blocks_no_other(monkeypatch):
     monkeypatch.setattr(forecasts, "KEEPALIVE_SECONDS", 0.001)
     workload = create_workload(create_buffer(generate_loads(5)))
+    forecasting = SimpleNamespace(workload=workload)
 
     async def list_forecasts():
         # The first listing gets one turn, in which it groups the devices.
         turns = asyncio.Semaphore(1)
-        async with TestClient(TestServer(create_application(workload, turns))) as client:
+        async with TestClient(TestServer(create_application(forecasting, turns))) as client:
             responses = [await client.get("/v1/forecasts") for _ in range(2)]
             assert await responses[0].content.readexactly(3) == b"[  "
             responses[0].close()
@@ -46,3 +46,21 @@ def test_a_waiting_listing_sends_whitespace_and_an_abandoned_one_blocks_no_other
 
     listed = [forecast["load_kw"] for forecast in asyncio.run(list_forecasts())]
     assert listed == [forecast.load_kw for forecast in workload.compute_forecasts(range(5), None)]
+
+
+def test_a_listing_keeps_the_workload_of_its_models(monkeypatch):
+    monkeypatch.setattr(forecasts, "KEEPALIVE_SECONDS", 0.001)
+    buffer = create_buffer(generate_loads(5))
+    forecasting = SimpleNamespace(workload=create_workload(buffer))
+
+    async def list_forecasts():
+        turns = asyncio.Semaphore(1)
+        async with TestClient(TestServer(create_application(forecasting, turns))) as client:
+            response = await client.get("/v1/forecasts")
+            start = await response.content.readexactly(2)
+            forecasting.workload = create_workload(buffer, horizon=8)
+            for _ in range(1000):
+                turns.release()
+            return json.loads(start + await response.content.read())
+
+    assert [len(forecast["load_kw"]) for forecast in asyncio.run(list_forecasts())] == [4] * 5

@@ -22,12 +22,19 @@ MAX_CONNECTION_COUNT = 4096
 # A connection is not replaced for this long after its accept or a response, which leaves it time
 # to send a request.
 IDLE_GRACE_SECONDS = 1.0
-# The same after a request's headers, and after the end of its body.
+# The same after a request's first bytes and its headers, and after the end of its body.
 BODY_GRACE_SECONDS = 3.0
 REQUEST_GRACE_SECONDS = 60.0
 # Discarding the bodies of refused requests at this rate takes about a fifth of a core.
 DISCARDED_BYTES_PER_SECOND = 500e6
 RETRY_SECONDS = 0.01
+# One iteration of the event loop uses up at most this much of a grace period, so that an overload
+# does not make a request look idle before its handler has run.
+MAX_ITERATION_SECONDS = 0.05
+# Replaced connections close in a later iteration. This share of the limit may wait for that.
+CLOSING_SHARE = 1 / 16
+# A connection is closed if its client reads nothing of a pending response for this long.
+WRITE_TIMEOUT_SECONDS = 60.0
 LOG_INTERVAL_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
@@ -36,8 +43,17 @@ logger = logging.getLogger(__name__)
 @dataclass
 class ApiConnection:
     task: asyncio.Task[None]
+    accepted_socket: socket.socket
     grace_end_time: float
+    # No byte of the next request has arrived.
+    is_idle: bool = True
     closed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+def has_unread_input(accepted: socket.socket) -> bool:
+    with suppress(OSError):
+        return bool(accepted.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT))
+    return False
 
 
 async def accept_connection(listening_socket: socket.socket) -> socket.socket:
@@ -47,11 +63,33 @@ async def accept_connection(listening_socket: socket.socket) -> socket.socket:
     return (await asyncio.get_running_loop().sock_accept(listening_socket))[0]
 
 
+class WriteTimeout:
+    """Aborts a transport whose full write buffer does not shrink, until `cancel_timer`."""
+
+    def __init__(self, transport: asyncio.Transport) -> None:
+        self._transport = transport
+        self._check_progress(math.inf)
+
+    def cancel_timer(self) -> None:
+        self._timer.cancel()
+
+    def _check_progress(self, previous_bytes: float) -> None:
+        buffered_bytes = self._transport.get_write_buffer_size()
+        if buffered_bytes >= previous_bytes:
+            self._transport.abort()
+        else:
+            self._timer = asyncio.get_running_loop().call_later(
+                WRITE_TIMEOUT_SECONDS, self._check_progress, buffered_bytes
+            )
+
+
 class ConnectionLimiter:
     def __init__(self) -> None:
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._max_count = min(MAX_CONNECTION_COUNT, descriptor_count // 2)
         self._connections: dict[web.RequestHandler, ApiConnection] = {}
+        self._closing_tasks: set[asyncio.Task[None]] = set()
+        self._lag_seconds = 0.0
         self._log_time = self._discard_time = -math.inf
 
     async def accept_connections(
@@ -87,12 +125,18 @@ class ConnectionLimiter:
             handler = create_handler()
             self._connections[handler] = ApiConnection(
                 asyncio.create_task(serve_connection(handler, accepted)),
-                time.monotonic() + IDLE_GRACE_SECONDS,
+                accepted,
+                self._get_grace_time() + IDLE_GRACE_SECONDS,
             )
 
     def remove_connection(self, handler: web.RequestHandler) -> None:
         if connection := self._connections.pop(handler, None):
             connection.closed.set()
+
+    def record_input(self, handler: web.RequestHandler) -> None:
+        """Extend the grace period at the first bytes of a request."""
+        if (connection := self._connections.get(handler)) and connection.is_idle:
+            self._set_grace(handler, BODY_GRACE_SECONDS)
 
     def throttle_discarding(self, transport: asyncio.Transport, byte_count: int) -> None:
         """Pause `transport` after it discarded `byte_count` bytes. All share one rate."""
@@ -122,7 +166,11 @@ class ConnectionLimiter:
 
     def _set_grace(self, handler: web.RequestHandler, grace_seconds: float) -> None:
         if connection := self._connections.get(handler):
-            connection.grace_end_time = time.monotonic() + grace_seconds
+            connection.grace_end_time = self._get_grace_time() + grace_seconds
+            connection.is_idle = grace_seconds == IDLE_GRACE_SECONDS
+
+    def _get_grace_time(self) -> float:
+        return time.monotonic() - self._lag_seconds
 
     async def _wait_for_capacity(self) -> None:
         connections = self._connections
@@ -132,10 +180,22 @@ class ConnectionLimiter:
                 "and closes idle ones for new ones"
             )
             handler = min(connections, key=lambda handler: connections[handler].grace_end_time)
-            if connections[handler].grace_end_time <= time.monotonic():
-                connections.pop(handler).task.cancel()
-            else:
+            connection, can_close = (
+                connections[handler],
+                len(self._closing_tasks) < CLOSING_SHARE * self._max_count,
+            )
+            if connection.grace_end_time > self._get_grace_time() or not can_close:
+                start_time = time.monotonic()
                 await asyncio.sleep(RETRY_SECONDS)
+                self._lag_seconds += max(time.monotonic() - start_time - MAX_ITERATION_SECONDS, 0)
+            elif connection.is_idle and has_unread_input(connection.accepted_socket):
+                self.record_input(handler)
+            else:
+                del connections[handler]
+                self._closing_tasks.add(connection.task)
+                connection.task.add_done_callback(self._closing_tasks.discard)
+                # A task that is cancelled before its first step would not close its socket.
+                asyncio.get_running_loop().call_soon(connection.task.cancel)
 
     def _log_warning(self, warning: str) -> None:
         if time.monotonic() - self._log_time >= LOG_INTERVAL_SECONDS:

@@ -17,6 +17,7 @@ from meshfl.node.assembly import Node
 from meshfl.node.http import views
 from meshfl.node.http.requests import DEVICE_PATH, build_json, find_device, get_forecasting
 from meshfl.node.http.staleness import find_stale_causes
+from meshfl.node.paced_workload import PacedWorkload
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
 
@@ -63,10 +64,10 @@ class ForecastHandlers:
             await response.prepare(request)
             await response.write(b"[")
             separator, batch_size = b"", 1
-            for model, pending in (await self._group_devices()).items():
+            for (workload, model), pending in (await self._group_devices()).items():
                 while batch := pending[:batch_size]:
                     del pending[:batch_size]
-                    task = asyncio.create_task(self._forecast_batch(batch, model))
+                    task = asyncio.create_task(self._forecast_batch(batch, workload, model))
                     bodies, stage_seconds = await _send_keepalives(response, task)
                     growth = min(MAX_STAGE_SECONDS / stage_seconds, 2)
                     batch_size = min(max(round(batch_size * growth), 1), MAX_BATCH_SIZE)
@@ -76,28 +77,26 @@ class ForecastHandlers:
             await response.write_eof(b"]")
         return response
 
-    async def _group_devices(self) -> dict[bytes | None, _Devices]:
-        """Return the devices by their model, in the order of their fits."""
-        groups: defaultdict[bytes | None, _Devices] = defaultdict(list)
+    async def _group_devices(self) -> dict[tuple[PacedWorkload, bytes | None], _Devices]:
+        """Return the devices by their model, in the order of their fits.
+
+        A new horizon or model replaces the workload, so each model stays with one that decodes it.
+        """
+        groups: defaultdict[tuple[PacedWorkload, bytes | None], _Devices] = defaultdict(list)
         async for specs in views.iterate_device_pages(self._node):
+            workload = get_forecasting(self._node).workload
             for spec in specs:
                 status = self._node.get_status(spec)
-                groups[_select_model(status)].append((spec, status))
+                groups[workload, _select_model(status)].append((spec, status))
         for devices in groups.values():
             devices.sort(key=lambda pair: get_fit_phase(pair[0].index))
         return groups
 
     async def _forecast_batch(
-        self, batch: _Devices, model: bytes | None
+        self, batch: _Devices, workload: PacedWorkload, model: bytes | None
     ) -> tuple[list[schema.Forecast], float]:
         async with self._batch_lock:
-            serving, policy = batch[0][1].serving, self._node.host.newest_epoch.record.policy
-            if serving and serving.version < policy.min_version:
-                # The fleet's horizon or model has changed since the listing began.
-                model = None
-            stages = get_forecasting(self._node).workload.stage_forecasts(
-                [spec.index for spec, _ in batch], model
-            )
+            stages = workload.stage_forecasts([spec.index for spec, _ in batch], model)
             forecasts, stage_seconds = await self._run_stages(stages)
         bodies = [
             self._build_body(spec, status, forecast)

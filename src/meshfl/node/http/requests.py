@@ -78,22 +78,24 @@ class BodyReader:
         """The body counts toward the budget until the context exits."""
         size_bytes = get_body_bound(request)
         _check_body_size(size_bytes)
-        body = bytearray()
-        await _extend_body(body, request, SMALL_BODY_BYTES)
+        body, deadline = bytearray(), asyncio.get_running_loop().time() + BODY_TIMEOUT_SECONDS
+        await _extend_body(body, request, SMALL_BODY_BYTES, deadline)
         if len(body) <= SMALL_BODY_BYTES:
             yield body
             return
         async with self._budget.reserve_capacity(size_bytes):
-            await _extend_body(body, request, MAX_BODY_BYTES)
+            await _extend_body(body, request, MAX_BODY_BYTES, deadline)
             _check_body_size(len(body))
             await self._request_gate.wait_for_listing_turn()
             yield body
 
 
-async def _extend_body(body: bytearray, request: web.Request, limit_bytes: int) -> None:
+async def _extend_body(
+    body: bytearray, request: web.Request, limit_bytes: int, deadline: float
+) -> None:
     """Read until `body` is complete or exceeds `limit_bytes`."""
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+        async with asyncio.timeout_at(deadline):
             while len(body) <= limit_bytes and (chunk := await request.content.readany()):
                 body += chunk
     except (OSError, HttpProcessingError, web.RequestPayloadError):

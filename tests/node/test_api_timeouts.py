@@ -1,0 +1,112 @@
+"""The API's timeouts and its replacement of connections, on a server without a node."""
+
+import asyncio
+import socket
+from contextlib import ExitStack, asynccontextmanager
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from meshfl.errors import InputError
+from meshfl.node.http import api, connections, requests
+
+REQUEST = b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"
+
+
+@asynccontextmanager
+async def serve_handler(monkeypatch, handler):
+    """Yield a function that opens a connection without running the event loop."""
+    application = web.Application()
+    application.router.add_get("/", handler)
+    node_api = SimpleNamespace(is_remote=False, build_application=lambda: application)
+    monkeypatch.setattr(api, "NodeApi", lambda _: node_api)
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        task = asyncio.create_task(api.serve_api(None, listener))
+        yield lambda: stack.enter_context(socket.create_connection(listener.getsockname()))
+        task.cancel()
+        await asyncio.wait([task])
+
+
+async def send_empty_response(_):
+    return web.Response()
+
+
+def test_a_client_that_stops_reading_is_disconnected(monkeypatch):
+    monkeypatch.setattr(connections, "WRITE_TIMEOUT_SECONDS", 0.01)
+
+    async def get_write_error():
+        errors = asyncio.Queue()
+
+        async def stream_response(request):
+            response = web.StreamResponse()
+            await response.prepare(request)
+            try:
+                while True:
+                    await response.write(bytes(1 << 20))
+            except ConnectionError as error:
+                errors.put_nowait(error)
+            return response
+
+        async with serve_handler(monkeypatch, stream_response) as open_connection:
+            open_connection().sendall(REQUEST)
+            return await asyncio.wait_for(errors.get(), 60)
+
+    assert isinstance(asyncio.run(get_write_error()), ConnectionError)
+
+
+def test_a_connection_with_an_unread_request_is_not_replaced(monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 2)
+    monkeypatch.setattr(connections, "IDLE_GRACE_SECONDS", 0)
+
+    async def read_status_lines():
+        async with serve_handler(monkeypatch, send_empty_response) as open_connection:
+            clients = [open_connection() for _ in range(8)]
+            for client in clients:
+                client.sendall(REQUEST)
+            return [await asyncio.to_thread(client.recv, 12) for client in clients]
+
+    assert asyncio.run(read_status_lines()) == [b"HTTP/1.1 200"] * 8
+
+
+def test_replaced_connections_close_before_many_more_are_accepted(monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 16)
+    monkeypatch.setattr(connections, "IDLE_GRACE_SECONDS", 0)
+    accept_connection, accepted = connections.accept_connection, []
+
+    async def count_open_sockets():
+        counts = asyncio.Queue()
+
+        async def record_connection(listener):
+            accepted.append(await accept_connection(listener))
+            counts.put_nowait(sum(connection.fileno() >= 0 for connection in accepted))
+            return accepted[-1]
+
+        monkeypatch.setattr(connections, "accept_connection", record_connection)
+        async with serve_handler(monkeypatch, send_empty_response) as open_connection:
+            clients = [open_connection() for _ in range(64)]
+            return max([await counts.get() for _ in clients])
+
+    # One more waits for capacity, one is being cancelled, and one closes after its task has ended.
+    assert asyncio.run(count_open_sockets()) <= 16 + 3
+
+
+def test_a_large_body_has_one_timeout(monkeypatch):
+    async def read_slow_body():
+        loop, clock = asyncio.get_running_loop(), SimpleNamespace(seconds=0)
+        monkeypatch.setattr(loop, "time", lambda: clock.seconds)
+        chunks = [bytes(requests.SMALL_BODY_BYTES + 1), b""]
+
+        async def read_chunk():
+            clock.seconds += 0.8 * requests.BODY_TIMEOUT_SECONDS
+            for _ in range(3):
+                await asyncio.sleep(0)
+            return chunks.pop(0)
+
+        request = SimpleNamespace(content_length=None, content=SimpleNamespace(readany=read_chunk))
+        gate = SimpleNamespace(wait_for_listing_turn=lambda: asyncio.sleep(0))
+        async with requests.BodyReader(gate).read_body(request):
+            pass
+
+    with pytest.raises(InputError, match="incomplete"):
+        asyncio.run(read_slow_body())
