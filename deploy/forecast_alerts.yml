@@ -20,13 +20,15 @@ groups:
           summary: "The node at {{ $labels.instance }} does not answer"
       # Covers the nodes that Prometheus does not scrape.
       - alert: MeshflDevicesAbsent
-        # Churn of 5% an hour keeps about 1% of the devices out of each round.
+        # Churn of 5% an hour keeps about 1% of the devices out of each round. Without a quorum,
+        # no round counts the absent devices.
         expr: >-
           max by (job) (meshfl_fleet_devices{state="absent"})
           > 0.05 * max by (job) (meshfl_roster_size)
+          or min by (job) (meshfl_fleet_health_outdated) == 1
         for: 30m
         annotations:
-          summary: "{{ $value }} devices missed the last round"
+          summary: "Over 5% of the devices missed the last round, or no scraped node has rounds"
       - alert: MeshflChangeConflict
         expr: meshfl_change_conflict == 1
         annotations:

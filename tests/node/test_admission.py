@@ -98,8 +98,10 @@ def test_a_tls_client_receives_the_refusal_of_a_large_body(create_fleet):
     fleet.enable_remote_api()
     fleet.start_node(0)
     wait_until(fleet.get_client(0).list_devices)
+    read_token = node_client.read_token(fleet.state / "api.token")
+    client = node_client.NodeClient(fleet.get_entry(0).api_url, read_token, fleet.state / "ca.crt")
     with pytest.raises(NodeError, match="HTTP 403"):
-        fleet.get_client(0).send_request("POST", "/v1/devices/x/readings", bytes(MAX_BODY_BYTES))
+        client.send_request("POST", "/v1/devices/x/readings", bytes(MAX_BODY_BYTES))
     fleet.stop_node(0)
     assert "Traceback" not in fleet.read_log(0)
 

@@ -49,7 +49,7 @@ def test_each_option_of_a_command_is_passed_to_its_function(monkeypatch, command
         calls.append(len(arguments) + len(keywords))
         raise InputError("recorded")
 
-    assert getattr(api, function_name) is getattr(runs, function_name)
+    assert getattr(api, function_name).__wrapped__ is getattr(runs, function_name)
     for module in (api, runs):
         monkeypatch.setattr(module, function_name, record_call)
     with pytest.raises(InputError, match="recorded"):

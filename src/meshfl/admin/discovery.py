@@ -8,7 +8,14 @@ from pathlib import Path
 from meshfl.client.fleet import FleetClient
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS, NodeClient, read_token
 from meshfl.errors import InputError
-from meshfl.node.config import API_TOKEN_FILE, CA_CERTIFICATE_FILE, WRITE_TOKEN_FILE, read_node_list
+from meshfl.node.config import (
+    API_TOKEN_FILE,
+    CA_CERTIFICATE_FILE,
+    NODE_LIST_FILE,
+    WRITE_TOKEN_FILE,
+    NodeEntry,
+    read_node_list,
+)
 
 
 def connect_fleet(
@@ -27,7 +34,8 @@ def connect_fleet(
     entries = []
     if state_directory is not None:
         directory = Path(state_directory)
-        entries = [] if urls else read_node_list(directory)
+        if not urls or (directory / NODE_LIST_FILE).exists():
+            entries = read_node_list(directory)
         if token is None and (directory / API_TOKEN_FILE).exists():
             token = read_token(directory / API_TOKEN_FILE)
         if ca_file is None and (directory / CA_CERTIFICATE_FILE).exists():
@@ -37,8 +45,21 @@ def connect_fleet(
     create_client = partial(
         NodeClient, token=token, ca_file=ca_file, timeout_seconds=timeout_seconds
     )
-    nodes = [create_client(url) for url in dict.fromkeys(urls)]
-    for entry in entries:
-        token_file = os.path.join(os.path.dirname(entry.config), WRITE_TOKEN_FILE)
-        nodes.append(create_client(entry.api_url, name=entry.name, write_token_file=token_file))
+    if not urls:
+        return FleetClient(
+            [
+                create_client(e.api_url, name=e.name, write_token_file=_locate_write_token(e))
+                for e in entries
+            ]
+        )
+    nodes = []
+    for url in dict.fromkeys(url.rstrip("/") for url in urls):
+        # Nodes on different machines can have the same loopback URL.
+        matches = [entry for entry in entries if entry.api_url == url]
+        token_file = _locate_write_token(matches[0]) if len(matches) == 1 else None
+        nodes.append(create_client(url, write_token_file=token_file))
     return FleetClient(nodes)
+
+
+def _locate_write_token(entry: NodeEntry) -> str:
+    return os.path.join(os.path.dirname(entry.config), WRITE_TOKEN_FILE)

@@ -64,12 +64,12 @@ def run_forecast(
 def export_forecasts(client: FleetClient, output_path: Path) -> None:
     from meshfl.client.forecast_table import write_forecasts
 
-    device_count, stale_count, hosted_count, roster_size, errors = write_forecasts(
-        client, output_path
-    )
+    result = write_forecasts(client, output_path)
+    device_count, hosted_count = result.device_count, result.hosted_count
+    roster_size, errors = result.roster_size, result.errors
     total = f" of {roster_size:,}" if device_count < roster_size else ""
     print(
-        f"Wrote the forecasts of {device_count:,}{total} devices ({stale_count:,} stale) "
+        f"Wrote the forecasts of {device_count:,}{total} devices ({result.stale_count:,} stale) "
         f"to {output_path}."
     )
     if device_count < hosted_count:
@@ -80,8 +80,8 @@ def export_forecasts(client: FleetClient, output_path: Path) -> None:
     gaps = []
     if not roster_size:
         gaps.append("the fleet's size is unknown to the nodes that responded")
-    elif hosted_count < roster_size:
-        gaps.append(f"{roster_size - hosted_count:,} of {roster_size:,} devices are missing")
+    elif result.voter_count < roster_size:
+        gaps.append(f"{roster_size - result.voter_count:,} of {roster_size:,} devices are missing")
     remedy = "a node forecasts only for its own devices, so pass --state or one --url per node"
     if errors:
         causes = format_names([f"{name}: {error.cause}" for name, error in errors.items()])

@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import FleetInfo, Forecast, NodeSummary, SavedVersion
-from meshfl.client.status import FleetStatus, build_status
-from meshfl.errors import InputError, MeshflError
+from meshfl.client.status import FleetStatus, build_status, describe_other_fleet
+from meshfl.errors import InputError
 
 # Each request holds a file descriptor, and the usual limit per process is 1,024.
 MAX_CONCURRENT_REQUESTS = 512
@@ -54,8 +54,31 @@ class FleetClient:
             yield from pool.imap_unordered(run_request, self.nodes)
 
     def get_summaries(self, *, with_devices: bool = False) -> Summaries:
+        """Return each node once. A response from another node than the expected one is an error."""
         results = dict(self.query_nodes(lambda node: node.get_summary(with_devices=with_devices)))
+        urls: dict[tuple[str, str], str] = {}
+        for node in self.nodes:
+            if isinstance(summary := results[node], NodeError):
+                continue
+            if node.name not in (node.url, summary.name):
+                results[node] = NodeError(node.url, f"{summary.name} responds at its URL")
+            elif (identity := (summary.fleet_id, summary.name)) in urls:
+                cause = f"{summary.name} also responds at {urls[identity]}"
+                results[node] = NodeError(node.url, cause)
+            else:
+                urls[identity] = node.url
         return {node: results[node] for node in self.nodes}
+
+    def get_fleet_summaries(self) -> Summaries:
+        """Like get_summaries, with an error for each node outside the newest epoch's fleet."""
+        summaries = self.get_summaries()
+        fleet_id = None
+        for node in sort_by_epoch(summaries):
+            if isinstance(summary := summaries[node], NodeSummary):
+                fleet_id = fleet_id or summary.fleet_id
+                if summary.fleet_id != fleet_id:
+                    summaries[node] = NodeError(node.url, describe_other_fleet(summary))
+        return summaries
 
     def get_status(self, summaries: Summaries | None = None) -> FleetStatus:
         """Merge the views of all nodes. Nodes that fail are listed, and raise no error."""
@@ -115,7 +138,8 @@ class FleetClient:
         error = min(errors, key=lambda error: error.status is None)
         if error.status is not None or len(self.nodes) == 1:
             raise error
-        raise MeshflError(
-            f"{subject} is on no node that responded; {len(errors)} of {len(self.nodes)} nodes "
-            f"are unreachable, such as {error}"
+        raise NodeError(
+            error.url,
+            f"{error.cause}; {subject} is on no node that responded, and {len(errors)} of "
+            f"{len(self.nodes)} nodes are unreachable",
         )

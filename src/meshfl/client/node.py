@@ -7,9 +7,11 @@ import threading
 import time
 from collections.abc import Iterable
 from contextlib import closing, suppress
-from functools import cache
+from datetime import datetime
+from functools import lru_cache
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from numbers import Real
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import SplitResult, quote, urlencode, urlsplit
@@ -47,6 +49,7 @@ class NodeError(MeshflError):
 
     def __init__(self, url: str, cause: str, status: int | None = None) -> None:
         super().__init__(f"{url}: {cause}")
+        self.url = url
         self.cause = cause
         self.status = status
 
@@ -77,10 +80,15 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-@cache
+@lru_cache(maxsize=16)
+def _create_tls_context(ca_file: Path | None, content: bytes | None) -> ssl.SSLContext:
+    """`content` is that of `ca_file`, so that a replaced file gets a new context."""
+    return ssl.create_default_context(cafile=ca_file)
+
+
 def load_tls_context(ca_file: Path | None) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=ca_file)
+        return _create_tls_context(ca_file, ca_file.read_bytes() if ca_file else None)
     except OSError as error:
         raise InputError(f"cannot load the CA certificate {ca_file}: {error}") from error
 
@@ -109,6 +117,20 @@ def build_headers(token: str | None) -> dict[str, str]:
             raise InputError("the token must be one line of printable ASCII characters")
         headers["Authorization"] = f"Bearer {token}"
     return headers
+
+
+def convert_reading_field(value: object) -> float | str:
+    """Convert a NumPy number or a pandas.Timestamp, which msgspec does not encode."""
+    if isinstance(value, datetime):
+        return value.isoformat()
+    if isinstance(value, str):
+        return str(value)
+    if isinstance(value, Real):
+        return float(value)
+    raise InputError(
+        f"a reading has a field of type {type(value).__name__}; expected a datetime with a time "
+        "zone for timestamp, a number or None for load_kw, and a str for device_id"
+    )
 
 
 def build_device_path(device_id: str) -> str:
@@ -187,6 +209,7 @@ class NodeClient:
         cluster_id: str | None = None,
         max_version: int | None = None,
         newest_only: bool = False,
+        include_unsaved: bool = False,
     ) -> list[SavedVersion]:
         """Return the versions saved on this node. Each given argument narrows them.
 
@@ -197,6 +220,7 @@ class NodeClient:
             cluster_id=cluster_id,
             max_version=max_version,
             newest_only="true" if newest_only else None,
+            include_unsaved="true" if include_unsaved else None,
         )
         return self._get_json(f"/v1/versions{query}", list[SavedVersion])
 
@@ -299,7 +323,8 @@ class NodeClient:
     def _send_readings(
         self, path: str, readings: Iterable[Reading | DeviceReading]
     ) -> ReadingReceipt:
-        return self._request_json("POST", path, ReadingReceipt, msgspec.json.encode(list(readings)))
+        body = msgspec.json.encode(list(readings), enc_hook=convert_reading_field)
+        return self._request_json("POST", path, ReadingReceipt, body)
 
     def _get_json(self, path: str, body_type: type[Body]) -> Body:
         return self._request_json("GET", path, body_type)

@@ -168,6 +168,8 @@ class FleetInfo(Struct, frozen=True):
     applied_change_hash: str = ""
     # As in NodeSummary.
     change_conflict: str | None = None
+    # The part of `roster_size` that is revoked, and that the next epoch removes.
+    revoked_voter_count: int = 0
 
 
 class DeviceGroup(Struct, frozen=True):
@@ -203,6 +205,8 @@ class NodeSummary(Struct, frozen=True):
     round_interval_seconds: float = 0.0
     # Set while the node's signed changes conflict with those of a peer or of its epoch.
     change_conflict: str | None = None
+    # The devices of `groups` that have not joined the roster yet.
+    nonvoter_count: int = 0
 
 
 class ReadingReceipt(Struct, frozen=True, omit_defaults=True):

@@ -65,6 +65,10 @@ def count_states(groups: Iterable[DeviceGroup]) -> dict[str, int]:
     return dict(counts.most_common())
 
 
+def count_voters(summary: NodeSummary) -> int:
+    return sum(group.device_count for group in summary.groups) - summary.nonvoter_count
+
+
 def count_activity(fleet: FleetInfo, groups: list[DeviceGroup]) -> dict[str, ClusterActivity]:
     activity = {}
     for cluster in fleet.clusters:
@@ -101,10 +105,18 @@ def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[Waitin
     return sorted(waiting, key=lambda entry: (not entry.is_fault, -entry.device_count))
 
 
+def describe_other_fleet(summary: NodeSummary) -> str:
+    return f"fleet_id is {summary.fleet_id}: another fleet, or a previous generation"
+
+
+def lacks_quorum(summaries: Sequence[NodeSummary]) -> bool:
+    groups = (group for summary in summaries for group in summary.groups)
+    return all(NO_QUORUM in (group.reason or "") for group in groups if group.state != "stopped")
+
+
 def is_health_outdated(fleet: FleetInfo, summaries: Sequence[NodeSummary]) -> bool:
     """Return whether the nodes have lost the quorum, or missed reports, since their last one."""
-    reasons = [g.reason or "" for s in summaries for g in s.groups if g.state != "stopped"]
-    if fleet.health is None or all(NO_QUORUM in reason for reason in reasons):
+    if fleet.health is None or lacks_quorum(summaries):
         return fleet.health is not None
     round_seconds = max(summary.round_interval_seconds for summary in summaries)
     interval_seconds = round_seconds + compute_health_interval(fleet.roster_size)
@@ -126,7 +138,7 @@ def build_status(
         if isinstance(summary, NodeError):
             nodes.append(NodeStatus(node.name, node.url, summary.cause))
         elif fleet and summary.fleet_id != fleet.fleet_id:
-            error = f"fleet_id is {summary.fleet_id}: another fleet, or a previous generation"
+            error = describe_other_fleet(summary)
             nodes.append(NodeStatus(summary.name, node.url, error, summary.epoch))
         else:
             current.append(summary)

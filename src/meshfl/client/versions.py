@@ -12,9 +12,9 @@ from typing import NamedTuple
 from meshfl.client.fleet import FleetClient, sort_by_epoch
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
-from meshfl.client.status import format_names
+from meshfl.client.status import count_voters, format_names
 from meshfl.protocol.archive_messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
-from meshfl.protocol.records import Version
+from meshfl.protocol.records import WITNESS_COUNT, Version
 from meshfl.protocol.status import CURRENT_STATES, describe_freeze
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
@@ -71,35 +71,52 @@ class VersionListing(NamedTuple):
 class VersionCatalog:
     def __init__(self, client: FleetClient) -> None:
         """Raise NodeError if no node responds."""
-        summaries = client.get_summaries()
+        summaries = client.get_fleet_summaries()
         self._node_count = len(summaries)
         self._nodes = sort_by_epoch(summaries)
         self._errors = {n: error for n, error in summaries.items() if isinstance(error, NodeError)}
-        self._groups = [
-            g for s in summaries.values() if isinstance(s, NodeSummary) for g in s.groups
-        ]
+        responses = [s for s in summaries.values() if isinstance(s, NodeSummary)]
+        self._groups = [group for summary in responses for group in summary.groups]
+        self._voter_count = sum(map(count_voters, responses))
         self._fleet = self._list_responding_nodes()[0].get_fleet()
         # By model hash, a node that listed it.
         self._holders: dict[str, NodeClient] = {}
 
     def find_versions(self, selection: VersionSelection) -> VersionListing:
-        found, gaps, warnings = self._query_nodes(selection), [], []
+        found, warnings = self._query_nodes(selection), []
+        is_whole_fleet = self._is_whole_fleet()
+        if is_whole_fleet and self._describe_gaps(selection, found):
+            # A version is committed before it is saved.
+            found += self._query_nodes(selection, include_unsaved=True)
         if self._errors:
             causes = format_names([f"{n.name}: {error.cause}" for n, error in self._errors.items()])
             warnings.append(f"{len(self._errors):,} of {self._node_count:,} nodes failed; {causes}")
-        device_count = sum(group.device_count for group in self._groups)
-        is_head_unknown = False
-        if self._errors or not 0 < self._fleet.roster_size <= device_count:
+        if not is_whole_fleet:
             try:
                 found += self._query_mesh(selection)
             except NodeError as error:
                 warnings.append(f"the search over the mesh failed; {error}")
-            gaps = selection.describe_gaps(found, self._fleet.clusters)
-            if selection.version is None and not self._has_current_device():
-                warnings.append("no responding node takes part in rounds; newer versions may exist")
-                is_head_unknown = bool(self._errors)
+        gaps = self._describe_gaps(selection, found)
+        if selection.version is None and not is_whole_fleet:
+            health = self._fleet.health
+            if not self._has_current_device():
+                gaps.append(
+                    "no responding node takes part in rounds, so others may have newer versions"
+                )
+            elif warnings or health is None or health.absent_count >= WITNESS_COUNT:
+                # No epoch names the head of a former cluster, so its missing versions leave no gap.
+                former_ids = self._select_former_clusters(selection, found)
+                if former_ids:
+                    problem = (
+                        f"absent devices may have newer versions of {format_names(former_ids)}"
+                    )
+                    if selection.newest_only and selection.cluster_id is None:
+                        warnings.append(f"former clusters are omitted: {problem}")
+                        found = [saved for saved in found if saved.cluster_id not in former_ids]
+                    else:
+                        gaps.append(problem)
         saved_versions = selection.select_versions(saved for saved in found if saved.witnesses)
-        return VersionListing(saved_versions, gaps, warnings, is_head_unknown)
+        return VersionListing(saved_versions, gaps, warnings)
 
     def get_model(self, saved: SavedVersion) -> bytes:
         if holder := self._holders.get(saved.model_hash):
@@ -107,14 +124,39 @@ class VersionCatalog:
                 return holder.get_model(saved.model_hash)
         return self._create_gateway().get_fleet_model(saved)
 
-    def _query_nodes(self, selection: VersionSelection) -> list[SavedVersion]:
+    def _is_whole_fleet(self) -> bool:
+        expected_count = self._fleet.roster_size - self._fleet.revoked_voter_count
+        return not self._errors and 0 < expected_count <= self._voter_count
+
+    def _select_former_clusters(
+        self, selection: VersionSelection, found: list[SavedVersion]
+    ) -> list[str]:
+        """Return the clusters that `selection` names or `found` has, and the newest epoch lacks."""
+        cluster_ids = (
+            {selection.cluster_id}
+            if selection.cluster_id
+            else {saved.cluster_id for saved in found}
+        )
+        return sorted(cluster_ids.difference(head.cluster_id for head in self._fleet.clusters))
+
+    def _describe_gaps(self, selection: VersionSelection, found: list[SavedVersion]) -> list[str]:
+        former_ids = self._select_former_clusters(selection, found)
+        former = (saved for saved in found if saved.cluster_id in former_ids)
+        former_heads = VersionSelection(newest_only=True).select_versions(former)
+        return selection.describe_gaps(found, [*self._fleet.clusters, *former_heads])
+
+    def _query_nodes(
+        self, selection: VersionSelection, include_unsaved: bool = False
+    ) -> list[SavedVersion]:
         def list_versions(node: NodeClient) -> list[SavedVersion]:
             is_one_version = selection.version is not None
+            needs_newest_page = selection.newest_only and include_unsaved
             return node.list_versions(
-                limit=MAX_LISTED_COUNT if is_one_version else None,
+                limit=MAX_LISTED_COUNT if is_one_version or needs_newest_page else None,
                 cluster_id=selection.cluster_id,
                 max_version=selection.version,
-                newest_only=selection.newest_only and not is_one_version,
+                newest_only=selection.newest_only and not (is_one_version or include_unsaved),
+                include_unsaved=include_unsaved,
             )
 
         found = []

@@ -12,12 +12,14 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as compute
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as parquet
 
 from meshfl.errors import InputError
 from meshfl.readings.file_errors import ContentError, DetailedError, is_system_error
 from meshfl.readings.quoted_cells import find_unclosed_quote, measure_whole_rows, read_header_rows
+from meshfl.spreadsheet_text import FORMULA_STARTS, TEXT_PREFIX
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 100
@@ -295,16 +297,30 @@ def open_named_columns(path: Path, *names: str) -> tuple[TableFile, list[int]]:
 
 
 def write_csv(path: Path, columns: dict[str, Any]) -> None:
-    """Write a table, with quotes only if some value needs them."""
-    table = pa.table(columns)
+    """Write a table, with quotes only if some value needs them. No text becomes a formula."""
+    original = pa.table(columns)
+    table = pa.table(list(map(_escape_formulas, original.columns)), list(columns))
+    is_escaped = any(
+        pa.types.is_string(column.type) and not column.equals(other)
+        for column, other in zip(table.columns, original.columns, strict=True)
+    )
     header = (",".join(columns) + "\n").encode()
     with path.open("wb") as file:
         file.write(header)
         try:
-            arrow_csv.write_csv(table, file, _build_write_options("none"))
+            arrow_csv.write_csv(
+                table, file, _build_write_options("needed" if is_escaped else "none")
+            )
         except pa.ArrowInvalid:
             file.seek(len(header))
             arrow_csv.write_csv(table, file, _build_write_options("needed"))
+
+
+def _escape_formulas(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    for start in FORMULA_STARTS if pa.types.is_string(column.type) else ():
+        if compute.any(compute.starts_with(column, start)).as_py():
+            column = compute.replace_substring_regex(column, f"^[{start}]", TEXT_PREFIX + start)
+    return column
 
 
 def _build_encoding_error(name: str) -> InputError:

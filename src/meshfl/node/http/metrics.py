@@ -10,10 +10,11 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from meshfl.client.schema import NodeSummary
+from meshfl.client.status import is_health_outdated, lacks_quorum
 from meshfl.clustering.member_entries import count_serving_members
 from meshfl.node.assembly import Node
 from meshfl.node.http.staleness import StaleCause, find_stale_causes
-from meshfl.node.http.views import build_fleet_health
+from meshfl.node.http.views import build_fleet_info
 from meshfl.protocol.status import State
 
 
@@ -29,7 +30,19 @@ class NodeCollector(Collector):
         yield from self._collect_fleet_health()
 
     def _collect_fleet_health(self) -> Iterator[Metric]:
-        if (health := build_fleet_health(self._node)) is None:
+        fleet, summaries = build_fleet_info(self._node), [self._summary]
+        is_outdated = lacks_quorum(summaries) or is_health_outdated(fleet, summaries)
+        description = (
+            "1 if the node has no quorum, or its reports of the fleet's health are overdue."
+        )
+        yield GaugeMetricFamily("meshfl_fleet_health_outdated", description, is_outdated)
+        if (health := fleet.health) is None:
+            return
+        description = "Time since the newest report arrived."
+        yield GaugeMetricFamily("meshfl_fleet_health_age_seconds", description, health.age_seconds)
+        if is_outdated:
+            forks = {"fork": self._node.host.health.count_forked_devices()}
+            yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", forks)
             return
         states: dict[str, int] = dict(health.state_counts.items(), absent=health.absent_count)
         yield _build_gauge("fleet_devices", "The whole fleet's devices by state.", "state", states)
@@ -43,8 +56,6 @@ class NodeCollector(Collector):
         yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
         relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)
         yield GaugeMetricFamily("meshfl_fleet_busiest_relay_bytes", "Sent per round.", relay_bytes)
-        description = "Time since these figures arrived."
-        yield GaugeMetricFamily("meshfl_fleet_health_age_seconds", description, health.age_seconds)
 
     def _collect_counters(self) -> Iterator[Metric]:
         node, host = self._node, self._node.host.counters

@@ -8,6 +8,7 @@ from functools import lru_cache
 from typing import Any
 
 import msgspec
+from pyroaring import BitMap
 
 from meshfl.client import schema
 from meshfl.clustering.member_entries import count_serving_members
@@ -66,6 +67,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
         schema.DeviceGroup(state, reason, epoch, cluster_id, build_serving(serving), counts[index])
         for (state, reason, epoch, cluster_id, serving), index in group_indexes.items()
     ]
+    roster = host.newest_epoch.roster
     return schema.NodeSummary(
         name=config.name,
         fleet_id=config.settings.fleet_id,
@@ -77,6 +79,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
         disk_problem=describe_disk_problem(node),
         uptime_seconds=time.monotonic() - node.driver.start_time,
         round_interval_seconds=host.settings.round_interval_seconds,
+        nonvoter_count=len(BitMap(host.specs) - roster) if roster else 0,
     )
 
 
@@ -151,4 +154,5 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         applied_change_hash=policy.chain_hash.hex(),
         change_conflict=node.describe_change_conflict(),
         changed_settings=dict(policy.settings),
+        revoked_voter_count=len(BitMap(node.changes.revoked_devices) & epoch.roster),
     )

@@ -3,14 +3,13 @@
 from collections import defaultdict, deque
 from collections.abc import Callable
 from functools import cache
-from statistics import median_low
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.channels import net_channels
-from meshfl.readings.importing.interval_lengths import MeterIntervals
+from meshfl.readings.importing.interval_lengths import MeterIntervals, measure_fleet_interval
 from meshfl.readings.importing.intervals import IntervalLocator
 from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.records import (
@@ -40,8 +39,7 @@ class Cleaner:
     def build_meters(self) -> dict[str, Meter]:
         """Return the meters in the order of their identifiers."""
         groups = self._group_series()
-        regular_intervals = (MeterIntervals(group).regular_interval for group in groups)
-        self._fleet_interval = median_low(list(filter(None, regular_intervals)) or [0])
+        self._fleet_interval = measure_fleet_interval(map(MeterIntervals, groups))
         converted: dict[SeriesKey, Meter] = {}
         while groups:
             group = groups.popleft()

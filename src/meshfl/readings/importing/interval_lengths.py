@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from functools import cached_property
+from statistics import median_low
 from typing import NamedTuple
 
 import numpy as np
@@ -84,6 +85,10 @@ class MeterIntervals:
         self._values = _Timeline(t for times in self._times_by_source.values() for t in times)
 
     @property
+    def usual_interval(self) -> int:
+        return self._values.usual_interval
+
+    @property
     def regular_interval(self) -> int | None:
         """The usual interval, if a run of equal distances shows that it is no gap."""
         return self._values.usual_interval if len(self._values.runs.starts) else None
@@ -160,6 +165,13 @@ class MeterIntervals:
         if not (interval and (len(timeline.runs.starts) or is_plausible)):
             raise _build_error(key, "has too few rows to show its interval")
         return interval
+
+
+def measure_fleet_interval(meters: Iterable[MeterIntervals]) -> int:
+    """Return the median regular interval, or else the finest of `meters`; 0 if they show none."""
+    pairs = [(meter.regular_interval, meter.usual_interval) for meter in meters]
+    finest = min((usual for _, usual in pairs if usual), default=0)
+    return median_low([regular for regular, _ in pairs if regular] or [finest])
 
 
 def _build_error(key: SeriesKey, problem: str) -> InputError:

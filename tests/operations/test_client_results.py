@@ -1,0 +1,178 @@
+"""A client's result is complete and current, or it fails. The nodes are mocks."""
+
+import csv
+import ssl
+import sys
+from datetime import UTC, datetime
+
+import msgspec
+import numpy as np
+import pytest
+
+from meshfl import api
+from meshfl.client.node import load_tls_context
+from meshfl.protocol.records import compute_hash
+from meshfl.readings.topology import read_devices, read_links, write_topology
+from tests.operations.mock_nodes import MockNodes
+from tests.support.commands import run_command, run_json
+
+NOW = datetime(2025, 1, 31, tzinfo=UTC)
+MODEL = b"model"
+FORMULAS = ["=E1+J01", "+T2", "-3", '@SUM("a",1)']
+
+
+class QueryInsensitiveBodies(dict):
+    def get(self, path):
+        return super().get(path.partition("?")[0])
+
+
+@pytest.fixture
+def nodes():
+    """Three nodes with two devices each. The last one has no quorum."""
+    with MockNodes(list("abcdef"), 3) as nodes:
+        nodes.bodies = QueryInsensitiveBodies(nodes.bodies)
+        for node in range(3):
+            set_forecasts(nodes, node, "abcdef"[node::3])
+        set_versions(nodes, c1=range(1, 8), c2=range(1, 8))
+        yield nodes
+
+
+def set_forecasts(nodes, node, device_ids):
+    forecasts = [
+        api.Forecast(NOW, [NOW], [-1], "local", False, None, name, [1], [1], [1], None)
+        for name in device_ids
+    ]
+    nodes.bodies[f"/{node}/v1/forecasts"] = msgspec.json.encode(forecasts)
+
+
+def set_versions(nodes, **rounds_by_cluster):
+    model_hash = compute_hash(MODEL).hex()
+    versions = [
+        api.SavedVersion(cluster_id, number + 1, number, "", "", model_hash, ["a"])
+        for cluster_id, rounds in rounds_by_cluster.items()
+        for number in rounds
+    ]
+    for node in range(3):
+        nodes.bodies[f"/{node}/v1/versions"] = msgspec.json.encode(versions)
+        nodes.bodies[f"/{node}/v1/fleet/versions"] = b"[]"
+        nodes.bodies[f"/{node}/v1/models/{model_hash}"] = MODEL
+
+
+def update_body(nodes, path, **fields):
+    nodes.bodies[path] = msgspec.json.encode(msgspec.json.decode(nodes.bodies[path]) | fields)
+
+
+def read_rows(path):
+    with path.open(newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def test_export_through_a_node_without_a_quorum_writes_no_newest_model(nodes, tmp_path):
+    with pytest.raises(api.MeshflError, match="may have newer versions"):
+        run_command("export", "--url", nodes.urls[2], "--output", tmp_path)
+    assert not any(tmp_path.iterdir())
+    assert len(run_json("export", "--url", nodes.urls[0], "--output", tmp_path)) == 2
+
+
+@pytest.mark.parametrize("cluster_id", ["c1", "former"])
+def test_export_reports_missing_rounds_although_all_nodes_respond(nodes, cluster_id):
+    assert len(run_json("export", *nodes.url_options)) == 14
+    set_versions(nodes, **{"c1": range(1, 8), "c2": range(1, 8), cluster_id: range(3, 8)})
+    with pytest.raises(api.MeshflError, match=f"2 of the 7 rounds of {cluster_id}"):
+        run_command("export", *nodes.url_options)
+
+
+def test_the_newest_version_of_a_former_cluster_needs_all_witnesses(nodes, tmp_path):
+    set_versions(nodes, c0=[1, 2], c1=range(1, 8), c2=range(1, 8))
+    command = "export", *nodes.url_options, "--output", tmp_path
+    assert [row["cluster_id"] for row in run_json(*command)] == ["c0", "c1", "c2"]
+    del nodes.bodies["/1/v1/summary"]
+    assert [row["cluster_id"] for row in run_json(*command)] == ["c1", "c2"]
+    with pytest.raises(api.MeshflError, match="newer versions of c0"):
+        run_command(*command, "--cluster", "c0")
+
+
+@pytest.mark.parametrize(
+    "fields", [{"name": "node-0"}, {"fleet_id": "other", "epoch": 1}, {"nonvoter_count": 2}]
+)
+def test_other_devices_do_not_stand_in_for_missing_voters(nodes, tmp_path, fields):
+    update_body(nodes, "/2/v1/summary", **fields)
+    with pytest.raises(api.MeshflError, match="2 of 6 devices are missing"):
+        run_command("forecast", "--all", *nodes.url_options, "--output", tmp_path / "all.csv")
+    assert len(read_rows(tmp_path / "all.csv")) == (6 if "nonvoter_count" in fields else 4)
+
+
+def test_revoked_voters_are_not_missing(create_fleet, tmp_path):
+    fleet = create_fleet(9, 3)
+    fleet.start_all()
+    device_id = fleet.get_device_id(0)
+    fleet.kill_nodes(1, 2)
+    run_command("device", "revoke", device_id, "--state", fleet.state)
+    with pytest.raises(api.MeshflError, match="6 of 8 devices are missing"):
+        run_command("forecast", "--all", "--state", fleet.state, "--output", tmp_path / "all.csv")
+
+
+def test_status_does_not_count_a_node_at_the_url_of_another(nodes):
+    client = api.FleetClient([api.NodeClient(nodes.urls[1], name=f"node-{i}") for i in range(3)])
+    status = client.get_status()
+    assert [node.error is None for node in status.nodes] == [False, True, False]
+    assert status.state_counts == {"training": 2}
+
+
+def test_forecasts_are_written_as_text_and_without_pyarrow(nodes, tmp_path, monkeypatch):
+    for name in ("meshfl.client.forecast_table", "meshfl.client.forecast_files"):
+        monkeypatch.delitem(sys.modules, name, raising=False)
+    monkeypatch.setitem(sys.modules, "pyarrow", None)
+    set_forecasts(nodes, 0, FORMULAS)
+    command = "forecast", "--all", *nodes.url_options, "--output"
+    run_command(*command, tmp_path / "all.csv")
+    rows = read_rows(tmp_path / "all.csv")
+    assert {row["device_id"] for row in rows} == {*"bcef", *(f"\t{name}" for name in FORMULAS)}
+    assert {float(row["load_kw"]) for row in rows} == {-1}
+    with pytest.raises(api.InputError, match=r"\.csv"):
+        run_command(*command, tmp_path / "all.parquet")
+
+
+def test_fleet_files_hold_no_formula_and_keep_their_identifiers(tmp_path):
+    links = np.array([[0, 1], [1, 2], [2, 3]])
+    write_topology(tmp_path, FORMULAS, None, links, None)
+    rows = read_rows(tmp_path / "devices.csv") + read_rows(tmp_path / "links.csv")
+    assert {cell[0] for row in rows for cell in row.values()} == {"\t"}
+    assert read_devices(tmp_path / "devices.csv")[0] == FORMULAS
+    assert read_links(tmp_path / "links.csv", FORMULAS).links.tolist() == links.tolist()
+
+
+def test_an_unreachable_device_raises_a_node_error():
+    with MockNodes(["a", "b"], 2) as nodes:
+        client = api.connect_fleet(urls=nodes.urls)
+    with pytest.raises(api.NodeError, match="2 of 2 nodes are unreachable") as caught:
+        client.get_forecast("a")
+    assert caught.value.status is None
+
+
+def test_a_path_that_cannot_be_written_raises_an_input_error(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(api.InputError, match="file"):
+        api.generate_fleet(tmp_path / "file/fleet", 30)
+
+
+def test_a_client_of_urls_posts_numpy_values_with_the_write_token(create_fleet):
+    class Timestamp(datetime):
+        pass
+
+    fleet = create_fleet(3, 1)
+    fleet.enable_remote_api()
+    fleet.start_all()
+    (node,) = api.connect_fleet(fleet.state, urls=[fleet.get_entry(0).api_url + "/"]).nodes
+    reading = api.DeviceReading(fleet.get_device_id(0), Timestamp.now(UTC), np.float32(4))
+    assert node.post_node_readings([reading]).reading_count == 1
+    with pytest.raises(api.InputError, match="type complex"):
+        node.post_readings(reading.device_id, [api.Reading(NOW, 1j)])
+
+
+def test_a_replaced_ca_certificate_is_loaded_again(create_fleet, tmp_path):
+    for fleet in (create_fleet(3, 1), create_fleet(3, 1)):
+        certificate = (fleet.state / "ca.crt").read_text()
+        (tmp_path / "ca.crt").write_text(certificate)
+        loaded = load_tls_context(tmp_path / "ca.crt").get_ca_certs(binary_form=True)
+        assert loaded == [ssl.PEM_cert_to_DER_cert(certificate)]
