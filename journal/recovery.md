@@ -12,12 +12,10 @@ an old node back in. The options below were compared by reasoning, and the chose
 | Highest surviving epoch + 1 | Wrong: the lost majority may have gone on |
 | Random 52-bit number | Half of the second recoveries go down |
 | Clock in microseconds | Rests on the operator's clock alone |
-| **max(highest known, Unix milliseconds) + 10¹²** | Covers 31 years at 1,000 epochs a second, or a million fleet-wide restarts; about 9,000 recoveries below 2⁵³ |
+| **max(highest known, the clock) + 10¹²** | Covers 31 years at 1,000 epochs a second, or a million fleet-wide restarts; about 9,000 recoveries below 2⁵³ |
 
-`generations.json` counts as known, so a second recovery from an old backup also starts higher. The
-clock term covers the loss of that file for one generation. If the file and two later generations
-are both lost, the number can be lower than a lost one; the random cluster identifiers still keep
-each pair of cluster and version unique.
+`generations.json` counts as known, so a second recovery from an old backup also starts higher.
+[lost-generations.md](lost-generations.md) covers the loss of that file.
 
 ## Roster
 

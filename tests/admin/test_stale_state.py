@@ -4,12 +4,13 @@ import shutil
 
 import pytest
 
-from meshfl.admin.registry import read_registry
+from meshfl.admin.life_cycle import NewDevice, enroll_devices
+from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.errors import InputError
 from meshfl.node.config import read_config
 from meshfl.node.credentials import Credentials
 from tests.operations.test_change_conflicts import copy_state, read_files, run_device_command
-from tests.support.commands import run_json
+from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until
 
 
@@ -112,8 +113,30 @@ def test_new_nodes_get_the_settings_that_were_edited_on_the_others(create_fleet,
     if is_moved:
         directory = shutil.move(directory, fleet.state / "moved")
     path = directory / "node.toml"
-    path.write_text(path.read_text().replace('"shared-tree"', '"cluster-parents"'))
+    text = path.read_text().replace('"shared-tree"', '"cluster-parents"')
+    path.write_text(text.replace('"stream"', '"tls"'))
     if is_moved:
         fleet.start_node(0, config=path)
         wait_until(fleet.get_client(0).get_fleet)
     assert {s.aggregation_mode for s in enroll_and_replace(fleet)} == {"cluster-parents"}
+    assert read_config(fleet.get_entry(3).config).transport == "tls"
+
+
+def test_a_loopback_first_node_does_not_take_the_remote_api_from_new_nodes(create_fleet, tmp_path):
+    state, hosts = tmp_path / "state", "127.0.0.1:7600,192.0.2.1:7600"
+    options = "--state", state, "--hosts", hosts, "--api-port", 7700, "--remote-api"
+    run_command("init", create_fleet(3, 1).directory / "fleet", *options)
+    with open_operator_state(state) as operator:
+        device = NewDevice("new", operator.registry.device_ids[:1], address="192.0.2.2:7600")
+        [entry] = enroll_devices(operator, [device], 7700)
+    assert entry.api_url == "https://192.0.2.2:7700"
+
+
+def test_a_repeated_recovery_makes_no_voters_of_unused_directories(create_fleet):
+    fleet = create_fleet(15, 5)
+    for node in range(4):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(*range(4))
+    fleet.kill_nodes(*range(4))
+    for _ in range(2):
+        assert run_json("recover", "--state", fleet.state)["rejoining_nodes"] == ["node-4"]

@@ -27,7 +27,10 @@ def describe_new_node(record: NodeRecord) -> NewNode:
 
 
 def has_remote_api(registry: Registry) -> bool:
-    return registry.nodes[0].entry.api_url.startswith("https:")
+    """The API of a node with a loopback mesh address is local in either case."""
+    entries = (record.entry for record in registry.nodes)
+    urls = (entry.api_url for entry in entries if not parse_address(entry.mesh_address).is_loopback)
+    return next(urls, "").startswith("https:")
 
 
 def adjust_device_count(record: NodeRecord, change: int) -> NodeEntry:

@@ -38,20 +38,19 @@ from meshfl.admin.generations import (
     write_fleet_id,
     write_generations,
 )
+from meshfl.admin.recovered_models import format_cluster_prefix, select_source
 from meshfl.admin.recovered_policy import recover_policy
 from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
 from meshfl.admin.survivors import (
     Survivor,
     adopt_surviving_changes,
     convert_directory,
-    find_saved_model,
     limit_models,
     list_devices,
     read_survivors,
 )
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
-from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import (
     WITNESS_COUNT,
     ClusterEntry,
@@ -121,10 +120,11 @@ def recover_fleet(
             generations[-1].first_epoch,
             *(e.number for s in survivors for e in (s.epoch, *s.rivals)),
         )
+        heads = tuple(entry.head for entry in newest_epoch.record.clusters)
         generation = Generation(
             secrets.token_hex(8),
             compute_first_epoch(highest_epoch, time.time()),
-            SourceEpoch(source_fleet_id, newest_epoch.number, newest_epoch.record.lineage),
+            SourceEpoch(source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads),
         )
         generations.append(generation)
         survivors = [limit_models(s, find_max_valid_version(s, generations)) for s in survivors]
@@ -201,9 +201,8 @@ def select_voters(operator: OperatorState, survivors: Sequence[Survivor]) -> dic
 
     Survivors that the lost nodes separate from each other could never form a quorum together.
     """
-    # A directory at epoch 0 is the copy that `init` left behind, and no sign of a live machine.
     candidates = [survivor for survivor in survivors if survivor.is_explicit] or [
-        survivor for survivor in survivors if survivor.epoch.number != 0
+        survivor for survivor in survivors if survivor.is_used
     ]
     specs = list_devices(operator, candidates)
     roster = find_largest_component(
@@ -239,18 +238,19 @@ def build_first_epoch(
     voters: Mapping[str, list[int]],
 ) -> tuple[Epoch, list[bytes], list[RecoveredCluster]]:
     """Keep the assignment rule, and begin each cluster's new chain at its newest model."""
-    partition = rename_clusters(previous.partition, f"g{generation.fleet_id[:8]}-")
+    partition = rename_clusters(previous.partition, format_cluster_prefix(generation))
     directives = operator.registry.build_change_log().directives
     settings = operator.registry.nodes[0].config.settings
     policy = recover_policy(previous, directives, settings, generation.first_epoch)
     # Otherwise a lost epoch has changed the horizon or the model.
     keeps_models = policy.min_version == previous.record.policy.min_version
+    generations = operator.registry.generations
     entries, models, clusters = [], [], []
     cluster_ids = decode_partition(partition).cluster_ids
     for cluster_id, entry in zip(cluster_ids, previous.record.clusters, strict=True):
         head = entry.head
         source_version, model_hash = None, b""
-        if keeps_models and (source := select_source(head.cluster_id, policy, survivors)):
+        if keeps_models and (source := select_source(head, policy, survivors, generations)):
             source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)
@@ -264,18 +264,3 @@ def build_first_epoch(
     policy = replace(policy, freeze_exceptions=tuple(exceptions), rollbacks=())
     epoch = build_epoch(generation.first_epoch, roster, partition, tuple(entries), policy=policy)
     return epoch, models, clusters
-
-
-def select_source(
-    cluster_id: str, policy: Policy, survivors: Sequence[Survivor]
-) -> tuple[int, bytes] | None:
-    """Return the version and the model that the cluster's new chain begins at."""
-    rollback = policy.get_rollback(cluster_id)
-    if (
-        rollback
-        and rollback.state == "pending"
-        and (model := find_saved_model(survivors, cluster_id, rollback.version))
-    ):
-        return rollback.version, model
-    sources = (survivor.newest_models.get(cluster_id) for survivor in survivors)
-    return max(filter(None, sources), default=None)

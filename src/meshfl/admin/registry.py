@@ -40,6 +40,7 @@ from meshfl.node.files import (
     write_file,
 )
 from meshfl.protocol.lineage import Lineage
+from meshfl.protocol.records import Version
 
 AUTHORITY_KEY_FILE = "ca.key"
 REGISTRY_FILE = "registry.msgpack"
@@ -70,6 +71,7 @@ class SourceEpoch(Struct, frozen=True):
     fleet_id: str
     number: int
     lineage: Lineage
+    heads: tuple[Version, ...] = ()
 
 
 class Generation(Struct, frozen=True, omit_defaults=True):
@@ -112,6 +114,12 @@ class Registry(Struct, kw_only=True):
         names = shared_settings.keys() & select_shared_settings(self.nodes[0].config.settings)
         names -= {"fleet_id", *FIXED_SETTINGS}
         self.update_settings({name: shared_settings[name] for name in names})
+        if (transport := shared_settings.get("transport")) not in (
+            None,
+            self.nodes[0].config.transport,
+        ):
+            for record in self.nodes:
+                record.config = replace(record.config, transport=files.TransportName(transport))
 
     def count_initial_devices(self) -> int:
         return max(record.initial_devices[1] for record in self.nodes)
@@ -220,10 +228,9 @@ def _adopt_edited_config(registry: Registry) -> None:
     # The operator may have moved the files to their nodes.
     with suppress(InputError, StopIteration):
         config = files.read_config(next(filter(Path.exists, paths)))
-        registry.adopt_edited_settings(select_shared_settings(config.settings))
-        if config.transport != registry.nodes[0].config.transport:
-            for record in registry.nodes:
-                record.config = replace(record.config, transport=config.transport)
+        registry.adopt_edited_settings(
+            select_shared_settings(config.settings) | {"transport": config.transport}
+        )
 
 
 @contextmanager

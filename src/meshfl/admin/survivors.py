@@ -58,6 +58,11 @@ class Survivor:
     rivals: dict[Epoch, int]
 
     @property
+    def is_used(self) -> bool:
+        """False for the copy that `init` left behind, also once a recovery has emptied it."""
+        return self.epoch.number > 0 or (self.epoch.number < 0 and READINGS_FILE in self.identities)
+
+    @property
     def fleet_id(self) -> str:
         """That of STATE_FILE, if it has an owner."""
         return next(iter(self.identities.values())).fleet_id

@@ -40,15 +40,17 @@ class ChangeHandlers:
                 break
         parent_hash = changes.get_hash(query.start)
         revocations = () if query.start else changes.branch_revocations.values()
+        config = self._node.config
         page = schema.ChangePage(
-            fleet_id=self._node.config.settings.fleet_id,
+            fleet_id=config.settings.fleet_id,
             authority_hash=hash_certificate(self._node.credentials.authority_pem),
             term=changes.term,
             change_count=changes.change_count,
             conflict=self._node.describe_change_conflict(),
             parent_hash=None if parent_hash is None else parent_hash.hex(),
             changes=signed_changes,
-            shared_settings=select_shared_settings(self._node.config.settings),
+            shared_settings=select_shared_settings(config.settings)
+            | {"transport": config.transport},
             branch_revocations=list(map(msgpack.encode, revocations)),
         )
         return build_json(page)
