@@ -146,3 +146,65 @@ def test_a_constant_load_is_forecast_within_its_rounding(reading_count):
     constants = np.array([12.5, 0, 257, 0.001, -30])[:, None]
     loads = forecast_histories(constants.repeat(reading_count, axis=1), "local")
     np.testing.assert_allclose(loads[:, 0], constants.repeat(4, axis=1), rtol=0.02)
+
+
+def measure_errors_after(faults, step_seconds, source="linear"):
+    """Return the worst relative error in the 8 days after (day, hours, factor, offset) faults."""
+    slot_count = 86_400 // step_seconds
+    (truth,) = generate_loads(1, days=faults[-1][0] + 14, step_seconds=step_seconds)
+    loads = truth.copy()
+    for day, hours, factor, offset in faults:
+        steps = slice(round(day * slot_count), round((day + hours / 24) * slot_count))
+        loads[steps] = factor * loads[steps] + offset
+    start = max(steps.stop + slot_count // 6, 2 * slot_count)
+    stops = range(start, start + 8 * slot_count, slot_count // 12)
+    actual = forecast_histories([loads[:stop] for stop in stops], source, step_seconds)[:, 0]
+    return np.abs(actual / [truth[stop : stop + 4] for stop in stops] - 1).max()
+
+
+@pytest.mark.parametrize("step_seconds", [900, 3600])
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [(0, 1, 0, 9999)],
+        [(0.4, 2, 0, 9999)],
+        [(0.4, 3, 0, 0)],
+        [(1.2, 6, 0, -9999)],
+        [(4, 6, 0, 9999), (7.3, 6, 0, 9999)],
+        [(4, 30, 0, 65535), (9, 6, 0, 9999)],
+        [(33.4, 72, 0, 9999)],
+        [(33.4, 72, 1000, 0)],
+    ],
+    ids=str,
+)
+def test_a_fault_that_has_ended_does_not_recur_wherever_it_lies(faults, step_seconds):
+    assert measure_errors_after(faults, step_seconds) < 0.5
+
+
+@pytest.mark.xfail(strict=True, reason="in the first two days, such hours count as a daily peak")
+def test_hours_at_a_wrong_scale_on_the_first_day_do_not_recur():
+    assert measure_errors_after([(0.2, 6, 100, 0)], 900) < 0.5
+
+
+@pytest.mark.parametrize("source", ["local", "linear"])
+def test_a_timer_load_that_starts_early_is_no_step(source):
+    hours = np.arange(29 * 96) / 4 % 24
+    hours[-96:] += 1
+    loads = 0.1 + 4 * ((hours >= 14) & (hours < 16))
+    loads *= np.random.default_rng(0).normal(1, 0.01, len(loads))
+    actual = forecast_histories([loads[:stop] for stop in range(-46, -30)], source)
+    assert actual[:, :2].max() < 1.35 * loads.max()
+    assert actual.max() < 1.81 * loads.max()
+
+
+@pytest.mark.parametrize("source", ["local", "linear"])
+@pytest.mark.parametrize(
+    "absent_slots", [[24], range(24, 48), np.flatnonzero(np.arange(96) % 8 < 7)]
+)
+def test_a_time_of_day_without_readings_is_forecast_from_adjacent_ones(source, absent_slots):
+    loads = generate_loads(1, days=21).reshape(21, 96)
+    expected = loads[:, 24:28].mean()
+    loads[:, absent_slots] = np.nan
+    (actual,) = forecast_histories([loads.ravel()[:-72]], source)
+    np.testing.assert_allclose(actual, expected, rtol=0.25)
+    assert (actual[3] - actual[2] > 0.05 * expected).all()

@@ -263,3 +263,15 @@ def test_calendar_slots_follow_local_time_across_a_clock_change():
     slots_at_utc_midnight = calendar.cells[::24] % 24
     assert slots_at_utc_midnight.tolist() == [1] * 14 + [2]
     assert calendar.weekdays[:8].tolist() == [0, 1, 2, 3, 4, 5, 6, 0]
+
+
+def test_the_source_is_local_until_two_days_of_readings_follow_a_long_gap():
+    loads = generate_loads(3, days=17)
+    workload = create_workload(buffer := create_buffer(loads[:, :1344]))
+    model = train_model(workload, range(3))
+    for stop, source in [(1345, "local"), (1535, "local"), (1536, "cluster")]:
+        steps = np.arange(1344, stop)
+        buffer.add_readings(0, START_SECONDS + 364 * 86_400 + 900 * steps, loads[0, steps])
+        forecast, other = workload.compute_forecasts([0, 1], model)
+        assert (forecast.source, other.source) == (source, "cluster")
+        assert forecast.load_kw == pytest.approx(loads[0, stop : stop + 4], rel=0.2)

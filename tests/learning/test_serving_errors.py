@@ -34,6 +34,7 @@ def test_a_device_on_which_the_model_fails_serves_its_local_forecast(monkeypatch
     assert [forecast.source for forecast in forecasts] == [*["cluster"] * 3, "local", "cluster"]
     assert workload.compute_forecast(3, model) == workload.compute_forecast(3, None)
     assert "ValueError" in caplog.text and f"{loads[3, -1]}" not in caplog.text
+    caplog.clear()
 
 
 def test_a_device_whose_log_cannot_be_read_is_omitted():

@@ -23,9 +23,19 @@ def forecast_histories(histories, step_seconds=900):
 
 
 def test_the_first_readings_are_repeated_within_their_rounding():
-    loads = generate_smooth_load(1, 96, 0)[:3]
-    forecasts = forecast_histories([loads[: count + 1] for count in range(3)])
+    loads = np.random.default_rng(0).normal(900, 50, 12)
+    forecasts = forecast_histories([loads[: count + 1] for count in range(12)])
     assert np.abs(forecasts / loads[:, None, None] - 1).max() < 2**-7
+
+
+def test_the_first_readings_of_a_smooth_load_are_repeated_or_else_improved_on():
+    loads = generate_smooth_load(1, 96, 0)
+    forecasts = forecast_histories([loads[: count + 1] for count in range(12)])
+    assert np.abs(forecasts[:6] / loads[:6, None, None] - 1).max() < 2**-7
+    for index in range(6, 12):
+        targets = loads[index + 1 : index + 5]
+        errors = np.abs(forecasts[index] - targets).mean(axis=1)
+        assert (errors < np.abs(loads[index] - targets).mean()).all()
 
 
 @pytest.mark.parametrize("slot_count", [96, 24])
@@ -111,3 +121,38 @@ def test_a_young_sensor_follows_a_steep_ramp_out_of_its_band():
     stops = np.array([302, 303])
     forecasts = forecast_histories([loads[:stop] for stop in stops])
     assert np.abs(forecasts[:, :, 0] / loads[stops - 1, None] - 1).max() < 0.02
+
+
+@pytest.mark.parametrize("stop", range(192, 288, 8))
+def test_both_days_of_a_two_day_horizon_are_right_from_two_days_of_readings(stop):
+    (loads,) = generate_loads(1, days=5)
+    forecast = create_workload(create_buffer([loads[:stop]]), horizon=192).compute_forecast(0, None)
+    day_means = np.reshape(forecast.load_kw, (2, 96)).mean(axis=1)
+    assert day_means == pytest.approx([loads.mean()] * 2, rel=0.1)
+
+
+@pytest.mark.parametrize("base_load", [0, 0.02, 10])
+@pytest.mark.parametrize("day_count", [2, 5, 9])
+def test_the_night_does_not_decide_the_next_day_of_a_young_solar_site(base_load, day_count):
+    expected = base_load + np.minimum(50 * np.cos(np.arange(11 * 96) * np.pi / 48), 0)
+    loads, stop = expected * np.random.default_rng(0).normal(1, 0.02, 11 * 96), 96 * day_count + 16
+    model = train_model(create_workload(create_buffer([loads] * 3), horizon=96), range(3), 2)
+    forecast = create_workload(create_buffer([loads[:stop]]), horizon=96).compute_forecast(0, model)
+    assert forecast.load_kw == pytest.approx(expected[stop : stop + 96], abs=8)
+
+
+@pytest.mark.parametrize("day_count", [2, 3, 5])
+def test_a_sensor_without_a_signal_does_not_harm_a_young_cluster(day_count):
+    loads, count = generate_loads(20, days=day_count + 2), 96 * day_count
+    cases = [(row / row.mean(), stop) for row in loads[1:] for stop in range(count, count + 96, 19)]
+    workload = create_workload(create_buffer([row[:stop] for row, stop in cases]))
+
+    def measure_error(first_loads):
+        buffer = create_buffer([first_loads, *loads[1:, :count]])
+        model = train_model(create_workload(buffer), range(20), 5, member_count=16)
+        medians = [f.median_kw for f in workload.compute_forecasts(range(len(cases)), model)]
+        return np.abs(medians - np.array([row[stop : stop + 4] for row, stop in cases])).mean()
+
+    random, limit = np.random.default_rng(0), 1.03 * measure_error(loads[0, :count])
+    for faulty in (random.normal(0, 0.05, count), random.random(count) ** 30, np.ones(count)):
+        assert measure_error(faulty) < limit

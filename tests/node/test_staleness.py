@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshfl.learning.serving import SensorStatus
+from meshfl.learning.sensor_status import SensorStatus
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.protocol.settings import FleetSettings
 
@@ -20,3 +20,11 @@ def test_an_origin_far_from_the_clock_is_stale(lead_hours, expected):
     sensor = SensorStatus(now + 3600 * lead_hours, is_stuck=False)
     causes = find_stale_causes(status, sensor, FleetSettings(fleet_id=""), now)
     assert list(causes.values()) == expected
+
+
+@pytest.mark.parametrize("interval_steps", [1, 2, 4])
+@pytest.mark.parametrize(("delay_seconds", "is_stale"), [(1800, False), (1801, True)])
+def test_any_meter_may_be_two_steps_late(interval_steps, delay_seconds, is_stale):
+    status = SimpleNamespace(state="training", stale_reason=None)
+    sensor, now = SensorStatus(-900, False, interval_steps), 900 * interval_steps + delay_seconds
+    assert bool(find_stale_causes(status, sensor, FleetSettings(fleet_id=""), now)) == is_stale

@@ -6,9 +6,19 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from meshfl.errors import InputError
-from meshfl.readings.buffer import MAX_WINDOW_STEPS
+from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
+from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import build_entries
-from tests.readings.files import DAY, START, format_series, get_window, open_buffer, write_fleet
+from meshfl.readings.sources import FileSource
+from tests.readings.files import (
+    DAY,
+    START,
+    format_rows,
+    format_series,
+    get_window,
+    open_buffer,
+    write_fleet,
+)
 
 END = START + 4 * DAY
 
@@ -51,7 +61,7 @@ def test_repeated_timestamp_corrects_or_withdraws_the_load(fleet_path):
 
 @pytest.mark.parametrize(
     ("timestamp", "load", "message"),
-    [(END + 3601, 1, "future"), (-1, 1, "1970"), (np.nan, 1, "1970"), (END, 1e39, "finite")],
+    [(END + 3601, 1, "future"), (5e9, 1, "2100"), (np.nan, 1, "2100")],
 )
 def test_invalid_reading_is_refused(fleet_path, timestamp, load, message):
     with pytest.raises(InputError, match=message):
@@ -120,3 +130,68 @@ def test_enrolled_device_is_reported_at_two_days(fleet_path):
     for steps, changed in [(range(190), [5]), (range(191), []), ([191], [5]), ([192], [])]:
         buffer.add_readings(5, START + 900 * np.array(steps), np.ones(len(steps)))
         assert buffer.take_changed_devices() == changed
+
+
+def supply_readings(buffer, fleet_path, channel, timestamps, loads):
+    if channel == "post":
+        buffer.add_readings(0, timestamps, loads)
+        return
+    rows = format_rows(timestamps, loads)
+    (fleet_path / "readings/a.csv").write_text("timestamp,load_kw\n" + rows)
+    buffer.replace_histories(buffer.read_changed_files())
+
+
+@pytest.mark.parametrize("channel", ["post", "file"])
+@pytest.mark.parametrize("code", [999_999_999, -4_294_967_295, 1e39, 1.7e308])
+def test_an_error_code_is_a_gap_before_averaging(tmp_path, channel, code):
+    buffer = open_buffer(write_fleet(tmp_path, {"a": ""}), "a")
+    loads = [1, code, 3, *[code] * 3, 5, 5, 5, code]
+    supply_readings(buffer, tmp_path, channel, START + 300 * np.arange(10), loads)
+    assert_array_equal(get_window(buffer)[1], [2, np.nan, 5])
+
+
+def test_an_error_code_that_an_earlier_release_logged_is_a_gap(tmp_path):
+    log, entries = ReadingLog(), build_entries(0, [START, START + 1, START + 900], [2, 0, 0])
+    entries["load_kw"][1:] = 999_999_999
+    log.add_entries(entries)
+    options = {"train_fraction": 1, "step_seconds": 900, "time_zone": "UTC", "log": log}
+    buffer = ReadingBuffer(FileSource(tmp_path), {0: "a"}, **options)
+    buffer.restore_windows([0])
+    assert get_window(buffer)[1].tolist() == [2]
+
+
+@pytest.mark.parametrize("start", [START, 900])
+def test_a_reading_before_1970_is_set_aside(tmp_path, start):
+    buffer = open_buffer(write_fleet(tmp_path, {"a": format_series([1] * 200, start)}), "a")
+    timestamps = [start + 200 * 900, -2700, -2_208_988_800]
+    assert buffer.check_entries(build_entries(0, timestamps, [1, 7, 7]), END) == [1, 2]
+    buffer.add_readings(0, timestamps, [1, 7, 7])
+    assert np.nansum(get_window(buffer)[1]) == 201
+
+
+@pytest.mark.parametrize("channel", ["post", "file"])
+@pytest.mark.parametrize("interval", [300, 900, 3600])
+def test_each_day_of_added_or_corrected_steps_is_reported(tmp_path, channel, interval):
+    buffer = open_buffer(write_fleet(tmp_path, {"a": ""}), "a")
+    for first_day, stop_day, load, changed in [
+        (39, 40, 0.1, [0]),
+        (0, 40, 0.1, [0]),
+        (0, 40, 0.1, []),
+        (0, 40.5, 0.1, []),
+        (0, 41, 0.1, [0]),
+        (0, 41, 0.2, [0]),
+        (0, 41, np.nan, [0]),
+    ]:
+        timestamps = START + np.arange(first_day * DAY, stop_day * DAY, interval)
+        supply_readings(buffer, tmp_path, channel, timestamps, np.full(len(timestamps), load))
+        assert buffer.take_changed_devices() == changed
+
+
+@pytest.mark.parametrize("channel", ["post", "file"])
+@pytest.mark.parametrize("gap_days", [[35], [40, 40], [10, 41], [40, 3, 15, 55]])
+def test_a_week_of_history_outlasts_any_long_gaps(tmp_path, channel, gap_days):
+    buffer = open_buffer(write_fleet(tmp_path, {"a": ""}), "a")
+    timestamps = np.append(np.arange(0, 28 * DAY, 900), (28 + np.cumsum(gap_days)) * DAY) + START
+    supply_readings(buffer, tmp_path, channel, timestamps, np.ones(len(timestamps)))
+    assert buffer.get_window(0).end_step == timestamps[-1] // 900 + 1
+    assert buffer.get_window(0).count_readings() > 7 * 96

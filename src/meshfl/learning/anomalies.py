@@ -6,7 +6,7 @@ spike or placeholder zero therefore has no effect, and neither has an outage tha
 shifts.py forecasts a load that stays outside the band.
 """
 
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -17,12 +17,16 @@ from meshfl.learning.arrays import (
     Records,
     build_record,
     compute_median_of_three,
+    interpolate_slots,
+    map_readings,
+    pad_steps,
     select_ranked,
     stack_lags,
     stack_shifts,
 )
-from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
+from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar, count_slots
 from meshfl.learning.levels import compute_day_factors, find_episodes
+from meshfl.learning.placeholders import remove_placeholders
 from meshfl.learning.shifts import Shift, count_shift_steps, forecast_shifts
 from meshfl.learning.window import HISTORY_STEPS, MIN_SCALE_KW
 
@@ -80,11 +84,10 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
     """Describe the usual range of one device's `values`, [step] in kW with NaN for a gap."""
     slot_count = calendar.slot_count
     days = np.full((-(-HISTORY_STEPS // slot_count), slot_count), np.nan, np.float32)
-    days.flat[-len(values) :] = values
+    days.flat[-len(values) :] = remove_placeholders(values, slot_count)
     day_factors = compute_day_factors(days)
     loads = (days * day_factors[:, None]).ravel()[-len(values) :]
-    is_long = np.count_nonzero(loads == loads) >= _MIN_RANKED_DAYS * slot_count
-    loads = _remove_faults(loads, FAULT_PEAKS if is_long else MAX_BAND_PEAKS)
+    loads = _remove_faults(loads, _select_fault_multiple(loads, slot_count))
     if np.count_nonzero(loads == loads) < _MIN_ROBUST_DAYS * slot_count:
         loads = _remove_episodes(loads, day_factors, calendar)
     grid, day_types = _fold_days(loads, calendar)
@@ -128,8 +131,7 @@ def _compute_median_days(grid: Floats, day_types: NDArray[np.intp]) -> Floats:
     for day_type in np.flatnonzero(np.bincount(day_types) > 1):
         medians = select_ranked(grid[day_types == day_type], 0.5)
         np.copyto(profile[day_type], medians, where=medians == medians)
-    if (is_missing := np.isnan(profile)).any():
-        profile[is_missing] = np.nanmedian(grid)
+    interpolate_slots(profile, profile == profile)
     return profile
 
 
@@ -169,10 +171,26 @@ def _remove_episodes(loads: Floats, day_factors: Floats, calendar: Calendar) -> 
     return loads
 
 
+def remove_repeated_faults(
+    values: Floats, is_repeat: NDArray[np.bool_], step_seconds: int
+) -> Floats:
+    """Replace the lone faults of a coarse meter with NaN. Repeated, they would count as lasting."""
+    if not is_repeat.any():
+        return values
+    max_peaks = _select_fault_multiple(values, count_slots(step_seconds))
+    return map_readings(partial(_remove_faults, max_peaks=max_peaks), values, is_repeat)
+
+
+def _select_fault_multiple(loads: Floats, slot_count: int) -> float:
+    is_long = np.count_nonzero(loads == loads) >= _MIN_RANKED_DAYS * slot_count
+    return FAULT_PEAKS if is_long else MAX_BAND_PEAKS
+
+
 def _remove_faults(loads: Floats, max_peaks: float) -> Floats:
     """Replace lone zeros and extreme spikes with NaN, unless that leaves no reading."""
     magnitudes = np.abs(loads)
-    peak = compute_median_of_three(np.fmax(magnitudes, 0)[None]).max()
+    # The padding keeps the first reading from counting twice.
+    peak = compute_median_of_three(pad_steps(magnitudes[None, loads == loads], 1, 0)).max()
     is_zero = np.concatenate([[False], loads == 0, [False]])
     is_fault = is_zero[1:-1] & ~is_zero[:-2] & ~is_zero[2:]
     is_fault |= magnitudes > max_peaks * (peak or np.inf)
@@ -208,7 +226,11 @@ def remove_anomalies(bands: Records, values: Floats, calendar: Calendar) -> Floa
 
 
 def screen_readings(
-    bands: Records, values: Floats, calendar: Calendar, origin_count: int
+    bands: Records,
+    values: Floats,
+    calendar: Calendar,
+    origin_count: int,
+    is_repeat: NDArray[np.bool_] | None,
 ) -> ScreenedReadings:
     """Prepare forecasts from the last `origin_count` steps of `values`, [device, step]."""
     loads, limits = _rescale_days(bands, values, calendar), _decode_limits(bands, calendar)
@@ -220,11 +242,14 @@ def screen_readings(
     expected, lowest, highest = recent_limits[:, :, : step_count - recent.start].swapaxes(0, 1)
     stretched = expected + MAX_VISIBLE_WIDTHS * (loads[:, recent] - expected)
     is_outside = (stretched < lowest) | (stretched > highest)
-    units = bands["unit"][:, None]
+    units, is_anomalous = bands["unit"][:, None], is_outside | is_hidden[:, recent]
+    is_repeat = np.zeros(values.shape, np.bool_) if is_repeat is None else is_repeat
+    is_lone = _find_lone_repeats(is_anomalous, is_repeat[:, recent])
     shift = forecast_shifts(
         loads[:, recent] / units,
         recent_limits[:, 0] / units,
-        is_outside | is_hidden[:, recent],
+        is_anomalous,
+        is_lone,
         bands["is_regular"],
         limits[:, 0] / units,
         calendar.slot_count,
@@ -235,7 +260,7 @@ def screen_readings(
     current, previous, earlier = stack_lags(loads[:, recent], 3).swapaxes(0, 1)
     distances = np.fmin(np.abs(current - previous), np.abs(current - 2 * previous + earlier))
     is_confirmed = 2 * distances < np.abs(current - expected)
-    excursions = np.where(is_outside & is_confirmed, current, np.float32(np.nan))
+    excursions = np.where(is_outside & is_confirmed & ~is_lone, current, np.float32(np.nan))
     if shift:
         units = units[:, None]
         shift = shift._replace(forecasts=shift.forecasts * units, levels=shift.levels * units)
@@ -243,14 +268,39 @@ def screen_readings(
     newest = np.where(newest == newest, newest, np.float32(0))
     lasting_loads = compute_median_of_three(newest)[:, None, -origin_count:]
     growth = np.maximum(shift.ratios, 1) if shift else 1
-    troughs, peaks = (bands[name][:, None, None] * growth for name in ("trough", "peak"))
+    readings = np.where(is_repeat, np.float32(0), values)
+
+    def compute_bounds(name: str, sign: int) -> Floats:
+        extremes = np.maximum(sign * bands[name][:, None, None] * growth, sign * lasting_loads)
+        shown_extremes = _find_second_highest(sign * readings, origin_count)
+        # Adding 0 turns -0.0 into 0.0.
+        return np.asarray(sign * MAX_FORECAST_PEAKS * np.minimum(extremes, shown_extremes) + 0)
+
     return ScreenedReadings(
         loads=_replace_anomalies(loads, limits[:, 0], cells, is_hidden),
-        min_loads=MAX_FORECAST_PEAKS * np.minimum(troughs, lasting_loads),
-        max_loads=MAX_FORECAST_PEAKS * np.maximum(peaks, lasting_loads),
+        min_loads=compute_bounds("trough", -1),
+        max_loads=compute_bounds("peak", 1),
         shift=shift,
         excursions=excursions[:, None, -origin_count:],
     )
+
+
+def _find_second_highest(readings: Floats, origin_count: int) -> Floats:
+    """Return [device, 1, origin]: the second highest reading up to each origin, or at least 0."""
+    older, newer = np.split(pad_steps(np.fmax(readings, 0), 2, 0), [-origin_count], axis=1)
+    series = np.concatenate([np.partition(older, -2)[:, -2:], newer], axis=1)
+    candidates = np.minimum(series[:, 1:], np.maximum.accumulate(series, axis=1)[:, :-1])
+    return np.asarray(np.maximum.accumulate(candidates, axis=1)[:, None, -origin_count:])
+
+
+def _find_lone_repeats(
+    is_anomalous: NDArray[np.bool_], is_repeat: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return the mask of the repeats of each coarse reading that follows no anomalous one."""
+    if not is_repeat.any():
+        return is_repeat
+    sources = np.maximum.accumulate(np.arange(is_repeat.shape[1]) * ~is_repeat, axis=1)
+    return is_repeat & ~np.take_along_axis(is_anomalous, np.maximum(sources - 1, 0), axis=1)
 
 
 def _rescale_days(bands: Records, values: Floats, calendar: Calendar) -> Floats:

@@ -7,10 +7,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, stack_shifts
+from meshfl.learning.shifts import MIN_SCALABLE_LOAD
 from meshfl.learning.window import LoadWindow
 
 # The number of past origins whose first lead is scored.
-BACKTEST_STEPS = 24
+_SCORED_STEPS = 24
+# Repeating readings is exact while a load is idle, as solar at night. Its error then counts as
+# at least this share of its mean over a day.
+_MIN_DAY_ERROR_SHARE = 0.25
+# The first lead says little about distant ones, so the weight decays by lead after these.
+_FULL_WEIGHT_LEADS = 4
+_WEIGHT_DECAY = 0.8
 # The newest reading has half the weight if the model's error is this multiple of its own. Its
 # weight is 0.06 at a multiple of 0.7, and 0.97 at 2.
 _EQUAL_WEIGHT_RATIO = 1.1
@@ -21,21 +28,31 @@ _MIN_ERROR = 1e-6
 _MAX_RATIO = 1000
 
 
+def count_backtest_steps(window: LoadWindow) -> int:
+    return max(window.calendar.slot_count, _SCORED_STEPS)
+
+
 def convert_error_ratios(ratios: NDArray[np.float64], exponent: int) -> NDArray[np.float64]:
     """Return the newest reading's weight, given a forecast's error over that of repeating it."""
     return np.asarray(1 - 1 / (1 + np.minimum(ratios, _MAX_RATIO) ** exponent))
 
 
 def compute_persistence_weights(window: LoadWindow, forecasts: Floats, power: int) -> Floats:
-    """Return the newest reading's weight at all but the first BACKTEST_STEPS origins.
+    """Return the newest reading's weight, [device, lead, origin after the first backtest].
 
-    `forecasts` is the first lead from the last origins of `window`. Both are [device, origin].
+    `forecasts`, [device, origin], is the first lead from the last origins of `window`.
     Errors are compared by their norm of order `power`: 1 for a median, and 2 for a mean.
     """
     loads, observed = (array[:, -forecasts.shape[1] :] for array in (window.loads, window.observed))
     is_scored = observed[:, 1:] * observed[:, :-1]
     errors = np.abs(np.array([forecasts, loads])[..., :-1] - loads[:, 1:]) ** power * is_scored
-    sums = stack_shifts(errors, BACKTEST_STEPS).sum(axis=2, dtype=np.float64)
-    model_errors, own_errors = sums ** (1 / power)
+    errors = stack_shifts(errors, count_backtest_steps(window))
+    model_errors, own_errors = errors[:, :, -_SCORED_STEPS:].sum(2, np.float64) ** (1 / power)
+    day_errors = (_SCORED_STEPS * errors[1].mean(1, np.float64)) ** (1 / power)
+    magnitudes = stack_shifts(np.abs(loads[:, 1:]), errors.shape[2])[:, -_SCORED_STEPS:]
+    is_idle = magnitudes.mean(axis=1) < MIN_SCALABLE_LOAD
+    own_errors = np.maximum(own_errors, is_idle * _MIN_DAY_ERROR_SHARE * day_errors)
     ratios = model_errors / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
-    return np.asarray(convert_error_ratios(ratios, _WEIGHT_EXPONENT), np.float32)
+    shares = _WEIGHT_DECAY ** np.maximum(np.arange(1, window.horizon + 1) - _FULL_WEIGHT_LEADS, 0)
+    weights = convert_error_ratios(ratios, _WEIGHT_EXPONENT)
+    return np.asarray(weights[:, None] * shares[:, None], np.float32)

@@ -17,7 +17,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, stack_shifts, sum_steps
+from meshfl.learning.arrays import Floats, interpolate_slots, stack_shifts, sum_steps
 from meshfl.learning.autoregression import ORDER
 from meshfl.learning.calendar import CACHED_CALENDAR_COUNT, DAY_TYPE_COUNT, Calendar
 from meshfl.learning.regression import solve_nonnegative
@@ -41,6 +41,8 @@ _BLEND_DAMPING = 0.003
 # In a shorter window, a day type has too few days to leave one more out.
 _MIN_DAYS_WITHOUT_NEXT = 15
 _MEMORY_DAYS = 28.0
+# A day of this weight counts only where no other has a reading.
+_FALLBACK_WEIGHT = 1e-3
 _RECENT_MEMORY_DAYS = 2.0
 _WEAK_PRIOR = np.full(DAY_TYPE_COUNT, MIN_PRIOR_DAYS, np.float32)
 
@@ -99,7 +101,10 @@ def _compute_terms(
         (kernels @ grid).reshape(len(grid), BLEND_SIZE, -1) for grid in window.day_grids
     )
     if profile is None:
-        prior = np.divide(sums[:, 0] + sums[:, 1], weights[:, 0] + weights[:, 1] + 1e-6)
+        total_weights, shape = weights[:, 0] + weights[:, 1], (-1, window.calendar.slot_count)
+        prior = np.divide(sums[:, 0] + sums[:, 1], total_weights + 1e-6)
+        if not total_weights.all():
+            interpolate_slots(prior.reshape(shape), total_weights.reshape(shape) > 0)
     else:
         prior = profile[day_types].reshape(len(day_types), -1)
     day_weights = prior_days[day_types].repeat(window.calendar.slot_count, axis=1)
@@ -186,6 +191,9 @@ def _build_day_kernels(calendar: Calendar, is_training: bool, min_age_days: int)
     is_same_type = calendar.day_types[:, None] == calendar.day_types
     any_day = is_usable * np.exp(-ages / _MEMORY_DAYS)
     same_weekday = any_day * (calendar.weekdays[:, None] == calendar.weekdays)
+    if is_training and min_age_days > 1:
+        # The last day of a two-day history has no other day than the previous one.
+        any_day = any_day + _FALLBACK_WEIGHT * (offsets == 1)
     recent_of_type = is_usable * is_same_type * np.exp((3 - ages) / _RECENT_MEMORY_DAYS)
     yesterday = is_usable * np.exp(3 - 1.5 * ages)
     kernels = np.array(

@@ -180,9 +180,6 @@ def fit_correction(window: LoadWindow, forecasts: Floats | None) -> Records:
         weighted_days = history_days * (1 + GAIN_WEIGHT * gain)
         groups.append((np.concatenate([mean_weights, median_weights]), *interval, weighted_days))
     weights, spreads, quantiles, effective_days = map(np.array, zip(*groups, strict=True))
-    for group in np.flatnonzero(~quantiles[1:].any(axis=(1, 2))):
-        # These leads are longer than the history.
-        quantiles[group + 1] = quantiles[group]
     return build_record(
         **own_model,
         history_days=effective_days.mean(dtype=np.float32),

@@ -20,6 +20,8 @@ from meshfl.learning.window import LoadWindow
 # Past errors are smaller than future ones, since the baseline of a past day draws on later days
 # too. These levels of the past give the 10% and 90% quantiles of the future.
 QUANTILE_LEVELS = (0.092, 0.908)
+# Those quantiles of a normal distribution, in mean absolute deviations.
+_ANOMALY_QUANTILES = np.array([[-1.6], [1.6]])
 _BINS_PER_DAY = 12
 _BIN_COUNT = DAY_TYPE_COUNT * _BINS_PER_DAY
 # Each bin also counts this many days of the device's mean error.
@@ -60,6 +62,9 @@ def fit_spreads(
     recent_scores = scores.take(_sample_recent_origins(is_scored[0], window.calendar), axis=1)
     widths = quantiles[1] - quantiles[0] + _MIN_SPREAD
     adjustments = (_compute_quantiles(recent_scores) - quantiles) / widths
+    # Daily gaps or a short history can leave a lead without scores.
+    is_unscored = ~is_scored[0].any(axis=1)
+    quantiles[:, is_unscored] = _ANOMALY_QUANTILES * _scale_volatility(volatility[0]).mean()
     return spreads, quantiles, adjustments.clip(-_MAX_ADJUSTMENT, _MAX_ADJUSTMENT)
 
 

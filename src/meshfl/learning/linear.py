@@ -127,14 +127,14 @@ class LinearModel(ForecastModel):
             statistics.append(clip_rows(pack_statistics(*layer), max_norm))
         if _is_initial(parameters) or round_number % PROFILE_INTERVAL_ROUNDS == 1:
             statistics.append(baseline.compute_profile_statistics(window))
-        return np.concatenate(statistics, axis=1)
+        return np.asarray(np.concatenate(statistics, axis=1) * window.signal_weights)
 
     def _compute_moment_statistics(
         self, parameters: Parameters, window: LoadWindow, round_number: int, member_count: int
     ) -> Floats:
         """Return the start of an update: the statistics of the blend and the autoregression."""
         stages = _run_stages(parameters, *draw_segment(window, round_number, member_count))
-        return np.concatenate(stages.statistics, axis=1)
+        return np.asarray(np.concatenate(stages.statistics, axis=1) * window.signal_weights)
 
     def apply_update(
         self, parameters: Parameters, mean_update: Floats, device_count: float

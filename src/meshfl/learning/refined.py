@@ -89,6 +89,7 @@ class RefinedLinearModel(LinearModel):
             noise = draw_private_noise(secrets[row, None], 3 + NOISE_COUNT)[0, 3:]
             if samples := replay_runs(self, parameters, window, row, noise):
                 statistics[row] = _compute_statistics(parameters, samples)
+                statistics[row] *= window.signal_weights[row]
                 is_contributor[row] = 1
         return updates
 

@@ -65,6 +65,7 @@ def forecast_shifts(
     loads: Floats,
     expected_loads: Floats,
     is_outside: NDArray[np.bool_],
+    is_lone: NDArray[np.bool_],
     is_regular: NDArray[np.bool_],
     median_days: Floats,
     slot_count: int,
@@ -74,7 +75,7 @@ def forecast_shifts(
 
     `loads` is [device, step] in units of the device's mean, with NaN for a gap, and starts a day
     before the origins. `expected_loads` also covers the horizon. `median_days` holds the
-    expected loads of all day types.
+    expected loads of all day types. No shift starts where `is_lone` marks a repeated reading.
     """
     step_count = count_shift_steps(slot_count)
     origins = slice(None), None, slice(-origin_count, None)
@@ -82,7 +83,7 @@ def forecast_shifts(
     lags = lags[:, :, -origin_count:]
     shares = lags[:, :1] * lags[:, :step_count].mean(axis=1, keepdims=True)
     outside_counts = np.maximum(lags.sum(axis=1, keepdims=True), 1)
-    is_shifted = shares >= _MIN_SHIFT_SHARE
+    is_shifted = (shares >= _MIN_SHIFT_SHARE) & ~is_lone[origins]
     if not is_shifted.any():
         return None
     expected_past = expected_loads[:, : loads.shape[1]]
@@ -97,7 +98,17 @@ def forecast_shifts(
     levels = _find_usual_levels(loads, is_outside, is_regular, median_days, slot_count)
     # One reading suffices to show that the load is returning.
     levels = loads.clip(np.minimum(levels, expected_past), np.maximum(levels, expected_past))
-    return Shift(usual * slopes + offsets[origins], weights, np.abs(slopes), levels[origins])
+    lasting_loads = compute_median_of_three(loads)[origins]
+    forecasts = _limit_forecasts(usual * slopes + offsets[origins], lasting_loads, median_days)
+    return Shift(forecasts, weights, np.abs(slopes), levels[origins])
+
+
+def _limit_forecasts(forecasts: Floats, lasting_loads: Floats, median_days: Floats) -> Floats:
+    """Keep `forecasts` within the usual levels on each side on which the load has not left them."""
+    low = _MAX_LEVEL_RATIO * median_days.min(axis=1, initial=0)[:, None, None]
+    high = _MAX_LEVEL_RATIO * median_days.max(axis=1, initial=0)[:, None, None]
+    forecasts = np.where(lasting_loads <= high, np.minimum(forecasts, high), forecasts)
+    return np.where(lasting_loads >= low, np.maximum(forecasts, low), forecasts)
 
 
 def _find_usual_levels(

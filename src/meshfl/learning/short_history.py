@@ -9,10 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.anomalies import MAX_FORECAST_PEAKS
-from meshfl.learning.arrays import Floats, stack_shifts
+from meshfl.learning.arrays import Floats, map_readings, stack_shifts
 from meshfl.learning.backtest import convert_error_ratios
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.correction import LoadDistribution
+from meshfl.learning.placeholders import remove_placeholders
 from meshfl.protocol.settings import FleetSettings
 
 # With fewer days, the band and the correction lose to repeating the newest reading.
@@ -56,25 +57,35 @@ def count_required_readings(settings: FleetSettings) -> int:
 
 
 def forecast_short_history(
-    settings: FleetSettings, values: Floats, origin_count: int = 1
+    settings: FleetSettings,
+    values: Floats,
+    origin_count: int = 1,
+    is_repeat: NDArray[np.bool_] | None = None,
 ) -> LoadDistribution:
     """Forecast from the last `origin_count` steps of one device's rounded `values`, [step].
 
-    An origin without a reading gets zeros.
+    An origin without a reading gets zeros. `is_repeat` marks the repeats of coarse readings.
     """
     slot_count, horizon = count_slots(settings.step_seconds), settings.horizon
     fields = np.zeros((len(LoadDistribution._fields), horizon, origin_count), np.float32)
+    is_repeat = np.zeros(len(values), np.bool_) if is_repeat is None else is_repeat
     for index in np.flatnonzero(np.isfinite(values[-origin_count:])).tolist():
-        past = values[: len(values) - origin_count + index + 1][-_MEMORY_STEPS:]
-        fields[:, :, index] = _forecast_newest_step(past, slot_count, horizon)
+        stop = len(values) - origin_count + index + 1
+        past = slice(max(stop - _MEMORY_STEPS, 0), stop)
+        fields[:, :, index] = _forecast_newest_step(
+            values[past], is_repeat[past], slot_count, horizon
+        )
     return LoadDistribution(*fields[:, None])
 
 
-def _forecast_newest_step(values: Floats, slot_count: int, horizon: int) -> _Doubles:
+def _forecast_newest_step(
+    values: Floats, is_repeat: NDArray[np.bool_], slot_count: int, horizon: int
+) -> _Doubles:
     """Return [field of LoadDistribution, lead] for `values` that end with a reading."""
+    values = remove_placeholders(values, slot_count)
     (steps,) = np.isfinite(values).nonzero()
     series = values.astype(np.float64)
-    series[steps] = readings = _replace_faults(series[steps])
+    series[steps] = readings = map_readings(_replace_faults, series[steps], is_repeat[steps])
     center = readings[-1] + _predict_changes(series[steps[0] :], slot_count, horizon)
     day = np.sort(readings[-max(slot_count, 3) :])
     rank, margin = round(0.1 * (len(day) - 1)), _MIN_RELATIVE_WIDTH * np.abs(center)

@@ -14,7 +14,7 @@ from meshfl.learning.arrays import (
     sum_steps,
 )
 from meshfl.learning.calendar import Calendar, build_calendar
-from meshfl.readings.series import SeriesBatch
+from meshfl.readings.series import MAX_PLAUSIBLE_LOAD_KW, SeriesBatch
 
 # A model sees this many of the newest steps: 28 days at 15 minutes.
 WINDOW_STEPS = 2688
@@ -22,8 +22,6 @@ WINDOW_STEPS = 2688
 MAX_FIT_LIFETIME_STEPS = 192
 # They learn from this many steps. The reading buffer must hold these and a lifetime more.
 HISTORY_STEPS = WINDOW_STEPS
-# A reading of a larger magnitude is a sensor fault, and counts as a gap.
-MAX_PLAUSIBLE_LOAD_KW = 1e8
 # Loads are clipped to this multiple of the device's scale.
 MAX_SCALED_LOAD = 40.0
 # The scale of a device whose loads are all zero.
@@ -40,6 +38,10 @@ _OUTLIER_FRACTION = 0.006
 _RANGE_MARGIN = 0.15
 # A load that stays outside the usual range for this many steps is a new level, not a spike.
 _LEVEL_SHIFT_STEPS = 4
+# A device's weight rises over this range of its autocorrelation, in standard errors. The lowest
+# weight is positive, so that a cluster of only such devices still trains.
+_SIGNAL_SCORES = (2.5, 4.5)
+_SIGNAL_WEIGHTS = (1e-3, 1)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -100,6 +102,18 @@ class LoadWindow(LoadSeries):
     def get_training_origins(self) -> Floats:
         """Return [device, origin]: 1 where the origin has a reading and is not for validation."""
         return self.observed * (~self.get_validation_origins()).astype(np.float32)
+
+    @cached_property
+    def signal_weights(self) -> Floats:
+        """[device, 1]: near 0 for a sensor that reports only noise or a constant, and else 1."""
+        means = np.vecdot(self.typical_loads, self.observed) / np.maximum(self.reading_counts, 1)
+        deviations = (self.typical_loads - means[:, None]) * self.observed
+        scores = []
+        for lag in (1, self.calendar.slot_count):
+            products = deviations[:, lag:] * deviations[:, :-lag]
+            scores.append(sum_steps(products) / (np.sqrt(np.vecdot(products, products)) + 1e-6))
+        weights = np.interp(np.max(scores, axis=0), _SIGNAL_SCORES, _SIGNAL_WEIGHTS)
+        return np.asarray(weights[:, None], np.float32)
 
     def draw_secret_weights(self) -> Floats:
         """Return [device, origin] weights around 1 that only the device can reproduce."""

@@ -6,25 +6,24 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.readings.outliers import describe_outliers, find_outliers, is_plausible_run
-from meshfl.readings.series import EMPTY_SERIES, MAX_LOAD_KW, Series
+from meshfl.readings.series import EMPTY_SERIES, MAX_PLAUSIBLE_LOAD_KW, Series
 
 # Steps are dense only within a block, so that a row with an outlying date costs no memory for the
 # decades in between. A block spans 341 days of 15-minute steps.
 BLOCK_STEPS = 1 << 15
-# A device counts as reporting at a coarser interval only after this many readings.
-_MIN_COARSE_READINGS = 25
-_MAX_COARSE_INTERVAL_SECONDS = 3600
 
-# First step, float32 means, and unsigned counts of any one width.
-EncodedBlock = tuple[int, bytes, bytes]
+# First step, float32 means, unsigned counts of any one width, and the final timestamps.
+EncodedBlock = tuple[int, bytes, bytes, list[int]]
+# The mean and the number of readings of each step.
+_Means = tuple[Series, NDArray[np.unsignedinteger]]
 
 
 class Cadence(NamedTuple):
     """Describes the end of a file whose readings are finer than the step."""
 
-    readings_per_step: int
-    # The share of them that the last step has.
-    last_fraction: float
+    newest_timestamp: int
+    # The time between the last reading of the previous step and the first of the last step.
+    interval_seconds: int
 
 
 class History(NamedTuple):
@@ -37,6 +36,8 @@ class History(NamedTuple):
 class _Block(NamedTuple):
     means: Series
     counts: NDArray[np.unsignedinteger]
+    # The result of _select_final_timestamps for the block's readings.
+    final_timestamps: list[int]
 
 
 class StepAverager:
@@ -47,43 +48,40 @@ class StepAverager:
         self._blocks: dict[int, _Block] = {}
 
     def add_readings(self, timestamps: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
-        """Add readings at Unix seconds. A load that is not a finite float32 is a gap."""
-        if not (is_valid := np.abs(loads) <= MAX_LOAD_KW).all():
+        """Add readings at Unix seconds. A load beyond MAX_PLAUSIBLE_LOAD_KW is a gap."""
+        if not (is_valid := np.abs(loads) <= MAX_PLAUSIBLE_LOAD_KW).all():
             timestamps, loads = timestamps[is_valid], loads[is_valid]
         steps = timestamps // self.step_seconds
         while len(steps):
             first_step = int(steps.min())
             stop_step = (first_step // BLOCK_STEPS + 1) * BLOCK_STEPS
-            if steps.max() < stop_step:
-                self._add_block(_build_block(first_step, steps, loads))
-                return
             is_inside = steps < stop_step
-            self._add_block(_build_block(first_step, steps[is_inside], loads[is_inside]))
-            steps, loads = steps[~is_inside], loads[~is_inside]
+            rows = slice(None) if is_inside.all() else is_inside
+            means, counts = _average_steps(first_step, steps[rows], loads[rows])
+            self._add_block(_Block(means, counts, self._select_final_timestamps(timestamps[rows])))
+            steps, timestamps, loads = steps[~is_inside], timestamps[~is_inside], loads[~is_inside]
 
     def count_readings(self) -> int:
         return sum(int(block.counts.sum()) for block in self._blocks.values())
 
     def encode_blocks(self) -> list[EncodedBlock]:
         return [
-            (means.first_step, means.values.tobytes(), counts.tobytes())
-            for means, counts in self._blocks.values()
+            (means.first_step, means.values.tobytes(), counts.tobytes(), final_timestamps)
+            for means, counts, final_timestamps in self._blocks.values()
         ]
 
     def add_encoded_blocks(self, blocks: list[EncodedBlock]) -> None:
-        for first_step, encoded_means, encoded_counts in blocks:
+        for first_step, encoded_means, encoded_counts, final_timestamps in blocks:
             means = np.frombuffer(encoded_means, np.float32)
             counts = np.frombuffer(encoded_counts, f"u{len(encoded_counts) // len(means)}")
-            self._add_block(_Block(Series(first_step, means), counts))
+            self._add_block(_Block(Series(first_step, means), counts, final_timestamps))
 
     def build_history(self) -> History:
-        """Return the means. A device with a coarser interval, up to an hour, fills its steps."""
         if not (blocks := [self._blocks[key] for key in sorted(self._blocks)]):
             return History(EMPTY_SERIES)
         series = blocks[0].means
         bounds = series.first_step * self.step_seconds, (series.end_step - 1) * self.step_seconds
-        is_dense = np.count_nonzero(blocks[0].counts) > (len(series.values) + 1) // 2
-        if len(blocks) == 1 and is_dense and is_plausible_run(*bounds):
+        if len(blocks) == 1 and is_plausible_run(*bounds):
             return History(series, cadence=self._measure_cadence(series.end_step))
         steps = np.concatenate([(b.counts > 0).nonzero()[0] + b.means.first_step for b in blocks])
         timestamps, outliers = steps * self.step_seconds, None
@@ -96,52 +94,41 @@ class StepAverager:
             means = np.concatenate([block.means.values[block.counts > 0] for block in blocks])
             series = Series(int(steps[0]), np.full(steps[-1] - steps[0] + 1, np.nan, np.float32))
             series.values[steps - steps[0]] = means[~is_outlier]
-        return History(
-            self._fill_coarse_intervals(series, steps),
-            outliers,
-            self._measure_cadence(series.end_step),
-        )
+        return History(series, outliers, self._measure_cadence(series.end_step))
 
     def _measure_cadence(self, end_step: int) -> Cadence | None:
-        if (usual_count := self._get_count(end_step - 2)) < 2:
+        timestamps = self._blocks[(end_step - 1) // BLOCK_STEPS].final_timestamps
+        if len(timestamps) < 3 or timestamps[1] - timestamps[0] >= self.step_seconds:
             return None
-        # Jitter gives a single step one reading too many.
-        if (usual_count := min(usual_count, self._get_count(end_step - 3))) < 2:
-            return None
-        return Cadence(usual_count, min(self._get_count(end_step - 1) / usual_count, 1))
+        return Cadence(timestamps[2], timestamps[1] - timestamps[0])
 
-    def _get_count(self, step: int) -> int:
-        block = self._blocks.get(step // BLOCK_STEPS)
-        if block is None or not block.means.first_step <= step < block.means.end_step:
-            return 0
-        return int(block.counts[step - block.means.first_step])
-
-    def _fill_coarse_intervals(self, series: Series, steps: NDArray[np.int64]) -> Series:
-        if not _MIN_COARSE_READINGS <= len(steps) <= (len(series.values) + 1) // 2:
-            return series
-        intervals = np.diff(steps)
-        stride = int(intervals.min())
-        if stride * self.step_seconds > _MAX_COARSE_INTERVAL_SECONDS or (intervals % stride).any():
-            return series
-        return Series(series.first_step, np.repeat(series.values[::stride], stride))
+    def _select_final_timestamps(self, timestamps: NDArray[np.int64]) -> list[int]:
+        """Return any last timestamp before the last step, and that step's first and last."""
+        newest = int(timestamps.max())
+        is_earlier = timestamps < newest - newest % self.step_seconds
+        previous = [int(timestamps[is_earlier].max())] if is_earlier.any() else []
+        return [*previous, int(timestamps[~is_earlier].min()), newest]
 
     def _add_block(self, block: _Block) -> None:
         key = block.means.first_step // BLOCK_STEPS
-        self._blocks[key] = (
-            _merge_blocks(self._blocks[key], block) if key in self._blocks else block
-        )
+        if old := self._blocks.get(key):
+            timestamps = np.array(old.final_timestamps + block.final_timestamps)
+            block = _Block(*_merge_blocks(old, block), self._select_final_timestamps(timestamps))
+        self._blocks[key] = block
 
 
-def _build_block(first_step: int, steps: NDArray[np.int64], loads: NDArray[np.floating]) -> _Block:
+def _average_steps(
+    first_step: int, steps: NDArray[np.int64], loads: NDArray[np.floating]
+) -> _Means:
     offsets = steps - first_step
     if not (offsets[1:] > offsets[:-1]).all():
         return _divide_sums(first_step, np.bincount(offsets, loads), np.bincount(offsets))
     means = np.full(offsets[-1] + 1, np.nan, np.float32)
     means[offsets] = loads
-    return _Block(Series(first_step, means), (~np.isnan(means)).view(np.uint8))
+    return Series(first_step, means), (~np.isnan(means)).view(np.uint8)
 
 
-def _merge_blocks(old: _Block, new: _Block) -> _Block:
+def _merge_blocks(old: _Block, new: _Block) -> _Means:
     """Only the steps of `new` are computed again."""
     first_step = min(old.means.first_step, new.means.first_step)
     means = old.means.copy_range(first_step, max(old.means.end_step, new.means.end_step))
@@ -152,14 +139,14 @@ def _merge_blocks(old: _Block, new: _Block) -> _Block:
         old_counts, new_counts = counts[part].astype(np.int64), new.counts.astype(np.int64)
         sums = np.where(old_counts, means.values[part], 0) * old_counts
         sums += np.where(new_counts, new.means.values, 0) * new_counts
-        new = _divide_sums(new.means.first_step, sums, old_counts + new_counts)
+        new = _Block(*_divide_sums(new.means.first_step, sums, old_counts + new_counts), [])
     counts = counts.astype(np.promote_types(counts.dtype, new.counts.dtype), copy=False)
     means.values[part], counts[part] = new.means.values, new.counts
-    return _Block(means, counts)
+    return means, counts
 
 
-def _divide_sums(first_step: int, sums: NDArray[np.number], counts: NDArray[np.int64]) -> _Block:
+def _divide_sums(first_step: int, sums: NDArray[np.number], counts: NDArray[np.int64]) -> _Means:
     with np.errstate(invalid="ignore"):
         means = (sums / counts).astype(np.float32)
     # One byte per step suffices unless readings are much finer than the step.
-    return _Block(Series(first_step, means), counts.astype(np.min_scalar_type(int(counts.max()))))
+    return Series(first_step, means), counts.astype(np.min_scalar_type(int(counts.max())))

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
+from meshfl.readings.coarse_readings import repeat_readings
 from meshfl.readings.series import SeriesBatch
 from meshfl.readings.sources import (
     ReadingSource,
@@ -80,7 +81,8 @@ class Fleet:
         device_ids = [self.device_ids[row] for row in rows]
         values = np.empty((len(device_ids), self.step_count), np.float32)
         for index, series in enumerate(self._source.load_series(device_ids, self.step_seconds)):
-            values[index] = series.copy_range(self.first_step, self._step_range.stop).values
+            repeated = repeat_readings(series, self.step_seconds).series
+            values[index] = repeated.copy_range(self.first_step, self._step_range.stop).values
         return SeriesBatch(values, self.first_step, self.step_seconds, self.time_zone)
 
     def load_labels(self, column: str = "label") -> list[str | None] | None:

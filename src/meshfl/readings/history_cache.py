@@ -13,7 +13,7 @@ import msgspec
 
 from meshfl.readings.averaging import EncodedBlock, StepAverager
 
-CACHE_FORMAT_VERSION = 3
+CACHE_FORMAT_VERSION = 4
 # With fewer readings per device, parsing the file again takes under 20 ms per device.
 MIN_CACHED_READINGS = 100_000
 _HASH_BLOCK_BYTES = 1 << 18

@@ -6,6 +6,7 @@ That is 16 significant bits, or a relative error under 0.004%. Forecasts read on
 import struct
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.readings.series import Series
 
@@ -13,6 +14,11 @@ _LOAD_BYTES = 3
 _KEPT_BITS = np.uint32(0xFFFFFF00)
 _FLOAT_FORMAT = struct.Struct("<f")
 _SPLIT_TYPE = np.dtype([("low", "u1"), ("high", f"V{_LOAD_BYTES}")])
+
+
+def truncate_loads(loads: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return `loads` as PackedLoads would."""
+    return (loads.view(np.uint32) & _KEPT_BITS).view(np.float32)
 
 
 class PackedLoads:

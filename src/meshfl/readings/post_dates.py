@@ -19,7 +19,8 @@ def compute_usable_range(history_end: int, now: float) -> range:
         last = history_end + 7 * DAY_SECONDS
     elif 0 <= history_end < first:
         first = 0
-    return range(first * MICROSECONDS_PER_SECOND, int(last * MICROSECONDS_PER_SECOND) + 1)
+    # The timestamp 0 stands for all before 1970.
+    return range(max(first * MICROSECONDS_PER_SECOND, 1), int(last * MICROSECONDS_PER_SECOND) + 1)
 
 
 def find_logged_range(

@@ -1,6 +1,6 @@
 """Validates posted readings, and sums the logged ones per step."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.log import ENTRY_TYPE, Entries, Readings, join_readings
-from meshfl.readings.series import MAX_LOAD_KW, MAX_TIMESTAMP
+from meshfl.readings.series import MAX_PLAUSIBLE_LOAD_KW, MAX_TIMESTAMP
 
 MICROSECONDS_PER_SECOND = 1_000_000
 MAX_TIMESTAMP_US = MAX_TIMESTAMP * MICROSECONDS_PER_SECOND
@@ -27,21 +27,28 @@ class StepTotals(NamedTuple):
 
 
 def build_entries(devices: ArrayLike, timestamps: ArrayLike, loads: ArrayLike) -> Entries:
-    """Return log entries for loads at Unix seconds. `devices` is one index, or one per load."""
+    """Return log entries for loads at Unix seconds. `devices` is one index, or one per load.
+
+    A load beyond MAX_PLAUSIBLE_LOAD_KW becomes a gap. The log has no negative timestamps, so they
+    become 0, which no window uses.
+    """
     seconds, values = np.asarray(timestamps, np.float64), np.asarray(loads, np.float64)
     if seconds.ndim != 1 or seconds.shape != values.shape:
         raise InputError(f"got {seconds.size} timestamps for {values.size} loads")
-    if not (is_valid := (seconds >= 0) & (seconds < MAX_TIMESTAMP)).all():
-        raise InputError(f"timestamp at index {is_valid.argmin()} is not in the years 1970 to 2099")
-    if (is_invalid := np.abs(values) > MAX_LOAD_KW).any():
-        raise InputError(
-            f"load_kw at index {is_invalid.argmax()} must be finite, "
-            f"with a magnitude below {MAX_LOAD_KW:.1e}"
-        )
+    if not (is_valid := seconds < MAX_TIMESTAMP).all():
+        raise InputError(f"timestamp at index {is_valid.argmin()} is not before the year 2100")
     entries = np.empty(len(seconds), ENTRY_TYPE)
-    entries["device"], entries["load_kw"] = devices, values
-    entries["timestamp_us"] = np.rint(seconds * MICROSECONDS_PER_SECOND)
+    entries["device"] = devices
+    entries["load_kw"] = np.where(np.abs(values) <= MAX_PLAUSIBLE_LOAD_KW, values, np.nan)
+    entries["timestamp_us"] = np.rint(np.maximum(seconds, 0) * MICROSECONDS_PER_SECOND)
     return entries
+
+
+def select_plausible_runs(runs: Iterable[Readings]) -> Iterator[Readings]:
+    """Omit the loads beyond MAX_PLAUSIBLE_LOAD_KW, which releases up to 0.3.0 logged."""
+    for run in runs:
+        if (is_plausible := np.abs(run["load_kw"]) <= MAX_PLAUSIBLE_LOAD_KW).any():
+            yield run if is_plausible.all() else run.compress(is_plausible)
 
 
 def sum_steps(runs: Iterable[Readings], step_seconds: int, step_limit: int) -> StepTotals | None:

@@ -15,6 +15,8 @@ STEP_CHOICES_SECONDS = tuple(
 # Timestamps lie in the years 1970 to 2099, which bounds the length of a dense series.
 MAX_TIMESTAMP = 4_102_444_800
 MAX_LOAD_KW = float(np.finfo(np.float32).max)
+# A reading of a larger magnitude is a sensor fault, and counts as a gap.
+MAX_PLAUSIBLE_LOAD_KW = 1e8
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from meshfl.learning.serving import SensorStatus
+from meshfl.learning.sensor_status import SensorStatus
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS
@@ -10,6 +10,7 @@ from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS
 StaleCause = Literal["model", "old_readings", "stuck_sensor"]
 
 # A reading is complete one step after its timestamp, so this tolerates two that are missing.
+# A coarser reading is complete as many steps later as it is repeated.
 MAX_READING_AGE_STEPS = 4
 
 
@@ -26,7 +27,7 @@ def find_stale_causes(
         causes["old_readings"] = "the device has no readings"
         return causes
     age_seconds = now - sensor.newest_timestamp
-    if age_seconds > MAX_READING_AGE_STEPS * settings.step_seconds:
+    if age_seconds > (MAX_READING_AGE_STEPS + sensor.interval_steps - 1) * settings.step_seconds:
         causes["old_readings"] = f"the newest reading is {age_seconds / 3600:.1f} hours old"
     elif age_seconds < -MAX_CLOCK_SKEW_SECONDS:
         causes["old_readings"] = (

@@ -1,0 +1,43 @@
+"""What a device's readings show about its sensor: how new they are, and whether it is stuck."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshfl.learning.forecaster import round_readings
+from meshfl.learning.window import find_readings
+from meshfl.readings.buffer import ReadingBuffer
+from meshfl.readings.coarse_readings import DISTANCE_COUNT
+from meshfl.readings.series import DAY_SECONDS, MAX_PLAUSIBLE_LOAD_KW
+
+# A sensor is stuck if a day of readings, and at least this many, round to one value.
+_MIN_STUCK_READINGS = 8
+
+
+class SensorStatus(NamedTuple):
+    # Unix time of the start of the newest step that a reading covers.
+    newest_timestamp: int
+    is_stuck: bool
+    # The number of steps that the newest reading covers.
+    interval_steps: int = 1
+
+
+def inspect_sensor(buffer: ReadingBuffer, device: int) -> SensorStatus | None:
+    """Return None if the device has no readings."""
+    step_seconds, recent = buffer.step_seconds, buffer.get_window(device, DISTANCE_COUNT + 1)
+    # Most sensors have no gap in these steps, and vary by more than rounding hides.
+    loads = recent.values.tolist()
+    has_no_gap = sum(map(abs, loads)) <= MAX_PLAUSIBLE_LOAD_KW
+    if has_no_gap and max(loads) - min(loads) > 0.01 * abs(loads[-1]):
+        return SensorStatus((recent.end_step - 1) * step_seconds, False)
+    window = buffer.build_repeated_window(device)
+    first_step, values = window.series
+    if not len(indexes := np.flatnonzero(find_readings(values))):
+        return None
+    readings = round_readings(values[indexes])
+    start = np.flatnonzero(readings != readings[-1]).max(initial=-1) + 1
+    # A reading stands for a limited time, so that an outage between equal ones makes no day.
+    durations = np.diff(indexes[start:], append=indexes[-1] + 1) * step_seconds
+    is_stuck = np.minimum(durations, DAY_SECONDS // _MIN_STUCK_READINGS).sum() >= DAY_SECONDS
+    newest_timestamp = (first_step + int(indexes[-1])) * step_seconds
+    return SensorStatus(newest_timestamp, bool(is_stuck), 1 + window.count_final_repeats())
