@@ -63,7 +63,7 @@ def run_export(
             source = VersionCatalog(
                 options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
             )
-        versions, gaps, warnings, is_head_unknown = source.find_versions(selection)
+        versions, gaps, warnings = source.find_versions(selection)
         for warning in warnings:
             typer.echo(f"warning: {warning}", err=True)
         if not versions and (cluster_id, version) != (None, None):
@@ -81,8 +81,6 @@ def run_export(
             write_models(plan_paths(versions, output_path), source.get_model, as_json)
     if gaps:
         raise MeshflError(f"the result is incomplete: {'; '.join(gaps)}; {GAP_REMEDY}")
-    if is_head_unknown:
-        raise MeshflError(f"the nodes that failed may have newer versions; {GAP_REMEDY}")
 
 
 def describe_versions(versions: list[SavedVersion]) -> str:

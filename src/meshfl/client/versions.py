@@ -64,8 +64,6 @@ class VersionListing(NamedTuple):
     # Each says why `versions` may lack a match.
     gaps: list[str]
     warnings: list[str]
-    # Some queried nodes failed, and the others may have missed newer epochs.
-    is_head_unknown: bool = False
 
 
 class VersionCatalog:
