@@ -207,7 +207,7 @@ class RadioRun:
         min_count = self._observer.device_count / 10
         waves = self._observer.waves
         return [
-            (end, wave) for end, wave in waves if end > start_time and wave.reply_count > min_count
+            (end, wave) for end, wave in waves if end > start_time and wave.tree_size > min_count
         ]
 
     def _list_round_starts(self, start_time):
@@ -215,7 +215,7 @@ class RadioRun:
         return [
             end - wave.duration_seconds
             for end, wave in waves
-            if wave.kind == "collect" and 2 * wave.reply_count > self._observer.device_count
+            if wave.kind == "collect" and 2 * wave.tree_size > self._observer.device_count
         ]
 
     def _take_byte_counts(self):
@@ -306,7 +306,7 @@ def run_benchmark(arguments, fleet):
     finally:
         for seconds, wave in observer.waves if arguments.list_waves else ():
             print(
-                f"{seconds:8.1f} s  {wave.kind} {wave.reply_count} in {wave.duration_seconds:.1f} s"
+                f"{seconds:8.1f} s  {wave.kind} {wave.tree_size} in {wave.duration_seconds:.1f} s"
             )
     fields = simulation.get_report_fields()
     summary = build_summary(observer, fleet, simulation.plan.settings)

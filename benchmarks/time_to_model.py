@@ -145,7 +145,7 @@ def format_timeline(observer: RunObserver) -> str:
     waves = ", ".join(
         f"{wave.kind} {seconds - wave.duration_seconds:.2f}-{seconds:.2f}"
         for seconds, wave in observer.waves
-        if 2 * wave.reply_count > observer.device_count
+        if 2 * wave.tree_size > observer.device_count
     )
     rounds = ", ".join(f"{r.duration_seconds:.2f}" for r in observer.rounds)
     return f"Timeline (s): {waves}\nRounds (s): {rounds}"

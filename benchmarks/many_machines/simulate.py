@@ -45,7 +45,7 @@ class SimulatedRun:
         elif isinstance(event, gaps.MILESTONE_TYPES):
             self.milestones.append(entry)
         is_printed = self._is_verbose and isinstance(event, WaveEnd)
-        if is_printed and event.reply_count > self._simulation.device_count / 20:
+        if is_printed and event.tree_size > self._simulation.device_count / 20:
             print(f"{entry.time:.2f} {entry.node} {event}", flush=True)
 
     def run_until(self, time):

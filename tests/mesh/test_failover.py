@@ -203,7 +203,7 @@ def test_a_probe_ends_the_wait_for_a_lost_reply(kind, monkeypatch):
         monkeypatch.setattr(Waves, "handle_reply", lose_replies_of_one_wave)
         simulation.run_for(3)
         waves = list_waves(simulation, root, 4)
-        assert lost_wave_ids and waves[-1].reply_count == 300
+        assert lost_wave_ids and waves[-1].tree_size == 300
         assert max(wave.duration_seconds for wave in waves) < MIN_TIMEOUT_SECONDS / 2
 
 

@@ -141,7 +141,8 @@ def test_a_cluster_that_regains_its_majority_does_not_wait_for_the_interval(monk
         isolated = {i for i, status in statuses.items() if status.serving.cluster_id == cluster_id}
         drop_packets(monkeypatch, lambda link: len(link & isolated) == 1)
         simulation.run_for(1100)
-        assert min(list_served_rounds(simulation)) == 3 < max(list_served_rounds(simulation))
+        # The root is isolated too. Its successor runs a round at once, and one after 900 s.
+        assert list_served_rounds(simulation) == {3, 5}
         monkeypatch.undo()
         wait_until_served(simulation, 4, 400)
 
@@ -275,7 +276,7 @@ def test_retries_of_a_whole_subtree_are_merged_and_expire(monkeypatch):
     for seed in range(8):
         with monkeypatch.context() as seed_patch:
             retry_shares.append(measure_retry_share(seed_patch, seed))
-    assert mean(retry_shares) < 1 / 2
+    assert retry_shares[0] < 1 / 2 and mean(retry_shares) < 1 / 2
 
 
 def test_a_child_that_was_dropped_in_a_shortened_pause_returns_in_the_next_early_round(monkeypatch):

@@ -4,10 +4,14 @@ import numpy as np
 from pyroaring import AbstractBitMap
 
 from meshfl.clustering.table_updates import select_labeled
-from meshfl.protocol.history import Decide, HeadSummary, Propose
+from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.settings import FleetSettings
+
+
+def describe_collect(epoch: Epoch, voters: AbstractBitMap) -> Collect:
+    return Collect(epoch.hex_hash, encode_indexes(voters))
 
 
 def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) -> Propose:

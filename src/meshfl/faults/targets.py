@@ -46,7 +46,7 @@ class FleetTracker:
         event = entry.event
         if isinstance(event, Commit) and event.cluster_id is not None:
             self._unrecovered.difference_update(entry.devices)
-        elif isinstance(event, WaveEnd) and 2 * event.reply_count > self.device_count:
+        elif isinstance(event, WaveEnd) and 2 * event.tree_size > self.device_count:
             self._proposer = entry.devices[0]
             self.phase_counts["bootstrap"] += self._decided is None
         elif isinstance(event, Propose):

@@ -10,10 +10,11 @@ from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
 
+from meshfl.consensus.quorum import NO_DEVICES, count_votes
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import FORWARDED_LATE_RATIO, MIN_REPAIR_SECONDS, Waves
-from meshfl.protocol.answers import Answer, SavedHeads
+from meshfl.protocol.answers import Answer, CertificationAnswer, SavedHeads, ValidationAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import CensusPlan, Flush, WaveHeader
@@ -57,6 +58,14 @@ TIMEOUT_GROWTH = 1.5
 # small ones in every wave. So a wave waits only for this share of the updates, or of the votes.
 AWAITED_UPDATE_SHARE = 0.01
 AWAITED_VOTE_SHARE = 0.1
+
+
+def _count_replies(answer: Answer) -> int:
+    if isinstance(answer, ValidationAnswer):
+        return len({witness.device_id for result in answer.results for witness in result.witnesses})
+    if isinstance(answer, CertificationAnswer):
+        return len({witness.device_id for _, witness in answer.witnesses})
+    return len(count_votes(answer.votes.voters, NO_DEVICES).present) if answer.votes else 0
 
 
 class WaveRunner:
@@ -219,7 +228,11 @@ class WaveRunner:
             self._timeouts, self._collect_timeout_seconds = {}, math.inf
             self._measured_height = height
         kind, timeout_seconds = self._kind, self._get_timeout()
-        self._port.record(WaveEnd(kind.value, device_count, duration_seconds, self._is_flushed))
+        answer = self._waves.content.take_answer()
+        reply_count = _count_replies(answer)
+        self._port.record(
+            WaveEnd(kind.value, reply_count, duration_seconds, self._is_flushed, device_count)
+        )
         # A wave outlasts its timeout without a flush if the process was paused.
         if self._is_flushed or duration_seconds > timeout_seconds:
             ceiling_seconds = max(timeout_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
@@ -232,7 +245,7 @@ class WaveRunner:
                 self._collect_timeout_seconds = measured_seconds
             elif kind is WaveKind.CENSUS and height:
                 self._add_census_time(duration_seconds, height)
-        on_answer(self._waves.content.take_answer())
+        on_answer(answer)
 
     def _add_census_time(self, duration_seconds: float, height: int) -> None:
         self.census_seconds = duration_seconds

@@ -76,6 +76,14 @@ class HeadSummary(Struct, frozen=True):
     max_member_count: int = 0
 
 
+class Collect(BaseEvent, frozen=True, tag="collect"):
+    """The device, as proposer, created a record. Releases up to 0.3.0 did not record this."""
+
+    epoch_hash: str
+    # From encode_indexes: the confirmed voters of the collect wave from which it was built.
+    voters: bytes
+
+
 class Propose(BaseEvent, frozen=True, tag="propose"):
     """The device, as proposer, sent out a record. `roster` holds half-open index ranges."""
 
@@ -162,9 +170,12 @@ class WaveEnd(BaseEvent, frozen=True, tag="wave"):
     """The device, as root of a tree, closed a wave. meshfl.mesh.runner lists the kinds."""
 
     kind: str
+    # The distinct voters or witnesses in the answer. Up to release 0.3.0, it was `tree_size`.
     reply_count: int
     duration_seconds: float
     timed_out: bool
+    # An estimate, in which a subtree that has just moved counts twice.
+    tree_size: int = 0
 
 
 class Halt(BaseEvent, frozen=True, tag="halt"):
@@ -190,6 +201,7 @@ Event = (
     | Persist
     | Vote
     | Vouch
+    | Collect
     | Propose
     | Decide
     | Commit
