@@ -58,7 +58,7 @@ def replace_disk(simulation, node, saves):
     assert simulation.run_until(is_ready, TIMEOUT_SECONDS)
     query, missing_count = VersionQuery(0, None, 0, MAX_VERSION, MAX_LISTED_COUNT), 0
     for device in list_running_devices():
-        device_id = device.restorer.search.device_id
+        device_id = host.specs[device.port.index].device_id
         expected = {
             (save.version, save.cluster_id) for save in saves if device_id in save.witnesses
         }

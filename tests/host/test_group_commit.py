@@ -8,7 +8,6 @@ from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
 from meshfl.protocol.witness_filter import may_contain
-from meshfl.rounds.witnesses import MAX_LISTED_WITNESS_COUNT
 from meshfl.simulator.store import MemoryStore
 
 
@@ -98,14 +97,17 @@ def test_the_witnesses_of_both_certifications_can_restore_a_version(case):
             assert sorted(supplied.witnesses) == list("abce")
 
 
-def test_a_version_lists_only_its_newest_witnesses_past_the_limit():
-    store, storage = open_storage()
-    device_ids = [f"d{index}" for index in range(60)]
-    for start in range(0, 60, 3):
-        storage.queue_state(0, build_saved_state(device_ids[start : start + 3]))
-        write_queued_states(store, storage)
-    [stored] = archive.list_versions(store)
-    assert list(stored.witnesses) == device_ids[-MAX_LISTED_WITNESS_COUNT:]
+def test_disks_agree_on_many_witnesses_whatever_the_order_of_the_certifications():
+    device_ids, digests = [f"d{index:02}" for index in range(60)], []
+    for starts in (range(0, 60, 3), range(57, -1, -3)):
+        store, storage = open_storage()
+        for start in starts:
+            storage.queue_state(0, build_saved_state(device_ids[start : start + 3]))
+            write_queued_states(store, storage)
+        [stored] = archive.list_versions(store)
+        assert list(stored.witnesses) == device_ids
+        digests.append(set(storage.archive.build_digests("d30", 100)))
+    assert digests[0] == digests[1]
 
 
 def test_a_failed_write_is_not_durable_and_is_retried():

@@ -14,7 +14,7 @@ from meshfl.simulator.store import MemoryStore
 
 
 def build_version(number, witnesses=("a", "b"), cluster_id="c1"):
-    version = Version(cluster_id, number, number, compute_hash(b"model"))
+    version = Version(cluster_id, number, number % (1 << 31), compute_hash(b"model"))
     return ArchivedVersion(version, witnesses, 0.5, b"model")
 
 

@@ -62,7 +62,13 @@ def start_hosts(fleet):
         with SqliteStore(fleet.get_directory(node) / "data/state.sqlite") as store:
             memory_store = MemoryStore(dict(store.scan_prefix(b"")))
         host = Host(
-            settings, specs, failure_domain=node, store=memory_store, workload=workload, seed=node
+            settings,
+            specs,
+            failure_domain=node,
+            node_number=node,
+            store=memory_store,
+            workload=workload,
+            seed=node,
         )
         host.start(0.0)
         hosts.append(host)

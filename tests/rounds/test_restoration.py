@@ -1,9 +1,12 @@
 """Saved versions survive the replacement of every disk, one node at a time."""
 
+import zlib
+from itertools import permutations
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from pyroaring import BitMap
 
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.archive import (
@@ -25,8 +28,9 @@ from meshfl.protocol.archive_messages import (
 from meshfl.protocol.history import Save
 from meshfl.protocol.records import Version, build_epoch, compute_hash
 from meshfl.protocol.witness_filter import FILTER_BYTES
-from meshfl.rounds import restoration
+from meshfl.rounds import restore_pass
 from meshfl.rounds.archive_search import ArchiveSearch
+from meshfl.rounds.holder_routes import HolderRoutes
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.store import MemoryStore
@@ -99,7 +103,7 @@ def test_an_old_disk_gets_the_versions_since_its_backup():
 def test_a_field_device_keeps_its_budget_and_continues_after_a_crash(
     monkeypatch, received_messages
 ):
-    monkeypatch.setattr(restoration, "FIELD_BUDGET_BYTES", 4 * MODEL_BYTES)
+    monkeypatch.setattr(restore_pass, "FIELD_BUDGET_BYTES", 4 * MODEL_BYTES)
     fleet = LightFleet(8, 8, 1, mean_degree=4, round_interval_seconds=60)
 
     def list_restored_rounds():
@@ -208,12 +212,11 @@ def test_a_blank_witness_gets_its_versions_when_their_holders_return(profile):
             simulation.apply_action(StopNode(node, "crash"))
         restart_node(simulation, blank_node, "empty")
         host = simulation.get_hosts()[blank_node]
-        assert not simulation.run_until(lambda: not host.count_restoring_devices(), 480)
-        run_until_ready(simulation, blank_node)
-        run_rounds(simulation, 2)
+        assert not simulation.run_until(lambda: not host.count_restoring_devices(), 1500)
         for node in holder_nodes:
             simulation.apply_action(StartNode(node))
         run_rounds(simulation, 3)
+        assert not host.count_restoring_devices()
     assert list_missing_copies(simulation, saves) == []
 
 
@@ -231,11 +234,13 @@ def test_another_node_supplies_the_versions_that_all_witnesses_lost(is_holder_la
             simulation.apply_action(StopNode(holder_node, "crash"))
         for node in sorted(witness_nodes):
             restart_node(simulation, node, "empty")
+        if is_holder_late:
+            run_rounds(simulation, 40)
+            hosts = simulation.get_hosts()
+            assert all(hosts[node].count_restoring_devices() for node in witness_nodes)
+            simulation.apply_action(StartNode(holder_node))
         for node in sorted(witness_nodes):
             run_until_ready(simulation, node)
-        if is_holder_late:
-            simulation.apply_action(StartNode(holder_node))
-            run_rounds(simulation, 3 * restoration.MAX_UNSUPPLIED_COUNT)
     assert list_missing_copies(simulation, saves) == []
 
 
@@ -286,11 +291,30 @@ def test_bounded_comparisons_list_every_lacking_witness_in_turn():
     assert listed == set(hashes[:500])
 
 
+def test_a_witness_does_not_answer_for_another_whose_identifier_has_the_same_crc32():
+    witnesses = "CG-1055CB5028", "CG-D758CD1FF0", "CG-F000000002"
+    assert zlib.crc32(witnesses[0].encode()) == zlib.crc32(witnesses[1].encode())
+    version = ArchivedVersion(Version("c1", 1, 1, compute_hash(b"model")), witnesses, 0.5, b"model")
+    archive = WitnessArchive(MemoryStore(encode_version(version)))
+
+    def compare_witnesses(device_ids):
+        merged = digests.DigestSet()
+        for device_id in device_ids:
+            merged = digests.merge_digests([merged], archive.build_digests(device_id, 5), 5, False)
+        return digests.find_lacking_witnesses(merged, 5, False).holder_counts
+
+    for blank_id, *other_ids in permutations(witnesses):
+        assert compare_witnesses([blank_id, *other_ids]) == {}
+        assert compare_witnesses(other_ids) == {digests.hash_witness(blank_id): 2}
+
+
 # A recovery continues at version numbers of over 32 bits.
 @pytest.mark.parametrize("first", [1, 1 << 41])
 def test_a_long_history_is_indexed_once_and_searched_in_pages(first):
     versions = [
-        ArchivedVersion(Version("c1", n, n, compute_hash(b"model")), ("a", "b"), 0.5, b"model")
+        ArchivedVersion(
+            Version("c1", n, n - first + 1, compute_hash(b"model")), ("a", "b"), 0.5, b"model"
+        )
         for n in range(first, first + 5000)
     ]
     missing = [versions[10], versions[4500]]
@@ -342,23 +366,29 @@ def test_a_witness_does_not_offer_the_deleted_versions_of_a_superseded_chain():
     assert not WitnessArchive(store).is_witness("a")
 
 
+def create_leaf_search(archive):
+    """Return the search of device c, whose parent has index 7."""
+    tree = SimpleNamespace(parent=7, children={}, is_root=False)
+    port = Mock(index=1, get_revoked_devices=BitMap)
+    responder = Mock(answer_request=lambda r: archive.read_versions("c", r), draw_nonce=lambda: 0)
+    return ArchiveSearch(port, tree, HolderRoutes(port, Mock(), tree), responder)
+
+
 def test_a_search_merges_the_witnesses_that_the_suppliers_know():
     version = Version("c1", 1, 1, compute_hash(b"model"))
     first, second = (ArchivedVersion(version, tuple(w), 0.5, b"model") for w in ("ace", "abe"))
     archive, replies = WitnessArchive(MemoryStore(encode_version(first))), []
-    tree = SimpleNamespace(parent=7, children={})
-    search = ArchiveSearch(Mock(), tree, archive, "c")
-    search.start_search(1, RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
+    search = create_leaf_search(archive)
+    search.start_search(RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
     search.handle_reply(7, RestoreReply(0, (second,)))
     assert [sorted(archived.witnesses) for archived in replies[0].versions] == [list("abce")]
 
 
 def test_a_search_ends_when_its_last_link_goes_down():
-    tree, replies = SimpleNamespace(parent=7, children={}), []
-    search = ArchiveSearch(Mock(), tree, WitnessArchive(MemoryStore()), "c")
-    search.start_search(1, RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
+    search, replies = create_leaf_search(WitnessArchive(MemoryStore())), []
+    search.start_search(RestoreRequest(0, "a", (0, ""), 9, 2), replies.append)
     search.handle_link_down(7)
-    assert replies == [RestoreReply(0, (), holder_count=0)]
+    assert [(reply.versions, reply.is_complete) for reply in replies] == [((), False)]
 
 
 def test_a_version_whose_model_is_lost_does_not_hide_the_others():

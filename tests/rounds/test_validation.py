@@ -10,15 +10,15 @@ def test_non_members_add_failure_domains_but_do_not_replace_members():
     members = [Witness(f"m{i}", 0, True) for i in range(5)]
     others = [Witness(f"o{i}", i, False) for i in range(5)]
     assert len(select_witnesses(others + members)) == 5
-    assert has_enough_witnesses(select_witnesses(others + members), 5)
-    assert not has_enough_witnesses(select_witnesses(others + members[:2] * 2), 5)
-    assert not has_enough_witnesses(select_witnesses(members), 2)
-    assert has_enough_witnesses(select_witnesses(members), 1)
+    assert has_enough_witnesses(select_witnesses(others + members), range(5))
+    assert not has_enough_witnesses(select_witnesses(others + members[:2] * 2), range(5))
+    assert not has_enough_witnesses(select_witnesses(members), range(2))
+    assert has_enough_witnesses(select_witnesses(members), range(1))
 
 
 def test_members_in_distinct_domains_are_preferred():
     witnesses = [Witness(f"m{i}", domain, True) for i, domain in enumerate([0, 0, 0, 1, 2])]
-    assert [w.failure_domain for w in select_witnesses(witnesses)] == [0, 1, 2]
+    assert [w.location for w in select_witnesses(witnesses)] == [0, 1, 2]
 
 
 @pytest.mark.parametrize(
@@ -38,5 +38,5 @@ def test_validation_picks_the_model_to_commit(losses, best_loss, expected):
     total = ClusterSum(0, 3, comparison=Comparison(1.0, best_loss, None))
     candidate_set = CandidateSet(entry, total, b"head", [b"candidate", b"blend"])
     witnesses = tuple(Witness(f"m{i}", i, True) for i in range(3))
-    candidate_set.add_result(ValidationResult(0, witnesses, 1, losses), 3)
+    candidate_set.add_result(ValidationResult(0, witnesses, 1, losses), (0, 1, 2))
     assert candidate_set.selection == expected

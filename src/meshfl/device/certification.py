@@ -38,7 +38,7 @@ class Certifier:
     def certify_heads(
         self,
         holders: Mapping[int, tuple[Witness, ...]],
-        domain_count: int,
+        locations: tuple[int, ...],
         on_finished: Callable[[], None],
     ) -> None:
         """Certify the heads that have `holders`, by cluster index, and no certificate yet."""
@@ -53,22 +53,21 @@ class Certifier:
             on_finished()
             return
         heads = {cluster_index: entries[cluster_index].head for cluster_index, _ in witnesses}
-        request = Certification(self._runner.build_header(WaveKind.SAVE), witnesses)
-        self._runner.run_wave(
-            request, partial(self._handle_answer, heads, domain_count, on_finished)
-        )
+        indexes = {w.device_id: w.index for cluster_index in heads for w in holders[cluster_index]}
+        request = Certification(self._runner.build_header(WaveKind.SAVE), witnesses, (), indexes)
+        self._runner.run_wave(request, partial(self._handle_answer, heads, locations, on_finished))
 
     def _handle_answer(
         self,
         heads: Mapping[int, Version],
-        domain_count: int,
+        locations: tuple[int, ...],
         on_finished: Callable[[], None],
         answer: Answer,
     ) -> None:
         assert isinstance(answer, CertificationAnswer)
         for cluster_index, head in heads.items():
             witnesses = [witness for index, witness in answer.witnesses if index == cluster_index]
-            if has_enough_witnesses(witnesses, domain_count):
+            if has_enough_witnesses(witnesses, locations):
                 device_ids = tuple(sorted({witness.device_id for witness in witnesses}))
                 self._certified[head.cluster_id], self._unannounced[head] = head, device_ids
                 model_hash = head.model_hash.hex()

@@ -91,7 +91,7 @@ class ClusterValidationDriver(ValidationDriver):
                 cluster_id = delegated.entry.head.cluster_id
                 delegated.rejection_count = inputs.rejection_counts.get(cluster_id, 0)
                 if index in results:
-                    delegated.add_result(results[index], self._domain_count)
+                    delegated.add_result(results[index], self._locations)
                 candidate_sets.append(delegated)
         local_inputs = inputs._replace(sums=local_sums)
         return candidate_sets + build_candidate_sets(local_inputs, self._models, self._platform)

@@ -142,7 +142,7 @@ class WaveParticipant(ChainPeer):
             membership=self.membership,
             models=self.models,
             device_id=self._device_id,
-            failure_domain=self._platform.failure_domain,
+            location=self._platform.location,
             holder_children=self._holder_children,
         )
         self._start_task(source, task, reversed(routes))
@@ -212,7 +212,7 @@ class WaveParticipant(ChainPeer):
             replica=self.replica,
             models=self.models,
             device_id=self._device_id,
-            failure_domain=self._platform.failure_domain,
+            location=self._platform.location,
         )
         children, header = self.waves.children, request.header
         routes = dict(route_certification(request, children, self._holder_children))

@@ -6,11 +6,11 @@ from collections.abc import Iterable, Iterator, Mapping
 from itertools import islice, repeat
 
 from msgspec.structs import replace
-from pyroaring import BitMap64
+from pyroaring import AbstractBitMap, BitMap64
 
 from meshfl.host import archive
 from meshfl.host.store import Store
-from meshfl.host.witness_index import VersionSummary, WitnessIndex
+from meshfl.host.witness_index import POLLED_KEY, VersionSummary, WitnessIndex
 from meshfl.protocol.archive_messages import (
     MAX_VERSION,
     ArchivedVersion,
@@ -20,7 +20,8 @@ from meshfl.protocol.archive_messages import (
     WitnessGroup,
 )
 from meshfl.protocol.durable import DurableState
-from meshfl.protocol.wire import MAX_CLUSTER_COUNT
+from meshfl.protocol.round_coverage import RoundCoverage, decode_rounds, encode_coverage
+from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
 
@@ -28,6 +29,8 @@ from meshfl.rounds.witnesses import merge_witnesses
 MAX_HELD_GROUP_COUNT = 16
 # It also ends at this many versions, which bounds the size of its bitmaps.
 MAX_HELD_VERSION_COUNT = 2048
+# A successor is added to this many versions at a time, which bounds the delay of other events.
+SUCCESSOR_BATCH_SIZE = 256
 
 
 class WitnessArchive:
@@ -48,15 +51,77 @@ class WitnessArchive:
         self._announced_counts: Counter[str] = Counter()
         # By cluster and witness, the newest version in those counts.
         self._announced_versions: dict[tuple[str, str], int] = {}
+        # The revocation count at the last poll that finished, and that found enough copies.
+        self._polled_count = self._redundant_count = int(store.read_value(POLLED_KEY) or -1)
+
+    def is_empty(self) -> bool:
+        return not self.index.by_device
 
     def is_witness(self, device_id: str) -> bool:
         return device_id in self.index.by_device
+
+    def is_custodian(self, device_id: str) -> bool:
+        return device_id == self._custodian_id
+
+    def is_holder(self, device_id: str) -> bool:
+        witnesses = self.index.by_device
+        return device_id in witnesses or (device_id == self._custodian_id and bool(witnesses))
 
     def claim_custody(self, device_id: str, head_epoch: int) -> bool:
         if self._custodian_id in (None, device_id) or head_epoch > self._custody_epoch + 1:
             self._custodian_id, self._custody_epoch = device_id, head_epoch
             return True
         return False
+
+    def release_custody(self, device_id: str) -> None:
+        if device_id == self._custodian_id:
+            self._custodian_id = None
+
+    def build_coverage(self, device_id: str, cluster_ids: Iterable[str]) -> RoundCoverage | None:
+        if device_id != self._custodian_id:
+            return None
+        rounds = self.index.rounds
+        return encode_coverage({key: rounds[key] for key in cluster_ids if key in rounds})
+
+    def add_lost_rounds(self, lost_rounds: RoundCoverage) -> None:
+        for cluster_id, encoded in lost_rounds.items():
+            self.index.add_rounds(cluster_id, decode_rounds(encoded))
+
+    def list_groups(self) -> list[WitnessGroup]:
+        return self.index.list_groups()
+
+    def name_successors(self, group: WitnessGroup, device_ids: Iterable[str]) -> bool:
+        numbers, named = self.index.read_numbers(group), (*group.list_devices(), *device_ids)
+        for number in islice(numbers, SUCCESSOR_BATCH_SIZE):
+            self._add_witnesses(number, group.cluster_id, (), named)
+        return len(numbers) > SUCCESSOR_BATCH_SIZE
+
+    def set_witness_indexes(self, indexes: Mapping[str, int]) -> None:
+        for device_id, index in indexes.items():
+            if self.is_witness(device_id):
+                self.index.set_device_index(device_id, index)
+
+    def list_possibly_revoked(self, revoked_indexes: AbstractBitMap) -> list[str]:
+        indexes = self.index.device_indexes
+        return [
+            device_id
+            for device_id in self.index.by_device
+            if (index := indexes.get(device_id)) is None
+            or (index != NO_DEVICE and index in revoked_indexes)
+        ]
+
+    def needs_witness_poll(self, revoked_count: int) -> bool:
+        return revoked_count != self._polled_count
+
+    def may_lack_copies(self, revoked_count: int) -> bool:
+        """Return whether a version here may have only one disk left among its witnesses."""
+        return revoked_count != self._redundant_count and self.is_holder(self._custodian_id or "")
+
+    def record_witness_poll(self, revoked_count: int, *, is_finished: bool) -> None:
+        self._redundant_count = revoked_count
+        if is_finished:
+            self._polled_count = revoked_count
+            self._unwritten_rows[POLLED_KEY] = str(revoked_count).encode()
 
     def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
         is_custodian = device_id == self._custodian_id
@@ -116,11 +181,12 @@ class WitnessArchive:
             for number, group in lacking
         )
         selected = tuple(islice(filter(None, versions), request.max_count))
-        holder_count = int(bool(shared_groups))
-        return RestoreReply(request.nonce, selected, holder_count, has_copies=has_copies)
+        return RestoreReply(request.nonce, selected, has_copies)
 
     def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
         cluster_ids = {group.cluster_id for group in self.index.by_device.get(device_id, ())}
+        if query.includes_copies and device_id == self._custodian_id:
+            cluster_ids.update(self.index.list_cluster_ids())
         keys = sorted(
             key
             for cluster_id in cluster_ids
@@ -141,6 +207,7 @@ class WitnessArchive:
         for archived in versions:
             self._unwritten_rows.update(archive.encode_version(replace(archived, witnesses=())))
             self._add_witnesses(*archived.key, archived.witnesses, archived.named_witnesses)
+            self.index.add_rounds(archived.version.cluster_id, [archived.version.round])
 
     def has_unwritten_index(self) -> bool:
         """Return whether the next start would index the stored versions again."""
@@ -155,15 +222,22 @@ class WitnessArchive:
         certification must be able to restore the version.
         """
         prefix = archive.SAVED_PREFIX
-        announced = (
-            row for rows in state_blobs for row in rows.items() if row[0].startswith(prefix)
-        )
-        for key, value in dict.fromkeys(announced):
+        announced = {
+            row: rows for rows in state_blobs for row in rows.items() if row[0].startswith(prefix)
+        }
+        for (key, value), rows in announced.items():
             batch.pop(key, None)
             if (key, value) not in self._merged_rows:
                 self._merged_rows.append((key, value))
+                number, cluster_id = archive.parse_version_key(prefix, key)
                 witnesses = archive.decode_witnesses(value)
-                self._add_witnesses(*archive.parse_version_key(prefix, key), witnesses, ())
+                self._add_witnesses(number, cluster_id, witnesses, ())
+                for device_id in witnesses:
+                    if self.index.device_indexes.get(device_id) == NO_DEVICE:
+                        # It was absent in a poll, and a new version depends on it.
+                        self.index.set_device_index(device_id, None)
+                if round_number := archive.read_round(rows.get, number, cluster_id):
+                    self.index.add_rounds(cluster_id, [round_number])
         self._rows_in_flight = self._unwritten_rows.copy()
         batch |= self._rows_in_flight
 

@@ -2,18 +2,21 @@
 
 Witnesses change only after faults or churn, so the entries grow with those, not with the versions.
 
-host/index/          marks the index as complete; a store without it is indexed once
-host/index/<hash>    a WitnessGroup with its VersionSummary
+host/index/               marks the index as complete; a store without it is indexed once
+host/index/<hash>         a WitnessGroup with its VersionSummary
+host/index/rounds/<id>    a cluster's rounds that are in a group or known as lost, as a BitMap
+host/index/device/<id>    the device index of a witness, if known
+host/index/polled         the number of revoked devices at the last finished poll of the witnesses
 """
 
 import zlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable
 from functools import reduce
 from operator import or_
 
 from msgspec import Struct, msgpack
-from pyroaring import BitMap64
+from pyroaring import BitMap, BitMap64
 
 from meshfl.host import archive
 from meshfl.host.store import Store
@@ -29,7 +32,10 @@ from meshfl.protocol.witness_filter import (
 # A scan of this many rows takes about 10 ms. It exceeds the number of clusters.
 SCAN_ROW_COUNT = 2048
 # The value of the row that marks the index as complete. With another, the store is indexed again.
-_INDEX_FORMAT = b"1"
+_INDEX_FORMAT = b"2"
+_ROUNDS_PREFIX = archive.INDEX_PREFIX + b"rounds/"
+_DEVICE_PREFIX = archive.INDEX_PREFIX + b"device/"
+POLLED_KEY = archive.INDEX_PREFIX + b"polled"
 
 
 class VersionSummary(Struct, array_like=True):
@@ -51,11 +57,40 @@ class WitnessIndex:
         self._group_filters: dict[WitnessGroup, int] = {}
         # By witness, its highest version number, and its digests for any head above that number.
         self._digest_cache: dict[str, tuple[int, list[PairDigest]]] = {}
+        self.rounds: dict[str, BitMap] = {}
+        self.device_indexes: dict[str, int] = {}
         if store.read_value(archive.INDEX_PREFIX) != _INDEX_FORMAT:
             self._index_store(store)
             return
-        for _, value in list(store.scan_prefix(archive.INDEX_PREFIX))[1:]:
-            self._insert_group(*msgpack.decode(value, type=tuple[WitnessGroup, VersionSummary]))
+        for key, value in list(store.scan_prefix(archive.INDEX_PREFIX))[1:]:
+            if key.startswith(_ROUNDS_PREFIX):
+                self.rounds[key.removeprefix(_ROUNDS_PREFIX).decode()] = BitMap.deserialize(value)
+            elif key.startswith(_DEVICE_PREFIX):
+                self.device_indexes[key.removeprefix(_DEVICE_PREFIX).decode()] = int(value)
+            elif key != POLLED_KEY:
+                self._insert_group(*msgpack.decode(value, type=tuple[WitnessGroup, VersionSummary]))
+
+    def list_groups(self) -> list[WitnessGroup]:
+        return list(self._summaries)
+
+    def read_numbers(self, group: WitnessGroup) -> BitMap64:
+        return BitMap64.deserialize(self._summaries.get(group, VersionSummary(0)).numbers)
+
+    def set_device_index(self, device_id: str, index: int | None) -> None:
+        if index == self.device_indexes.get(device_id):
+            return
+        key = _DEVICE_PREFIX + device_id.encode()
+        if index is None:
+            del self.device_indexes[device_id]
+            self._unwritten_rows[key] = None
+        else:
+            self.device_indexes[device_id], self._unwritten_rows[key] = index, b"%d" % index
+
+    def add_rounds(self, cluster_id: str, added: Iterable[int]) -> None:
+        rounds = self.rounds.setdefault(cluster_id, BitMap())
+        rounds.update(added)
+        rounds.run_optimize()
+        self._unwritten_rows[_ROUNDS_PREFIX + cluster_id.encode()] = rounds.serialize()
 
     def list_cluster_ids(self) -> list[str]:
         return sorted({group.cluster_id for group in self._summaries})
@@ -112,7 +147,7 @@ class WitnessIndex:
             # times. So the head has rank 1 at most.
             has_head = summary.has_last_version and summary.last_version >= head_epoch
             head_checksum = _hash_version(group, summary.last_version)
-            for peer_id in _list_devices(group):
+            for peer_id in group.list_devices():
                 rank = group.get_rank(device_id, peer_id)
                 excess = has_head and rank > 1
                 rank_sum, checksum = totals.get(peer_id, (0, 0))
@@ -136,12 +171,14 @@ class WitnessIndex:
             groups, last_version = _scan_groups(store, last_version + 1, MAX_VERSION)
             for number, group in groups:
                 self.add_version(group, number)
+                if round_number := archive.read_round(store.read_value, number, group.cluster_id):
+                    self.add_rounds(group.cluster_id, [round_number])
         self._unwritten_rows[archive.INDEX_PREFIX] = _INDEX_FORMAT
 
     def _insert_group(self, group: WitnessGroup, summary: VersionSummary) -> None:
         self._summaries[group] = summary
-        self._group_filters[group] = reduce(or_, map(build_filter, _list_devices(group)), 0)
-        for device_id in _list_devices(group):
+        self._group_filters[group] = reduce(or_, map(build_filter, group.list_devices()), 0)
+        for device_id in group.list_devices():
             self.by_device.setdefault(device_id, {})[group] = summary
 
     def _count_version(self, group: WitnessGroup, number: int, sign: int) -> None:
@@ -152,7 +189,7 @@ class WitnessIndex:
         (numbers.add if sign > 0 else numbers.discard)(number)
         numbers.run_optimize()
         summary.numbers = numbers.serialize()
-        for device_id in _list_devices(group):
+        for device_id in group.list_devices():
             self._digest_cache.pop(device_id, None)
         if number == summary.last_version:
             summary.has_last_version = sign > 0
@@ -160,7 +197,7 @@ class WitnessIndex:
         self._unwritten_rows[key] = msgpack.encode((group, summary)) if summary.count else None
         if not summary.count:
             del self._summaries[group], self._group_filters[group]
-            for device_id in _list_devices(group):
+            for device_id in group.list_devices():
                 del self.by_device[device_id][group]
                 if not self.by_device[device_id]:
                     del self.by_device[device_id]
@@ -187,10 +224,6 @@ def _scan_groups(
         if key[0] <= last_version
     ]
     return groups, last_version
-
-
-def _list_devices(group: WitnessGroup) -> Iterator[str]:
-    return iter(dict.fromkeys(group.saved + group.named))
 
 
 def _hash_version(group: WitnessGroup, number: int) -> int:

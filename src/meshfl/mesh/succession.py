@@ -16,6 +16,7 @@ from meshfl.mesh.reparenting import CENTER_SHARE
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
+from meshfl.protocol.locations import has_other_domain
 from meshfl.protocol.mesh_messages import BorderSearch, RootCentering, RootTransfer
 
 # With fewer hops, or inside one node, churn moves the root back and forth.
@@ -75,7 +76,7 @@ class Succession:
             tree.send_beacon(neighbor)
 
     def _is_outside(self, failure_domain: int) -> bool:
-        return bool(set(self._waves.own_domains) - {failure_domain})
+        return has_other_domain(self._waves.own_domains, failure_domain)
 
     def _handle_transfer(self, transfer: RootTransfer) -> None:
         if not self._is_outside(transfer.failure_domain):
@@ -89,7 +90,7 @@ class Succession:
         targets = [
             (subtree.device_count, child)
             for child, subtree in self._waves.children.items()
-            if set(subtree.subtree_domains) - {transfer.failure_domain}
+            if has_other_domain(subtree.subtree_domains, transfer.failure_domain)
         ]
         if targets:
             self._port.send(max(targets)[1], transfer)

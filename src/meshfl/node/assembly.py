@@ -25,7 +25,12 @@ from meshfl.node.changes import (
     list_chain_hashes,
     split_change,
 )
-from meshfl.node.config import NodeConfig, read_provisioning, read_provisioning_header
+from meshfl.node.config import (
+    NodeConfig,
+    parse_node_number,
+    read_provisioning,
+    read_provisioning_header,
+)
 from meshfl.node.credentials import Credentials
 from meshfl.node.driver import HostDriver
 from meshfl.node.forecasting import Forecasting
@@ -338,6 +343,7 @@ class Node:
             config.settings,
             specs,
             failure_domain=config.failure_domain,
+            node_number=parse_node_number(config.name),
             store=self.store,
             workload=workload,
             seed=secrets.randbits(64),

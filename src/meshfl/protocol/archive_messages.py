@@ -1,11 +1,13 @@
 """The messages that compare, restore and list saved versions, and a device's view of its own."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Annotated, Protocol
 
 from msgspec import Meta
+from pyroaring import AbstractBitMap
 
 from meshfl.protocol.records import Version
+from meshfl.protocol.round_coverage import RoundCoverage
 from meshfl.protocol.wire import Count, WireStruct
 from meshfl.protocol.witness_digests import PairDigest
 
@@ -13,7 +15,7 @@ from meshfl.protocol.witness_digests import PairDigest
 MAX_RESTORE_COUNT = 64
 MAX_LISTED_COUNT = 128
 MAX_VERSION = (1 << 48) - 1
-# A VersionQuery that a broken link interrupts gets no reply.
+# A VersionQuery that may have missed a holder is repeated for this long.
 QUERY_TIMEOUT_SECONDS = 60.0
 
 # Orders saved versions: the version number, then the cluster's identifier.
@@ -28,6 +30,9 @@ class WitnessGroup(WireStruct, frozen=True):
     saved: tuple[str, ...] = ()
     # Of those with an unknown outcome. Empty if `saved` has them all.
     named: tuple[str, ...] = ()
+
+    def list_devices(self) -> list[str]:
+        return list(dict.fromkeys(self.saved + self.named))
 
     def get_rank(self, first_id: str, second_id: str) -> int:
         """Return 2 if both devices are in `saved`, else 1 if both are in `named`, else 0."""
@@ -61,6 +66,8 @@ class RestoreRequest(WireStruct, frozen=True, tag=42):
     held: tuple[tuple[WitnessGroup, bytes], ...] = ()
     # Custodians supply their nodes' copies too. Otherwise only witnesses send models.
     includes_copies: bool = False
+    # It also visits the subtrees whose witness filter rules `device_id` out.
+    is_exhaustive: bool = True
 
 
 class VersionQuery(WireStruct, frozen=True, tag=75):
@@ -71,22 +78,59 @@ class VersionQuery(WireStruct, frozen=True, tag=75):
     min_version: Count
     max_version: Count
     max_count: Annotated[int, Meta(ge=1, le=MAX_LISTED_COUNT)]
+    includes_model: bool = False
+    # As in RestoreRequest.
+    includes_copies: bool = False
 
-    @property
-    def includes_model(self) -> bool:
-        return self.cluster_id is not None and self.min_version == self.max_version
+
+class WitnessPoll(WireStruct, frozen=True, tag=73):
+    """Asks which of `device_ids` run, and for devices that can succeed the others."""
+
+    nonce: int
+    device_ids: tuple[str, ...]
+    # The sender has named these as further witnesses, so they start a pass.
+    successor_ids: tuple[str, ...]
+    # For this many hops, the poll also visits subtrees without a holder.
+    hop_count: Count
+
+
+class PolledDevice(WireStruct, frozen=True):
+    device_id: str
+    index: Count
+    # See protocol.locations.
+    location: int
+    is_holder: bool
+    is_restoring: bool
 
 
 class RestoreReply(WireStruct, frozen=True, tag=43):
-    """Answers a RestoreRequest or a VersionQuery."""
+    """Answers a SearchRequest."""
 
     nonce: int
     # In key order.
     versions: tuple[ArchivedVersion, ...]
-    # The devices that were reached and share any version with the requester.
-    holder_count: Count = 0
     # A custodian withheld a requested version, since `includes_copies` was not set.
     has_copies: bool = False
+    # The request reached a root that has had the time to learn of all holders.
+    has_settled_root: bool = False
+    # The holders that answered, and those that a relay knows and that did not. From encode_indexes.
+    reached: bytes = b""
+    missed: bytes = b""
+    # For a RestoreRequest, that of the custodians that answered.
+    coverage: RoundCoverage | None = None
+    # For a WitnessPoll.
+    devices: tuple[PolledDevice, ...] = ()
+
+    @property
+    def is_complete(self) -> bool:
+        return self.has_settled_root and not self.missed
+
+
+class HolderRoute(WireStruct, frozen=True, tag=74):
+    """Tells the parent the witnesses and custodians in the sender's subtree, after each change."""
+
+    # From encode_indexes.
+    holders: bytes
 
 
 class FilterRequest(WireStruct, frozen=True, tag=76):
@@ -103,10 +147,17 @@ class FilterReply(WireStruct, frozen=True, tag=77):
 class Archive(Protocol):
     """The versions on a node's disk, as far as they concern one of its devices."""
 
+    def is_empty(self) -> bool: ...
+
     def is_witness(self, device_id: str) -> bool: ...
 
+    def is_custodian(self, device_id: str) -> bool: ...
+
+    def is_holder(self, device_id: str) -> bool:
+        """Return whether `device_id` supplies any version, as a witness or as the custodian."""
+
     def claim_custody(self, device_id: str, head_epoch: int) -> bool:
-        """Return whether `device_id`, which is answering a collect wave, is the node's custodian.
+        """Return whether `device_id`, which has reached `head_epoch`, is the node's custodian.
 
         A node also holds versions that name none of its devices. One device answers for them.
         """
@@ -120,6 +171,31 @@ class Archive(Protocol):
     def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
         """Return the total of `device_id`, and both digests for each of its peers."""
 
+    def build_coverage(self, device_id: str, cluster_ids: Iterable[str]) -> RoundCoverage | None:
+        """Return the node's held and lost rounds, if `device_id` is its custodian."""
+
+    def add_lost_rounds(self, lost_rounds: RoundCoverage) -> None: ...
+
+    def list_groups(self) -> list[WitnessGroup]: ...
+
+    def name_successors(self, group: WitnessGroup, device_ids: Iterable[str]) -> bool:
+        """Add `device_ids` to one batch of the versions of `group`. Return whether any remain."""
+
+    def set_witness_indexes(self, indexes: Mapping[str, int]) -> None:
+        """Store device indexes by identifier. NO_DEVICE marks a witness that has its successors."""
+
+    def list_possibly_revoked(self, revoked_indexes: AbstractBitMap) -> list[str]:
+        """Return the witnesses whose index is unknown or in `revoked_indexes`."""
+
+    def needs_witness_poll(self, revoked_count: int) -> bool:
+        """Return whether no poll has finished since `revoked_count` devices were revoked."""
+
+    def record_witness_poll(self, revoked_count: int, *, is_finished: bool) -> None:
+        """Note that each version survives the loss of one disk, with `revoked_count` revocations.
+
+        `is_finished` means that no version needs a further successor.
+        """
+
     def describe_held_versions(self, request: RestoreRequest) -> RestoreRequest:
         """Return `request` with its `held`, and a `max_version` up to which that is complete."""
 
@@ -127,10 +203,11 @@ class Archive(Protocol):
         """Return the requested versions that `device_id` supplies as a witness or custodian."""
 
     def query_versions(self, device_id: str, query: VersionQuery) -> RestoreReply:
-        """Return the matching versions of the clusters for which `device_id` is a witness."""
+        """Return the matching versions of the clusters that `device_id` supplies."""
 
     def add_versions(self, versions: Iterable[ArchivedVersion]) -> None:
         """Write `versions` no later than the next state that a device persists."""
 
 
-ArchiveMessage = RestoreRequest | VersionQuery | RestoreReply | FilterRequest | FilterReply
+SearchRequest = RestoreRequest | VersionQuery | WitnessPoll
+ArchiveMessage = SearchRequest | RestoreReply | HolderRoute | FilterRequest | FilterReply

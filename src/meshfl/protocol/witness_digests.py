@@ -12,7 +12,6 @@ An answer has a bounded size. It covers an interval of the ring of witness hashe
 moves with each epoch, and a relay shortens that interval until the digests fit.
 """
 
-import zlib
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import chain, groupby
@@ -20,16 +19,19 @@ from operator import attrgetter
 
 from msgspec import field
 
+from meshfl.protocol.records import compute_hash
+from meshfl.protocol.round_coverage import RoundCoverage
 from meshfl.protocol.wire import WireStruct
 
-RING_SIZE = 1 << 32
+# Among 100,000 witnesses, two have one hash with a probability of 5e-10.
+RING_SIZE = 1 << 63
 # RING_SIZE over the golden ratio: intervals of 1/n of the ring cover all of it within 2n epochs.
-RING_STEP = 0x9E3779B9
-CHECKSUM_MODULUS = 1 << 16
-# An answer ends with the witness at which it reaches this many digests, of about 18 bytes each.
+RING_STEP = 0x4F1BBCDCBFA53E0B
+CHECKSUM_MODULUS = 1 << 32
+# An answer ends with the witness at which it reaches this many digests, of about 28 bytes each.
 MAX_FIELD_DIGEST_COUNT = 96
 MAX_STREAM_DIGEST_COUNT = 2048
-# A proposal lists at most this many witnesses, at 6 bytes each. Those that are down stay listed.
+# A proposal lists at most this many witnesses, at 10 bytes each. Those that are down stay listed.
 MAX_FIELD_LACKING_COUNT = 32
 MAX_STREAM_LACKING_COUNT = 128
 # About this many devices report their node's expected totals in a wave, beside the root.
@@ -60,10 +62,14 @@ class LackingWitnesses(WireStruct, frozen=True):
     # only its total is too low.
     holder_counts: dict[int, int] = field(default_factory=dict)
     interval_length: int = RING_SIZE
+    # Some round is on no node that answered, and a voter that did not answer may hold it.
+    has_unreachable_rounds: bool = False
+    # The rounds that are on no node, although all voters answered.
+    lost_rounds: RoundCoverage | None = None
 
 
 def hash_witness(device_id: str) -> int:
-    return zlib.crc32(device_id.encode())
+    return int.from_bytes(compute_hash(device_id.encode())) % RING_SIZE
 
 
 def compute_ring_offset(witness_hash: int, head_epoch: int) -> int:

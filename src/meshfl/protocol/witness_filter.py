@@ -13,6 +13,8 @@ FILTER_BYTES = 2 * HALF_BIT_COUNT // 8
 HASH_COUNT = 4
 # Two hours at the default round interval. More epochs cover longer outages, and add witnesses.
 RECENT_EPOCH_COUNT = 8
+# Rules no device out as a witness of older versions.
+ALL_OLDER_WITNESSES = (1 << HALF_BIT_COUNT) - 1 << HALF_BIT_COUNT
 
 
 def build_filter(device_id: str) -> int:

@@ -111,6 +111,8 @@ class Platform:
     settings: FleetSettings
     aggregation: Aggregation
     failure_domain: int
+    # See protocol.locations.
+    location: int
     hop_seconds: float
     archive: Archive
     # Applies the policy of a committed epoch, unless a newer one was applied.

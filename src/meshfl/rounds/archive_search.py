@@ -1,32 +1,48 @@
 """Finds saved versions on the disks of their witnesses.
 
-A request is an echo along the tree. It goes to the root and into each subtree whose witness filter
-matches, and the replies merge on the way back. No wave waits for it.
+A request is an echo along the tree. It goes to the root and into each subtree with a holder, and
+the replies merge on the way back. No wave waits for it. The reply tells whether it missed a holder.
 """
 
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import Protocol
 
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from meshfl.protocol.archive_messages import (
-    Archive,
     ArchivedVersion,
     RestoreReply,
     RestoreRequest,
+    SearchRequest,
     VersionQuery,
+    WitnessPoll,
 )
 from meshfl.protocol.effects import Port
+from meshfl.protocol.records import decode_indexes, encode_indexes
+from meshfl.protocol.round_coverage import merge_coverage
 from meshfl.protocol.tree_view import TreeView
-from meshfl.protocol.witness_filter import compute_first_recent_version, may_contain
-from meshfl.rounds.witnesses import merge_witnesses
+from meshfl.rounds.holder_routes import HolderRoutes
+from meshfl.rounds.witnesses import merge_witnesses, select_polled_devices
 
 # A search whose neighbor fails unnoticed never ends. It is evicted by later ones.
 MAX_SEARCH_COUNT = 1024
+# A request is repeated after the time for this many hops, which covers the way to the root of
+# 400,000 devices and back. The timeout then doubles, up to the limit.
+TIMEOUT_HOP_COUNT = 1000
+MAX_TIMEOUT_SECONDS = 3600.0
+# The first delay after an inconclusive reply, which covers several local repairs.
+RETRY_HOP_COUNT = 100
 
-SearchRequest = RestoreRequest | VersionQuery
+
+class SearchResponder(Protocol):
+    def answer_request(self, request: SearchRequest) -> RestoreReply:
+        """Return the device's own part of the reply."""
+
+    def draw_nonce(self) -> int: ...
 
 
 @dataclass(slots=True)
@@ -38,65 +54,29 @@ class _Search:
 
 
 class ArchiveSearch:
-    """Answers and relays requests."""
+    """Starts and relays requests."""
 
-    __slots__ = (
-        "_archive",
-        "_child_filters",
-        "_port",
-        "_searches",
-        "_tree",
-        "device_id",
-        "head_epoch",
-    )
+    __slots__ = ("_port", "_responder", "_routes", "_searches", "_tree")
 
-    def __init__(self, port: Port, tree: TreeView, archive: Archive, device_id: str) -> None:
+    def __init__(
+        self, port: Port, tree: TreeView, routes: HolderRoutes, responder: SearchResponder
+    ) -> None:
         self._port = port
         self._tree = tree
-        self._archive = archive
-        self.device_id = device_id
-        # The head of the last collect wave that the device answered.
-        self.head_epoch = -1
-        # By child, its filters, and the head of the last collect wave in which it sent one.
-        self._child_filters: dict[int, tuple[int, int]] = {}
+        self._routes = routes
+        self._responder = responder
         # By the request's nonce.
         self._searches: dict[int, _Search] = {}
 
-    def add_child_filter(self, child: int, witness_filter: int, head_epoch: int) -> None:
-        filters = self._child_filters
-        for former_child in filters.keys() - self._tree.children.keys():
-            del filters[former_child]
-        filters[child] = filters.get(child, (0, 0))[0] | witness_filter, head_epoch
+    def start_search(
+        self, request: SearchRequest, on_reply: Callable[[RestoreReply], None]
+    ) -> None:
+        """Send `request` with a new nonce."""
+        request = replace(request, nonce=self._responder.draw_nonce())
+        self._forward_request(self._port.index, request, on_reply)
 
     def handle_request(self, source: int, request: SearchRequest) -> None:
-        self.start_search(source, request, partial(self._port.send, source))
-
-    def start_search(
-        self, source: int, request: SearchRequest, on_reply: Callable[[RestoreReply], None]
-    ) -> None:
-        if request.nonce in self._searches:
-            # The tree changed, and the request has come round a loop.
-            on_reply(RestoreReply(request.nonce, ()))
-            return
-        if len(self._searches) >= MAX_SEARCH_COUNT:
-            del self._searches[next(iter(self._searches))]
-        tree, min_epoch = self._tree, compute_first_recent_version(self.head_epoch)
-        # Holders move, so routes that never expired would come to cover the tree.
-        filters = {
-            c: bits for c, (bits, epoch) in self._child_filters.items() if epoch >= min_epoch
-        }
-        targets = filters.keys() & tree.children.keys()
-        if isinstance(request, VersionQuery):
-            reply = self._archive.query_versions(self.device_id, request)
-        else:
-            reply = self._archive.read_versions(self.device_id, request)
-            targets = {child for child in targets if may_contain(filters[child], request.device_id)}
-        if tree.parent >= 0:
-            targets.add(tree.parent)
-        targets.discard(source)
-        self._searches[request.nonce] = _Search(request, targets, reply, on_reply)
-        self._port.multicast(sorted(targets), request)
-        self._finish_if_complete(request.nonce)
+        self._forward_request(source, request, partial(self._port.send, source))
 
     def handle_reply(self, source: int, reply: RestoreReply) -> None:
         search = self._searches.get(reply.nonce)
@@ -106,9 +86,42 @@ class ArchiveSearch:
             self._finish_if_complete(reply.nonce)
 
     def handle_link_down(self, neighbor: int) -> None:
-        """Finish without `neighbor`. A reply's `holder_count` shows whether it missed a holder."""
+        """Finish without `neighbor`. The reply then lacks the root, or has missed its holders."""
+        self._routes.update_routes()
         for nonce in list(self._searches):
             self.handle_reply(neighbor, RestoreReply(nonce, ()))
+
+    def _forward_request(
+        self, source: int, request: SearchRequest, on_reply: Callable[[RestoreReply], None]
+    ) -> None:
+        if request.nonce in self._searches:
+            # The tree changed, and the request has come round a loop.
+            on_reply(RestoreReply(request.nonce, ()))
+            return
+        if len(self._searches) >= MAX_SEARCH_COUNT:
+            del self._searches[next(iter(self._searches))]
+        tree, routes, index = self._tree, self._routes, self._port.index
+        expected = routes.list_expected_holders()
+        reached, targets = expected & BitMap([index]), set(routes.by_child)
+        if isinstance(request, RestoreRequest) and not request.is_exhaustive:
+            for child in routes.list_excluded_children(request.device_id):
+                targets.remove(child)
+                reached |= routes.by_child[child]
+        reply = replace(
+            self._responder.answer_request(request),
+            has_settled_root=routes.is_settled_root(),
+            reached=encode_indexes(reached),
+            missed=encode_indexes(expected - reached),
+        )
+        if isinstance(request, WitnessPoll) and request.hop_count:
+            targets.update(tree.children)
+            request = replace(request, hop_count=request.hop_count - 1)
+        if tree.parent >= 0:
+            targets.add(tree.parent)
+        targets.discard(source)
+        self._searches[request.nonce] = _Search(request, targets, reply, on_reply)
+        self._port.multicast(sorted(targets), request)
+        self._finish_if_complete(request.nonce)
 
     def _finish_if_complete(self, nonce: int) -> None:
         if not self._searches[nonce].pending:
@@ -128,13 +141,25 @@ def _merge_replies(
             named_witnesses=merge_witnesses(known.named_witnesses, version.named_witnesses),
         )
     versions = [by_key[key] for key in sorted(by_key)]
-    if isinstance(request, VersionQuery):
+    devices = first.devices + second.devices
+    if isinstance(request, WitnessPoll):
+        devices = select_polled_devices(devices, request.device_ids)
+    elif isinstance(request, VersionQuery):
         versions = _select_newest(versions, request.max_count)
     else:
         versions = versions[: request.max_count]
-    holder_count = first.holder_count + second.holder_count
-    has_copies = first.has_copies or second.has_copies
-    return RestoreReply(request.nonce, tuple(versions), holder_count, has_copies)
+    reached = decode_indexes(first.reached) | decode_indexes(second.reached)
+    missed = (decode_indexes(first.missed) | decode_indexes(second.missed)) - reached
+    return RestoreReply(
+        request.nonce,
+        tuple(versions),
+        first.has_copies or second.has_copies,
+        first.has_settled_root or second.has_settled_root,
+        encode_indexes(reached),
+        encode_indexes(missed),
+        merge_coverage(first.coverage, second.coverage),
+        devices,
+    )
 
 
 def _select_newest(versions: list[ArchivedVersion], max_count: int) -> list[ArchivedVersion]:

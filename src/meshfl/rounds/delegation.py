@@ -93,8 +93,8 @@ class DelegatedSet(CandidateSet):
     def build_group(self, scope: ValidationScope) -> ValidationGroup:
         return replace(super().build_group(scope), quota=2 * WITNESS_COUNT, score_stride=0)
 
-    def add_result(self, result: ValidationResult, domain_count: int) -> None:
-        if has_enough_witnesses(result.witnesses, domain_count):
+    def add_result(self, result: ValidationResult, locations: tuple[int, ...]) -> None:
+        if has_enough_witnesses(result.witnesses, locations):
             self.holders, self.is_open = result.witnesses, False
 
 

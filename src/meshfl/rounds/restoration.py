@@ -2,35 +2,35 @@
 
 Any boot may have brought a blank or an old disk, and such a device cannot know what it witnessed.
 Its peers do: each proposal lists the witnesses that lack something (protocol.witness_digests). A
-listed device makes a pass over its history, oldest first, in which it says what it holds and gets
-the rest. It is listed again until it has all, also if a holder returns much later.
-
-Most nodes of several devices hold a copy of each version. So that they do not all send it, a pass
-scans the history for what witnesses supply, and only then, if needed, for the remaining copies.
+listed device makes a pass over its history. It is listed again until it has all, also if a holder
+returns much later.
 
 A boot counts as restoring until a comparison or the witness filter rules it out, or a pass has
-reached all holders that the comparison found. After a comparison has listed a blank witness, only
-another comparison ends its restoration.
+missed no holder. Holders that are absent say nothing. So for a blank device, these count only if
+the nodes that took part account for every round of every chain (protocol.round_coverage).
 """
 
-import sys
 from collections.abc import Callable
-from enum import Enum, auto
-from functools import partial
 from typing import Protocol
 
+from msgspec.structs import replace
+
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.archive_messages import (
-    MAX_RESTORE_COUNT,
-    MAX_VERSION,
     ArchiveMessage,
     FilterReply,
     FilterRequest,
+    HolderRoute,
+    PolledDevice,
     RestoreReply,
     RestoreRequest,
+    SearchRequest,
+    VersionQuery,
 )
+from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
-from meshfl.protocol.mesh_messages import RoundRequest
-from meshfl.protocol.records import Epoch, compute_hash
+from meshfl.protocol.records import Epoch
+from meshfl.protocol.round_coverage import RoundCoverage, find_missing_rounds
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.witness_digests import (
@@ -38,70 +38,83 @@ from meshfl.protocol.witness_digests import (
     PairDigest,
     build_total,
     compute_ring_offset,
+    find_lacking_witnesses,
     hash_witness,
     is_auditor,
 )
 from meshfl.protocol.witness_filter import (
+    ALL_OLDER_WITNESSES,
     HALF_BIT_COUNT,
     build_filter,
     compute_first_recent_version,
+    encode_filter,
     estimate_false_positive_rate,
     may_contain,
 )
 from meshfl.protocol.workload import Platform
-from meshfl.rounds.archive_search import ArchiveSearch
+from meshfl.rounds.archive_search import (
+    MAX_TIMEOUT_SECONDS,
+    RETRY_HOP_COUNT,
+    TIMEOUT_HOP_COUNT,
+    ArchiveSearch,
+)
+from meshfl.rounds.holder_routes import HolderRoutes
+from meshfl.rounds.restore_pass import RestorePass
+from meshfl.rounds.version_lookup import VersionLookup
+from meshfl.rounds.witness_succession import WitnessSuccession
 
-# On field links, a device fetches this much per round interval. Its relays then stay within 5
-# times the 10 kB that a mean device sends in a round.
-FIELD_BUDGET_BYTES = 24_000
-# A request that finds nothing to fetch is charged this much, which is about its largest size.
-EMPTY_REQUEST_BYTES = 1000
-# On stream links, this only limits the size of a reply.
-STREAM_BUDGET_BYTES = 1 << 20
-# The models' size is unknown at the first request.
-FIRST_REQUEST_COUNT = 2
-# A request is repeated after the time for this many hops, which covers the way to the root of
-# 400,000 devices and back. The timeout then doubles, up to the limit.
-TIMEOUT_HOP_COUNT = 1000
-MAX_TIMEOUT_SECONDS = 3600.0
 # A match in the witness filter starts a pass only while at most this many devices of the roster
 # are expected to match by chance. Otherwise the device waits for a comparison.
 MAX_FALSE_POSITIVE_COUNT = 32
-# A blank witness whose total is too low counts as restoring for this many comparisons in which no
-# peer offers anything. The versions may be lost, so afterwards it only retries at this interval.
-MAX_UNSUPPLIED_COUNT = 16
-# No pass reaches this many holders, so only a comparison ends the restoration.
-_UNKNOWN_HOLDER_COUNT = sys.maxsize
 
 
 class RestoredReplica(Protocol):
     head: Epoch
+    durable: DurableState
     is_confirmed: bool
     is_durable: bool
     first_unrestored_version: int | None
 
-    def set_unrestored_version(self, version_number: int | None) -> None:
-        """Set `first_unrestored_version`, and write it for the next boot."""
+    def persist_state(self) -> None:
+        """Write `first_unrestored_version` for the next boot."""
+
+
+class TreeMember(Protocol):
+    # 0 unless the tree has a quorum.
+    term: int
+
+    def draw_nonce(self) -> int: ...
 
 
 class Restorer:
-    """Decides when one boot of a device makes a pass."""
+    """Decides when one boot of a device makes a pass, and answers the searches of others."""
 
     __slots__ = (
-        "_draw_nonce",
+        "_device_id",
         "_filter",
         "_filter_requests",
-        "_has_requested_round",
-        "_holder_count",
-        "_is_blank",
+        "_has_reported",
+        "_has_timer",
+        "_has_unreachable_rounds",
+        "_is_comparison_outdated",
+        "_is_filter_pending",
+        "_is_new_disk",
+        "_is_pass_conclusive",
         "_is_pass_due",
+        "_is_successor",
+        "_member",
+        "_needs_all_rounds",
+        "_omission_epoch",
         "_pass",
         "_platform",
         "_port",
         "_replica",
+        "_request_count",
+        "_request_round",
+        "_succession",
         "_tree",
         "_unsupplied_count",
-        "has_reported",
+        "routes",
         "search",
     )
 
@@ -110,24 +123,38 @@ class Restorer:
         port: Port,
         platform: Platform,
         tree: TreeView,
+        member: TreeMember,
         replica: RestoredReplica,
         device_id: str,
-        draw_nonce: Callable[[], int],
+        request_round: Callable[[int], None],
     ) -> None:
         self._port = port
         self._platform = platform
         self._tree = tree
+        self._member = member
         self._replica = replica
-        self._draw_nonce = draw_nonce
-        self.search = ArchiveSearch(port, tree, platform.archive, device_id)
+        self._device_id = device_id
+        self._request_round = request_round
+        self.routes = HolderRoutes(port, platform, tree)
+        self.search = ArchiveSearch(port, tree, self.routes, self)
+        # Set once the device has been its node's custodian.
+        self._succession: WitnessSuccession | None = None
         # The device has answered a collect wave since its boot and since its last pass.
-        self.has_reported = False
-        # The holders that a due or running pass must reach. None until anything is known.
-        self._holder_count: int | None = None
-        self._is_pass_due = self._has_requested_round = False
-        self._pass: _RestorePass | None = None
-        # The boot began without any of the history, and no wait for its holders has ended.
-        self._is_blank = replica.first_unrestored_version == 0
+        self._has_reported = False
+        # The head of the newest comparison that saw all rounds and did not list the device.
+        self._omission_epoch = -1
+        # The next witness filter decides whether a pass is due.
+        self._is_filter_pending = True
+        self._pass: RestorePass | None = None
+        self._is_pass_due = self._is_pass_conclusive = self._is_successor = False
+        # The disk is known to lack versions, and the device cannot tell which.
+        self._needs_all_rounds = replica.first_unrestored_version == 0 or replica.durable.is_empty
+        # The whole node started blank, so an operator is probably waiting for it.
+        self._is_new_disk = replica.head.number < 0 and platform.archive.is_empty()
+        # As of the newest comparison, which a new holder or a revocation can outdate.
+        self._has_unreachable_rounds = self._is_comparison_outdated = False
+        # The requests for a comparison since the device last needed none.
+        self._request_count, self._has_timer = 0, False
         # The comparisons that listed the device without a peer that can supply it.
         self._unsupplied_count = 0
         # The newest witness filter, and the head of the collect wave that gathered it.
@@ -136,63 +163,129 @@ class Restorer:
         self._filter_requests: dict[int, int] | None = None
 
     def is_restoring(self) -> bool:
-        return self._replica.first_unrestored_version is not None or self._pass is not None
+        has_fetched = self._pass is not None and self._pass.model_bytes > 0
+        return has_fetched or self._replica.first_unrestored_version is not None
 
-    def build_report(self, head_epoch: int) -> tuple[int, tuple[PairDigest, ...]]:
-        """Return the device's own witness filter and digests for a collect wave."""
-        self.has_reported, self.search.head_epoch = True, head_epoch
-        archive, device_id = self._platform.archive, self.search.device_id
-        witness_filter, digests = 0, []
+    def draw_nonce(self) -> int:
+        return self._member.draw_nonce()
+
+    def create_lookup(self) -> VersionLookup:
+        return VersionLookup(self._port, self.search, self._platform.hop_seconds)
+
+    def build_report(
+        self, head_epoch: int
+    ) -> tuple[int, tuple[PairDigest, ...], RoundCoverage | None]:
+        """Return the device's own witness filter, digests and coverage for a collect wave."""
+        self._has_reported, self._is_comparison_outdated = True, False
+        archive, device_id, head = self._platform.archive, self._device_id, self._replica.head
+        witness_filter, digests, coverage = 0, [], None
         if archive.is_witness(device_id):
             digests = archive.build_digests(device_id, head_epoch)
         if archive.claim_custody(device_id, head_epoch) or digests:
             witness_filter = archive.build_witness_filter(device_id, head_epoch)
+            coverage = archive.build_coverage(device_id, head.cluster_indexes)
         is_root = self._tree.parent == NO_DEVICE
-        if is_root or is_auditor(self._port.index, head_epoch, len(self._replica.head.roster)):
+        if is_root or is_auditor(self._port.index, head_epoch, len(head.roster)):
             for witness_id, version_count in archive.count_expected_versions().items():
                 digests.append(build_total(witness_id, version_count, is_offer=True))
-                # The root's filter routes nothing. It must not rule out a blank witness.
+                # The root's filter must not rule out a blank witness.
                 witness_filter |= build_filter(witness_id) << HALF_BIT_COUNT if is_root else 0
-        return witness_filter, tuple(digests)
+        return witness_filter, tuple(digests), coverage
+
+    def compare_reports(
+        self, answer: CollectAnswer, *, has_all_voters: bool
+    ) -> tuple[bytes, LackingWitnesses]:
+        """At the root, return the witness filter and the comparison of a collect wave."""
+        head, has_field_links = self._replica.head, self._port.has_field_links
+        witness_filter = answer.witness_filter or b""
+        lacking = find_lacking_witnesses(answer.witness_digests, head.number, has_field_links)
+        missing_rounds = find_missing_rounds(answer.coverage, head)
+        if has_all_voters:
+            lacking = replace(lacking, lost_rounds=missing_rounds)
+        elif missing_rounds:
+            lacking = replace(lacking, has_unreachable_rounds=True)
+            witness_filter = encode_filter(int.from_bytes(witness_filter) | ALL_OLDER_WITNESSES)
+        if has_all_voters or has_field_links:
+            self.routes.finish_settling()
+        self.handle_filter(witness_filter, head.number)
+        return witness_filter, lacking
 
     def handle_proposal(
         self, lacking: LackingWitnesses, witness_filter: bytes | None, head_epoch: int
     ) -> None:
-        is_restoring = self.is_restoring()
-        if is_restoring or (lacking.holder_counts and self.has_reported):
-            own_hash = hash_witness(self.search.device_id)
+        self._has_unreachable_rounds = lacking.has_unreachable_rounds
+        if self.routes.is_holder and self._platform.archive.is_custodian(self._device_id):
+            self._platform.archive.add_lost_rounds(lacking.lost_rounds or {})
+            self._get_succession().handle_comparison(lacking, head_epoch)
+        if self.is_restoring() or (lacking.holder_counts and self._has_reported):
+            own_hash = hash_witness(self._device_id)
             is_covered = compute_ring_offset(own_hash, head_epoch) < lacking.interval_length
             if own_hash in lacking.holder_counts:
                 self._handle_listing(lacking.holder_counts[own_hash])
-            elif is_covered and self.has_reported:
-                self._is_blank &= not self._unsupplied_count
-                self._cancel_restoration()
+            elif is_covered and self._has_reported:
+                self._handle_omission(head_epoch)
         if witness_filter is not None:
             self.handle_filter(witness_filter, head_epoch)
 
+    def _handle_omission(self, head_epoch: int) -> None:
+        """No witness has anything to supply. Only the filter shows whether a custodian may have."""
+        if not (self._needs_all_rounds or self._is_successor):
+            self._finish_restoration()
+        elif not self._has_unreachable_rounds and self._pass is None:
+            self._omission_epoch, self._is_filter_pending = head_epoch, True
+
     def _handle_listing(self, holder_count: int) -> None:
-        cycle, position = divmod(self._unsupplied_count, MAX_UNSUPPLIED_COUNT)
-        self._unsupplied_count += not holder_count
-        if not (holder_count and self.is_restoring()):
-            self._replica.first_unrestored_version = 0
-        if self._is_blank and not cycle:
-            # The peers of its newer versions cannot show that it has the older ones.
-            holder_count = _UNKNOWN_HOLDER_COUNT
-        elif position and not holder_count:
-            self._cancel_restoration()
-            return
-        self._holder_count, self._is_pass_due = holder_count, True
-        self.continue_restoration()
+        is_unrestored = self._replica.first_unrestored_version is not None
+        self._needs_all_rounds |= is_unrestored and self._has_reported and not holder_count
+        if holder_count:
+            self._is_pass_due = True
+            if not is_unrestored:
+                self._restart_restoration()
+        else:
+            # The versions may be lost, so the passes back off, and leave a restored device ready.
+            self._unsupplied_count += 1
+            may_finish = is_unrestored and not self._has_unreachable_rounds
+            self._is_pass_due |= may_finish or self._unsupplied_count.bit_count() == 1
+            if is_unrestored and (self._pass is None or self._pass.first_version):
+                self._restart_restoration()
+        self._is_filter_pending = False
+        self._continue_restoration()
 
     def handle_message(self, source: int, message: ArchiveMessage) -> None:
         if isinstance(message, RestoreReply):
             self.search.handle_reply(source, message)
+        elif isinstance(message, HolderRoute):
+            if self.routes.handle_route(source, message):
+                self._invalidate_comparison()
         elif isinstance(message, FilterRequest):
             self._handle_filter_request(source, message)
         elif isinstance(message, FilterReply):
             self.handle_filter(message.witness_filter, message.head_epoch)
         else:
             self.search.handle_request(source, message)
+
+    def answer_request(self, request: SearchRequest) -> RestoreReply:
+        archive, device_id, port = self._platform.archive, self._device_id, self._port
+        if isinstance(request, VersionQuery):
+            return archive.query_versions(device_id, request)
+        if isinstance(request, RestoreRequest):
+            coverage = archive.build_coverage(device_id, self._replica.head.cluster_indexes)
+            return replace(archive.read_versions(device_id, request), coverage=coverage)
+        if device_id in request.successor_ids:
+            self._restart_restoration()
+            self._is_pass_due, self._is_filter_pending, self._has_reported = True, False, False
+            self._is_successor = True
+            self._replica.persist_state()
+        device = PolledDevice(
+            device_id,
+            port.index,
+            self._platform.location,
+            self.routes.is_holder,
+            self.is_restoring(),
+        )
+        return RestoreReply(
+            request.nonce, (), devices=() if port.is_storage_failing() else (device,)
+        )
 
     def _handle_filter_request(self, requester: int, request: FilterRequest) -> None:
         """A relay sends its parent at most one request per epoch."""
@@ -215,168 +308,146 @@ class Restorer:
             if self._port.index in self._filter_requests:
                 return
         first_version = self._replica.first_unrestored_version
-        if first_version is None or self._holder_count is not None:
+        if (
+            first_version is None
+            or not self._is_filter_pending
+            or head_epoch < self._omission_epoch
+        ):
             return
         bits = int.from_bytes(witness_filter)
         is_recent = first_version >= compute_first_recent_version(head_epoch)
-        if not may_contain(bits, self.search.device_id, recent_only=is_recent):
-            self._cancel_restoration()
+        is_recent &= not self._needs_all_rounds
+        if not may_contain(bits, self._device_id, recent_only=is_recent):
+            self._finish_restoration()
         elif self._replica.is_confirmed:
             rate = estimate_false_positive_rate(bits, recent_only=is_recent)
             is_selective = rate * len(self._replica.head.roster) <= MAX_FALSE_POSITIVE_COUNT
-            self._holder_count, self._is_pass_due = int(is_selective), is_selective
-            self.continue_restoration()
+            is_omitted = self._omission_epoch >= 0 and not self._has_unreachable_rounds
+            is_witness = self._platform.archive.is_witness(self._device_id)
+            self._is_pass_due = is_selective or (is_omitted and is_witness)
+            self._is_filter_pending = False
+            if is_omitted and not self._is_pass_due:
+                self._finish_restoration()
+            self._continue_restoration()
 
-    def continue_restoration(self) -> None:
-        """Call after each write while `is_restoring`."""
+    def claim_custody(self) -> bool:
+        """Return whether the device is the custodian. The host asks after a stop or revocation."""
+        is_custodian = self._platform.archive.claim_custody(
+            self._device_id, self._replica.head.number
+        )
+        if is_custodian:
+            self._port.call_later(0, self.handle_durable)
+        return is_custodian
+
+    def handle_durable(self) -> None:
+        """Call after each write, which may have changed the archive."""
+        archive, routes = self._platform.archive, self.routes
+        if archive.is_holder(self._device_id) != routes.is_holder:
+            routes.is_holder = not routes.is_holder
+            routes.update_routes()
+        may_poll = self._replica.is_confirmed or not routes.is_holder
+        if (
+            archive.is_custodian(self._device_id)
+            and may_poll
+            and self._get_succession().check_revocations()
+        ):
+            self._invalidate_comparison()
+        if self._is_new_disk and not self._replica.is_confirmed:
+            self._schedule_request()
+        if self._pass or self._is_pass_due or self._replica.first_unrestored_version is not None:
+            self._continue_restoration()
+
+    def _get_succession(self) -> WitnessSuccession:
+        if self._succession is None:
+            self._succession = WitnessSuccession(
+                self._port,
+                self._platform,
+                self.search,
+                self._has_quorum,
+                self._replica.persist_state,
+            )
+        return self._succession
+
+    def _has_quorum(self) -> bool:
+        return self._member.term > 0 and (self._tree.is_root or self._tree.parent != NO_DEVICE)
+
+    def _continue_restoration(self) -> None:
         replica = self._replica
         if not (replica.is_confirmed and replica.is_durable):
             return
         if self._pass is not None:
             if self._pass.handle_durable():
-                self._has_requested_round &= not self._pass.model_bytes
-                self._pass, self._holder_count, self.has_reported = None, 0, False
-                self._is_pass_due = False
-                self._request_comparison()
+                self._pass, self._is_pass_due, self._has_reported = None, False, False
         elif self._is_pass_due:
-            self._pass = _RestorePass(
+            self._is_pass_conclusive = True
+            self._pass = RestorePass(
                 self._port,
                 self._platform,
                 self.search,
+                self._device_id,
                 replica.first_unrestored_version or 0,
-                self._draw_nonce,
                 self._persist_progress,
             )
-        elif self._holder_count is None and self._filter[1] >= replica.head.number - 1:
-            self.handle_filter(*self._filter)
-        elif self._holder_count is None:
-            self._handle_filter_request(self._port.index, FilterRequest(replica.head.number - 1))
+        elif self._is_filter_pending:
+            min_head_epoch = max(replica.head.number - 1, self._omission_epoch)
+            if self._filter[1] >= min_head_epoch:
+                self.handle_filter(*self._filter)
+            else:
+                self._handle_filter_request(self._port.index, FilterRequest(min_head_epoch))
+        if self._pass is not None:
+            self._pass.is_exhaustive |= self._needs_all_rounds or self._is_successor
+        self._schedule_request()
 
-    def _request_comparison(self) -> None:
-        """Start a round early if a witness is still restoring after its first or a non-empty pass.
+    def _invalidate_comparison(self) -> None:
+        """A holder joined, or an absent voter was revoked. Blank devices may wait for either."""
+        self._is_comparison_outdated = self._has_unreachable_rounds
+        self._schedule_request()
 
-        Restarted relays have no routes to the holders until the next collect wave.
-        """
-        is_witness = self._platform.archive.is_witness(self.search.device_id)
-        if is_witness and self.is_restoring() and not self._has_requested_round:
-            self._has_requested_round = True
-            if self._tree.parent >= 0:
-                self._port.send(self._tree.parent, RoundRequest(self._replica.head.number))
+    def _needs_round(self) -> bool:
+        if self._has_unreachable_rounds and self._is_comparison_outdated:
+            return True
+        if not self._replica.is_confirmed:
+            # A few unconfirmed devices cause no early round, and a radio cannot afford one.
+            return self._is_new_disk and not self._port.has_field_links
+        is_blocked = self._needs_all_rounds and self._has_unreachable_rounds
+        return self.is_restoring() and self._pass is None and not is_blocked
 
-    def _cancel_restoration(self) -> None:
-        self._holder_count, self._is_pass_due = 0, False
-        if self._pass is None:
-            self._replica.first_unrestored_version = None
-
-    def _persist_progress(self, next_version: int | None, holder_count: int) -> None:
-        """A pass that missed a holder makes no progress, so the next one repeats its range."""
-        if holder_count < (self._holder_count or 0):
-            next_version = self._replica.first_unrestored_version
-        self._replica.set_unrestored_version(next_version)
-
-
-class _PassState(Enum):
-    FETCHING = auto()
-    # The device waits for the write of a reply, after which it fetches again or has finished.
-    STORING = auto()
-    STORING_LAST = auto()
-
-
-class _RestorePass:
-    """Fetches the versions that a device lacks, from `first_version` on."""
-
-    def __init__(
-        self,
-        port: Port,
-        platform: Platform,
-        search: ArchiveSearch,
-        first_version: int,
-        draw_nonce: Callable[[], int],
-        persist_progress: Callable[[int | None, int], None],
-    ) -> None:
-        """`persist_progress` starts a write.
-
-        It receives the version at which to continue, or None at the end, and the fewest holders
-        that any request has reached.
-        """
-        self._port = port
-        self._platform = platform
-        self._search = search
-        self._draw_nonce = draw_nonce
-        self._persist_progress = persist_progress
-        self._state = _PassState.FETCHING
-        self._after_key = (first_version, "")
-        self._includes_copies = False
-        # The start of the first request for which a custodian withheld a copy.
-        self._first_copy_version: int | None = None
-        self._holder_counts: set[int] = set()
-        # The size of the newest fetched model; 0 if none was fetched.
-        self.model_bytes = 0
-        self._credit_bytes = FIELD_BUDGET_BYTES
-        self._schedule_request(0.0)
-
-    def handle_durable(self) -> bool:
-        """Continue, as the device has no outstanding write. Return True at the end."""
-        if self._state is _PassState.STORING:
-            self._state, pause_seconds = _PassState.FETCHING, 0.0
-            while self._credit_bytes <= 0:
-                self._credit_bytes += FIELD_BUDGET_BYTES
-                pause_seconds += self._platform.settings.round_interval_seconds
-            self._schedule_request(pause_seconds)
-        return self._state is _PassState.STORING_LAST
-
-    def _schedule_request(self, delay_seconds: float) -> None:
-        timeout_seconds = TIMEOUT_HOP_COUNT * self._platform.hop_seconds
-        self._port.call_later(delay_seconds, partial(self._send_request, timeout_seconds))
-
-    def _send_request(self, timeout_seconds: float) -> None:
-        if self.model_bytes:
-            budget_bytes = self._credit_bytes if self._port.has_field_links else STREAM_BUDGET_BYTES
-            max_count = max(1, min(budget_bytes // self.model_bytes, MAX_RESTORE_COUNT))
-        else:
-            max_count = FIRST_REQUEST_COUNT
-        request = self._platform.archive.describe_held_versions(
-            RestoreRequest(
-                self._draw_nonce(),
-                self._search.device_id,
-                self._after_key,
-                MAX_VERSION,
-                max_count,
-                includes_copies=self._includes_copies,
-            )
-        )
-
-        def repeat_request() -> None:
-            if self._is_outstanding(request):
-                self._send_request(min(2 * timeout_seconds, MAX_TIMEOUT_SECONDS))
-
-        self._port.call_later(timeout_seconds, repeat_request)
-        self._search.start_search(self._port.index, request, partial(self._handle_reply, request))
-
-    def _is_outstanding(self, request: RestoreRequest) -> bool:
-        return self._state is _PassState.FETCHING and request.after_key == self._after_key
-
-    def _handle_reply(self, request: RestoreRequest, reply: RestoreReply) -> None:
-        if not self._is_outstanding(request):
+    def _schedule_request(self) -> None:
+        """Ask for a round, with a backoff. A root ignores a request that crosses a running one."""
+        if self._has_timer or not self._needs_round():
             return
-        for archived in reply.versions:
-            if compute_hash(archived.model) != archived.version.model_hash:
-                raise ValueError(f"the restored model of {archived.version} has another hash")
-            self._after_key, self.model_bytes = archived.key, len(archived.model)
-        if self._port.has_field_links:
-            self._credit_bytes -= sum(len(v.model) for v in reply.versions) or EMPTY_REQUEST_BYTES
-        if len(reply.versions) < request.max_count:
-            self._after_key = request.max_version + 1, ""
-        if reply.has_copies and self._first_copy_version is None and not self._includes_copies:
-            self._first_copy_version = request.after_key[0]
-        next_version = self._first_copy_version
-        if next_version is None:
-            next_version = self._after_key[0]
-        elif self._after_key[0] > MAX_VERSION:
-            self._after_key, self._first_copy_version = (next_version, ""), None
-            self._includes_copies = True
-        is_last = self._after_key[0] > MAX_VERSION
-        self._state = _PassState.STORING_LAST if is_last else _PassState.STORING
-        self._holder_counts.add(reply.holder_count)
-        self._platform.archive.add_versions(reply.versions)
-        self._persist_progress(None if is_last else next_version, min(self._holder_counts))
+        hop_count = TIMEOUT_HOP_COUNT if self._is_filter_pending else RETRY_HOP_COUNT
+        delay_seconds = (hop_count << self._request_count) * self._platform.hop_seconds
+        self._request_count += delay_seconds < MAX_TIMEOUT_SECONDS
+        self._has_timer = True
+        self._port.call_later(delay_seconds, self._repeat_request)
+
+    def _repeat_request(self) -> None:
+        self._has_timer = False
+        if self._needs_round():
+            self._request_round(self._replica.head.number)
+            self._schedule_request()
+        elif self._pass is None:
+            self._request_count = 0
+
+    def _restart_restoration(self) -> None:
+        if self._pass is not None:
+            self._pass.cancel_requests()
+        self._pass, self._replica.first_unrestored_version = None, 0
+
+    def _finish_restoration(self) -> None:
+        self._is_filter_pending = self._is_pass_due = False
+        self._needs_all_rounds = self._is_successor = False
+        self._replica.first_unrestored_version = None
+
+    def _persist_progress(self, next_version: int | None, reply: RestoreReply) -> None:
+        """A pass that missed a holder makes no progress, so the next one repeats its range."""
+        replica = self._replica
+        if find_missing_rounds(reply.coverage, replica.head):
+            self._is_pass_conclusive &= reply.has_settled_root and not self._needs_all_rounds
+        self._is_pass_conclusive &= not reply.missed
+        if self._is_pass_conclusive and replica.first_unrestored_version is not None:
+            replica.first_unrestored_version = next_version
+            if next_version is None:
+                self._finish_restoration()
+        replica.persist_state()

@@ -91,8 +91,8 @@ class CandidateSet:
         stride = max(1, reached_count // (2 * BLEND_SAMPLE_SIZE)) if self.candidates else 0
         return ValidationGroup(self.cluster_index, quota, model_hashes, stride)
 
-    def add_result(self, result: ValidationResult, domain_count: int) -> None:
-        if not has_enough_witnesses(result.witnesses, domain_count):
+    def add_result(self, result: ValidationResult, locations: tuple[int, ...]) -> None:
+        if not has_enough_witnesses(result.witnesses, locations):
             return
         self.holders, self.selection = result.witnesses, self._select_model(result)
         is_scored = result.scored_count + result.failed_count > 0

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from msgspec.structs import replace
 
 from meshfl.protocol.answers import ValidationResult
+from meshfl.protocol.locations import list_domains, select_locations
 from meshfl.protocol.mesh_messages import Beacon, Reply
 from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
@@ -68,13 +69,17 @@ def route_validation(
 def choose_domains(
     own_domains: tuple[int, ...], children: Iterable[Beacon | Reply]
 ) -> tuple[int, ...]:
-    """Return enough failure domains for a validation, if possible all from one small subtree."""
+    """Return enough locations for a validation, if possible all from one small subtree."""
 
-    def list_domains(*subtrees: Beacon | Reply) -> tuple[int, ...]:
-        others = (domain for subtree in subtrees for domain in subtree.subtree_domains)
-        return tuple(dict.fromkeys((*own_domains, *others)))[:WITNESS_COUNT]
+    def list_locations(*subtrees: Beacon | Reply) -> tuple[int, ...]:
+        others = (location for subtree in subtrees for location in subtree.subtree_domains)
+        return select_locations((*own_domains, *others), WITNESS_COUNT)
 
-    return list_domains(*sorted(children, key=lambda c: (-len(list_domains(c)), c.device_count)))
+    def rank_subtree(subtree: Beacon | Reply) -> tuple[int, int, int]:
+        locations = list_locations(subtree)
+        return -len(list_domains(locations)), -len(locations), subtree.device_count
+
+    return list_locations(*sorted(children, key=rank_subtree))
 
 
 def merge_validation_results(results: Iterable[ValidationResult]) -> tuple[ValidationResult, ...]:

@@ -204,6 +204,7 @@ class SimulatedNode:
             self._plan.settings,
             list(self._specs.values()),
             failure_domain=self._plan.placement.failure_domains[self.number],
+            node_number=self.number,
             store=self.disk.store,
             workload=workload,
             seed=seed,

@@ -15,7 +15,7 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
     models: ModelCache
     archive: Archive
     device_id: str
-    failure_domain: int
+    location: int
     # By cluster index, the heads for which this device is named.
     model_hashes: dict[int, bytes] = field(default_factory=dict)
     witnesses: tuple[tuple[int, Witness], ...] = ()
@@ -32,7 +32,7 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
             kept_hashes = durable.witnessed_hashes or ()
             own_index = durable.head.cluster_indexes.get(durable.cluster_id or "")
             witnesses += tuple(
-                (index, Witness(self.device_id, self.failure_domain, index == own_index))
+                (index, Witness(self.device_id, self.location, index == own_index))
                 for index, model_hash in self.model_hashes.items()
                 if model_hash in kept_hashes
             )
@@ -57,6 +57,7 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
         if self.model_hashes and head.hash == self.request.header.head_hash:
             self.models.witness_models(self.model_hashes.values())
             self.archive.add_versions(self._list_named_versions())
+            self.archive.set_witness_indexes(self.request.indexes)
             self.replica.persist_state()
         return True
 

@@ -49,7 +49,7 @@ class DelegationTask(ValidationTask, kw_only=True):
             candidate_set = self.candidate_sets.pop()
             if result := results.get(candidate_set.cluster_index):
                 # The proposer adds holders if these span too few failure domains.
-                candidate_set.add_result(result, domain_count=1)
+                candidate_set.add_result(result, locations=())
             outcomes += (build_outcome(candidate_set, self.port.index),)
         return (replace(answer, outcomes=outcomes),)
 

@@ -15,7 +15,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
     membership: Membership
     models: ModelCache
     device_id: str
-    failure_domain: int
+    location: int
     # The task adds the child that reported each possible witness.
     holder_children: dict[str, int]
     is_scoring: bool = False
@@ -76,7 +76,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
                 losses = outcome if isinstance(outcome, tuple) else ()
                 result = ValidationResult(
                     group.cluster_index,
-                    (Witness(self.device_id, self.failure_domain, is_member),),
+                    (Witness(self.device_id, self.location, is_member, self.port.index),),
                     scored_count=int(bool(losses)),
                     loss_sums=losses,
                     failed_count=int(isinstance(outcome, JobError)),

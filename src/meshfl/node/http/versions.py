@@ -1,7 +1,6 @@
 """Lists saved versions: those on this node's disk, and over the mesh those of all witnesses."""
 
 import asyncio
-import secrets
 import sys
 from collections.abc import AsyncIterator
 from typing import Annotated
@@ -23,10 +22,8 @@ from meshfl.protocol.archive_messages import (
     MAX_VERSION,
     QUERY_TIMEOUT_SECONDS,
     ArchivedVersion,
-    RestoreReply,
     VersionQuery,
 )
-from meshfl.protocol.wire import NO_DEVICE
 
 # Each page takes a few milliseconds at most.
 VERSION_PAGE_SIZE = 100
@@ -97,13 +94,16 @@ class VersionHandlers:
 
     async def _list_fleet_versions(self, request: web.Request) -> web.Response:
         query = parse_query(request, FleetQuery)
-        versions = await self._query_mesh(query.cluster_id, 0, query.max_version, query.limit)
+        versions = await self._query_mesh(
+            VersionQuery(0, query.cluster_id, 0, query.max_version, query.limit)
+        )
         stored = (StoredVersion(v.version, v.witnesses, v.validation_loss) for v in versions)
         return build_json(list(map(build_saved_version, stored)))
 
     async def _get_fleet_model(self, request: web.Request) -> web.Response:
         cluster_id, number = request.match_info["cluster_id"], int(request.match_info["version"])
-        if not (versions := await self._query_mesh(cluster_id, number, number, 1)):
+        query = VersionQuery(0, cluster_id, number, number, 1, includes_model=True)
+        if not (versions := await self._query_mesh(query)):
             raise web.HTTPNotFound(
                 text=f"no connected witness has version {number} of cluster {cluster_id!r}"
             )
@@ -114,22 +114,20 @@ class VersionHandlers:
         max_valid_version = self._node.host.health.max_valid_version
         return max_version if max_valid_version is None else min(max_version, max_valid_version)
 
-    async def _query_mesh(
-        self, cluster_id: str | None, min_version: int, max_version: int, max_count: int
-    ) -> tuple[ArchivedVersion, ...]:
-        max_version = self._limit_version(max_version)
-        query = VersionQuery(secrets.randbits(62), cluster_id, min_version, max_version, max_count)
-        replies: asyncio.Queue[RestoreReply] = asyncio.Queue()
+    async def _query_mesh(self, query: VersionQuery) -> tuple[ArchivedVersion, ...]:
+        query = msgspec.structs.replace(query, max_version=self._limit_version(query.max_version))
+        results: asyncio.Queue[tuple[ArchivedVersion, ...]] = asyncio.Queue()
         try:
             async with asyncio.timeout(QUERY_TIMEOUT_SECONDS), self._mesh_semaphore:
                 if (device := self._node.host.find_current_device()) is None:
                     raise web.HTTPServiceUnavailable(text="no device of this node is running")
-                device.restorer.search.start_search(NO_DEVICE, query, replies.put_nowait)
+                lookup = device.restorer.create_lookup()
+                lookup.find_versions(query, device.get_head(), results.put_nowait)
                 self._node.driver.schedule_slice()
-                return (await replies.get()).versions
+                return await results.get()
         except TimeoutError:
             raise web.HTTPServiceUnavailable(
-                text=f"the witnesses did not answer within {QUERY_TIMEOUT_SECONDS:g} s"
+                text=f"some witnesses did not answer within {QUERY_TIMEOUT_SECONDS:g} s"
             ) from None
 
 

@@ -1,0 +1,51 @@
+"""The rounds of each cluster's chain that a set of nodes accounts for.
+
+A chain's rounds are consecutive, so a head tells which must exist. That lets a blank device find
+out that it has not heard from every holder, although it cannot know who they are.
+"""
+
+from collections.abc import Mapping
+from functools import lru_cache
+
+from pyroaring import BitMap, FrozenBitMap
+
+from meshfl.protocol.index_runs import decode_runs, encode_runs
+from meshfl.protocol.records import Epoch
+
+_ROUND_LIMIT = (1 << 32) - 1
+
+# By cluster identifier, a non-empty set of rounds; see meshfl.protocol.index_runs.
+RoundCoverage = dict[str, bytes]
+
+
+@lru_cache(maxsize=256)
+def decode_rounds(encoded: bytes) -> FrozenBitMap:
+    return FrozenBitMap(decode_runs(encoded, _ROUND_LIMIT) if encoded else ())
+
+
+def encode_coverage(rounds: Mapping[str, BitMap]) -> RoundCoverage | None:
+    return {cluster_id: encode_runs(held) for cluster_id, held in rounds.items() if held} or None
+
+
+def merge_coverage(
+    first: RoundCoverage | None, second: RoundCoverage | None
+) -> RoundCoverage | None:
+    if not (first and second):
+        return first or second
+    merged = first | second
+    for cluster_id, encoded in first.items():
+        if encoded != merged[cluster_id]:
+            union = decode_rounds(encoded) | decode_rounds(merged[cluster_id])
+            merged[cluster_id] = encode_runs(BitMap(union))
+    return merged
+
+
+def find_missing_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> RoundCoverage | None:
+    """Return the rounds before `epoch` that `coverage` lacks. Its own may not be saved yet."""
+    return encode_coverage(
+        {
+            head.cluster_id: BitMap(range(1, head.round + (head.version < epoch.number)))
+            - decode_rounds((coverage or {}).get(head.cluster_id, b""))
+            for head in (entry.head for entry in epoch.record.clusters)
+        }
+    )

@@ -1,0 +1,61 @@
+"""At the root, fetches from the archives a head's model that no member has sent.
+
+Until the lookup has ended, the cluster gets no version: its members would have trained from an
+older model or the initial parameters, and no validation could compare the result with the head.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.archive_messages import ArchivedVersion, VersionQuery
+from meshfl.protocol.records import Epoch, Version
+from meshfl.rounds.models import ModelCache
+from meshfl.rounds.version_lookup import VersionLookup
+
+
+class HeadRecovery:
+    def __init__(self, lookup: VersionLookup, models: ModelCache) -> None:
+        self._lookup = lookup
+        self._models = models
+        # By missing head, the newest version that its last lookup found, if any.
+        self._results: dict[Version, tuple[ArchivedVersion, ...]] = {}
+
+    def select_forced_models(
+        self, epoch: Epoch, sums: Sequence[ClusterSum], on_result: Callable[[], None]
+    ) -> dict[int, bytes]:
+        """Return RoundInputs.forced_hashes for the clusters whose head's model is missing.
+
+        `sums` answer the collect wave after `epoch`. `on_result` follows each new result.
+        """
+        totals = {total.cluster_index: total for total in sums if total.base_model is not None}
+        results, self._results, forced_hashes = self._results, {}, {}
+        for index, head in enumerate(entry.head for entry in epoch.record.clusters):
+            base_round = totals[index].base_round if index in totals else 0
+            if base_round >= head.round or head.model_hash in self._models.models:
+                continue
+            if (versions := results.get(head)) is not None:
+                self._results[head] = versions
+            if versions is None:
+                forced_hashes[index] = b""
+            elif versions and versions[0].version.round > base_round:
+                # The chain continues from the newest version that any connected node holds.
+                self._models.add_model(versions[0].model)
+                forced_hashes[index] = versions[0].version.model_hash
+            query = VersionQuery(0, head.cluster_id, 0, head.version, 1, includes_model=True)
+            on_found = partial(self._handle_versions, head, on_result)
+            self._lookup.find_versions(query, epoch, on_found)
+        return forced_hashes
+
+    def _handle_versions(
+        self,
+        head: Version,
+        on_result: Callable[[], None],
+        versions: tuple[ArchivedVersion, ...],
+    ) -> None:
+        is_new = self._results.get(head) != versions
+        self._results[head] = versions
+        if versions and versions[0].version.model_hash == head.model_hash:
+            self._models.add_model(versions[0].model)
+        if is_new:
+            on_result()

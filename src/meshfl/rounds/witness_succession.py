@@ -1,0 +1,179 @@
+"""Names successors for the witnesses that were revoked, or have been absent for long.
+
+A node's custodian polls the witnesses of the node's versions. Where those that answer span too few
+failure domains or nodes, it adds devices to the versions' lists, and tells them to fetch their
+copies. Custodians rank the candidates alike, so they mostly name the same. Lists only grow, and a
+witness that was wrongly taken for dead costs only a further copy.
+
+Lists hold identifiers and revocations indexes. A node learns a witness's index from a certification
+or a poll, and until then any revocation may concern it. After such a revocation, the node is
+unready until each of that witness's versions is known to be on two other witnesses' disks.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+
+from meshfl.protocol.archive_messages import RestoreReply, WitnessGroup, WitnessPoll
+from meshfl.protocol.effects import Port
+from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.witness_digests import LackingWitnesses, compute_ring_offset, hash_witness
+from meshfl.protocol.workload import Platform
+from meshfl.rounds.archive_search import (
+    MAX_TIMEOUT_SECONDS,
+    RETRY_HOP_COUNT,
+    TIMEOUT_HOP_COUNT,
+    ArchiveSearch,
+)
+from meshfl.rounds.witnesses import select_successors
+
+# A witness is polled once this many comparisons in a row have listed it, and at each doubling.
+# That is 4 hours at the default round interval. With fewer, a repair would cause more copies.
+ABSENT_COMPARISON_COUNT = 16
+# This many replies that may have missed a holder are ignored, since the tree may be under repair.
+MAX_INCOMPLETE_COUNT = 5
+# A version on this many nodes survives the replacement of any one disk.
+SAFE_NODE_COUNT = 2
+
+
+class WitnessSuccession:
+    def __init__(
+        self,
+        port: Port,
+        platform: Platform,
+        search: ArchiveSearch,
+        has_quorum: Callable[[], bool],
+        persist_state: Callable[[], None],
+    ) -> None:
+        self._port = port
+        self._archive = platform.archive
+        self._hop_seconds = platform.hop_seconds
+        self._search = search
+        self._has_quorum = has_quorum
+        self._persist_state = persist_state
+        # By the hash of a witness, the comparisons in a row that have listed it.
+        self._listed_counts: Counter[int] = Counter()
+        # The witnesses whose versions the running polls examine.
+        self._suspect_ids: set[str] = set()
+        # The number of revoked devices when the running polls began; None if none runs.
+        self._revoked_count: int | None = None
+        # The successors that have not yet answered a poll that names them.
+        self._successor_ids: set[str] = set()
+        # Each step invalidates the timers and replies of the earlier ones.
+        self._step_number = self._attempt_count = 0
+        self._needs_quorum = False
+
+    def check_revocations(self) -> bool:
+        """Start the polls if there is a new revocation, and return whether."""
+        revoked_count = len(self._port.get_revoked_devices())
+        is_new = revoked_count != self._revoked_count
+        if is_new := is_new and self._archive.needs_witness_poll(revoked_count):
+            self._start_polls()
+        return is_new
+
+    def handle_comparison(self, lacking: LackingWitnesses, head_epoch: int) -> None:
+        counts = self._listed_counts
+        for witness_hash in counts.keys() - lacking.holder_counts.keys():
+            if compute_ring_offset(witness_hash, head_epoch) < lacking.interval_length:
+                del counts[witness_hash]
+        counts.update(lacking.holder_counts.keys())
+        due_hashes = {
+            witness_hash
+            for witness_hash in lacking.holder_counts
+            if (count := counts[witness_hash]) >= ABSENT_COMPARISON_COUNT and count.bit_count() == 1
+        }
+        if due_hashes or self._needs_quorum:
+            device_ids = _list_device_ids(self._archive.list_groups())
+            self._suspect_ids.update(key for key in device_ids if hash_witness(key) in due_hashes)
+            self._start_polls()
+
+    def _start_polls(self) -> None:
+        revoked = self._port.get_revoked_devices()
+        if self._archive.needs_witness_poll(len(revoked)):
+            self._suspect_ids.update(self._archive.list_possibly_revoked(revoked))
+        self._revoked_count, self._attempt_count, self._needs_quorum = len(revoked), 0, False
+        self._send_poll()
+
+    def _send_poll(self) -> None:
+        groups = [
+            group
+            for group in self._archive.list_groups()
+            if not self._suspect_ids.isdisjoint(group.list_devices())
+        ]
+        if not groups:
+            self._record_result(is_finished=True)
+            return
+        successor_ids = tuple(sorted(self._successor_ids))
+        poll = WitnessPoll(0, _list_device_ids(groups), successor_ids, hop_count=WITNESS_COUNT - 1)
+        self._schedule_poll(TIMEOUT_HOP_COUNT)
+        self._attempt_count += 1
+        self._search.start_search(poll, partial(self._handle_reply, self._step_number, groups))
+
+    def _handle_reply(
+        self, step_number: int, groups: list[WitnessGroup], reply: RestoreReply
+    ) -> None:
+        if step_number != self._step_number:
+            return
+        revoked = self._port.get_revoked_devices()
+        devices = {d.device_id: d for d in reply.devices if d.index not in revoked}
+        self._successor_ids -= devices.keys()
+        is_complete = reply.is_complete or self._attempt_count > MAX_INCOMPLETE_COUNT
+        self._needs_quorum = not self._has_quorum()
+        # Behind a cut, the nodes that answer are not all that the fleet has.
+        is_whole_fleet = is_complete and not self._needs_quorum
+        node_count = len({device.location for device in devices.values()})
+        required_count = min(SAFE_NODE_COUNT, node_count) if is_whole_fleet else SAFE_NODE_COUNT
+        is_safe, successors = True, {}
+        for group in groups:
+            running = [devices[key] for key in group.list_devices() if key in devices]
+            is_safe &= len({d.location for d in running if not d.is_restoring}) >= required_count
+            if device_ids := select_successors(running, devices.values()):
+                successors[group] = device_ids
+        is_finished = is_safe and not successors and (is_whole_fleet or node_count >= WITNESS_COUNT)
+        indexes = dict.fromkeys(sorted(self._suspect_ids) if is_finished else (), NO_DEVICE)
+        self._archive.set_witness_indexes(indexes | {key: d.index for key, d in devices.items()})
+        if is_safe:
+            self._record_result(is_finished=is_finished)
+        if successors and (is_whole_fleet or (is_complete and not is_safe)):
+            self._name_successors(successors)
+        elif not is_finished:
+            self._schedule_poll(RETRY_HOP_COUNT)
+
+    def _name_successors(self, successors: dict[WitnessGroup, list[str]]) -> None:
+        if not successors:
+            self._attempt_count = 0
+            self._send_poll()
+            return
+        group, device_ids = next(iter(successors.items()))
+        self._successor_ids.update(device_ids)
+        if not self._archive.name_successors(group, device_ids):
+            del successors[group]
+        self._persist_state()
+        self._schedule_step(self._hop_seconds, partial(self._name_successors, successors))
+
+    def _record_result(self, *, is_finished: bool) -> None:
+        assert self._revoked_count is not None
+        self._archive.record_witness_poll(self._revoked_count, is_finished=is_finished)
+        if is_finished:
+            self._step_number += 1
+            self._revoked_count, self._needs_quorum = None, False
+            self._suspect_ids, self._successor_ids = set(), set()
+
+    def _schedule_poll(self, hop_count: int) -> None:
+        """The delay grows with the square of the attempts, so it stays small beside their total."""
+        delay_seconds = hop_count * self._hop_seconds * max(1, self._attempt_count) ** 2
+        self._schedule_step(min(delay_seconds, MAX_TIMEOUT_SECONDS), self._send_poll)
+
+    def _schedule_step(self, delay_seconds: float, step: Callable[[], None]) -> None:
+        self._step_number = step_number = self._step_number + 1
+
+        def run_step() -> None:
+            if step_number == self._step_number:
+                step()
+
+        self._port.call_later(delay_seconds, run_step)
+
+
+def _list_device_ids(groups: list[WitnessGroup]) -> tuple[str, ...]:
+    return tuple(sorted({device_id for group in groups for device_id in group.list_devices()}))

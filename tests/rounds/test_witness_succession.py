@@ -1,0 +1,149 @@
+"""A saved version stays on enough nodes, and readiness tells when the next disk may be replaced."""
+
+import pytest
+
+from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.protocol.policy import SetFrozen
+from meshfl.rounds import witness_succession
+from meshfl.simulator.light_fleet import LightFleet
+from tests.rounds.support import (
+    find_nodes,
+    list_held_versions,
+    list_missing_copies,
+    list_saves,
+    restart_node,
+    run_rounds,
+    run_to_round,
+    run_until_ready,
+)
+from tests.support.simulated_fleet import check_promises, cut_off_nodes, start_simulation
+
+ONE_DEVICE_NODES = LightFleet(9, 9, 1, mean_degree=8, round_interval_seconds=60)
+
+
+def replace_disks(simulation, nodes, timeout_seconds=3000):
+    """Replace one disk at a time, and wait for all of `nodes` before and after each."""
+    for node in (None, *nodes):
+        if node is not None:
+            restart_node(simulation, node, "empty")
+        for other in nodes:
+            run_until_ready(simulation, other, timeout_seconds)
+
+
+def list_lost_versions(simulation, saves):
+    return {(save.cluster_id, save.version) for save in saves} - list_held_versions(simulation)
+
+
+def revoke_devices(simulation, device_ids):
+    for device_id in device_ids:
+        simulation.revoke_device(list(simulation.plan.placement.device_ids).index(device_id))
+    simulation.run_for(1e-3)
+
+
+@pytest.mark.parametrize(("node_count", "nodes_per_domain"), [(3, 3), (4, 4), (6, 3), (12, 5)])
+def test_witnesses_span_the_nodes_within_failure_domains(node_count, nodes_per_domain):
+    fleet = LightFleet(20 * node_count, node_count, nodes_per_domain=nodes_per_domain)
+    with start_simulation(fleet) as simulation:
+        run_to_round(simulation, 5)
+        saves, domains = list_saves(simulation, 4), simulation.plan.placement.failure_domains
+        for save in saves:
+            nodes = set(find_nodes(simulation, save.witnesses))
+            assert len(nodes) >= min(3, node_count)
+            assert len({domains[node] for node in nodes}) == len(set(domains))
+        replace_disks(simulation, range(node_count))
+    assert saves and list_missing_copies(simulation, saves) == []
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize(
+    ("fleet", "profile", "kept_count"),
+    [
+        (LightFleet(20, 4, 1, round_interval_seconds=900), "lan", 1),
+        (LightFleet(20, 4, 1, round_interval_seconds=900), "lan", 0),
+        (ONE_DEVICE_NODES, "lan", 1),
+        (ONE_DEVICE_NODES, "wisun-150", 1),
+    ],
+)
+def test_versions_survive_disk_replacements_after_their_witnesses_were_revoked(
+    monkeypatch, fleet, profile, kept_count, is_frozen
+):
+    monkeypatch.setattr("meshfl.host.witness_archive.SUCCESSOR_BATCH_SIZE", 2)
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.issue_directive(0, SetFrozen(is_frozen))
+        simulation.run_for(200)
+        saves = list_saves(simulation, 3)
+        witnesses = saves[0].witnesses
+        revoke_devices(simulation, witnesses[kept_count:])
+        nodes = [node for node, host in simulation.get_hosts().items() if host.specs]
+        kept_nodes = find_nodes(simulation, witnesses[:kept_count])
+        replace_disks(simulation, sorted(nodes, key=lambda node: node not in kept_nodes))
+    assert list_lost_versions(simulation, saves) == set()
+    check_promises(simulation)
+
+
+def test_a_witness_that_was_down_during_the_revocations_names_successors():
+    with start_simulation(ONE_DEVICE_NODES) as simulation:
+        run_to_round(simulation, 5)
+        saves = list_saves(simulation, 4)
+        kept_node, *revoked_nodes = find_nodes(simulation, saves[0].witnesses)
+        simulation.apply_action(StopNode(kept_node, "crash"))
+        revoke_devices(simulation, saves[0].witnesses[1:])
+        run_rounds(simulation, 2)
+        simulation.apply_action(StartNode(kept_node))
+        simulation.run_for(1e-3)
+        replace_disks(simulation, [kept_node, *set(range(9)) - {kept_node, *revoked_nodes}])
+    assert list_lost_versions(simulation, saves) == set()
+
+
+def test_versions_outlive_witnesses_that_are_destroyed_one_by_one():
+    with start_simulation(ONE_DEVICE_NODES) as simulation:
+        run_to_round(simulation, 5)
+        saves = list_saves(simulation, 4)
+        destroyed_nodes = find_nodes(simulation, saves[0].witnesses)
+        for node in destroyed_nodes:
+            simulation.apply_action(StopNode(node, "power_loss"))
+            simulation.run_for(60 * (witness_succession.ABSENT_COMPARISON_COUNT + 3))
+    for node in destroyed_nodes:
+        del simulation.outcomes[node]
+    assert list_lost_versions(simulation, saves) == set()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_readiness_does_not_wait_for_the_round_interval(seed):
+    with start_simulation(
+        LightFleet(160, 8, 4, round_interval_seconds=900), seed=seed
+    ) as simulation:
+        run_to_round(simulation, 3)
+        replace_disks(simulation, 3 * [*range(8)], timeout_seconds=30)
+    assert list_missing_copies(simulation, list_saves(simulation, 3)) == []
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(is_revoked):
+    fleet = LightFleet(11, 11, 1, mean_degree=10, round_interval_seconds=900)
+    with start_simulation(fleet) as simulation:
+        run_to_round(simulation, 3)
+        saves = list_saves(simulation, 2)
+        blank_node, *holder_nodes = find_nodes(simulation, saves[0].witnesses)
+        other_nodes = sorted(set(range(11)) - {blank_node, *holder_nodes})
+        for node in other_nodes:
+            restart_node(simulation, node)
+            run_until_ready(simulation, node)
+        cut_off_nodes(simulation, set(holder_nodes))
+        restart_node(simulation, blank_node, "empty")
+        host = simulation.get_hosts()[blank_node]
+        assert not simulation.run_until(lambda: not host.count_restoring_devices(), 18_100)
+        assert not any(
+            simulation.get_hosts()[node].count_restoring_devices() for node in other_nodes
+        )
+        if is_revoked:
+            revoke_devices(simulation, saves[0].witnesses[1:])
+        else:
+            simulation.apply_action(SetCuts(frozenset()))
+        run_until_ready(simulation, blank_node, timeout_seconds=60)
+        # Rounds that are known as lost do not block a later blank device.
+        simulation.apply_action(StopNode(other_nodes[-1], "crash"))
+        restart_node(simulation, other_nodes[-2], "empty")
+        run_until_ready(simulation, other_nodes[-2], timeout_seconds=60)
+    assert is_revoked or list_missing_copies(simulation, saves) == []
