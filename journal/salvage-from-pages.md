@@ -15,3 +15,6 @@ unreachable row counts only if the index lists its key or is itself unreadable. 
 
 **Test.** `tests/node/test_flipped_bits.py` flips bits in the header, the pointers and the cells of every kind of
 page, and in every frame of a log, also with outdated rows on free pages. `tests/operations/test_offline.py` covers export.
+
+**Left.** If a whole frame of a log is destroyed, nothing says which page it held. Salvage then keeps a row that either
+the table or the index lists, so rows that this one commit deleted can return, and those that it changed keep their earlier value.

@@ -87,6 +87,7 @@ def read_stored_readings(fleet):
     """Return the (Unix seconds, load) pairs on the disks, by device_id."""
     stored = {}
     for node in NODES:
+        assert not any(fleet.get_directory(node).glob("data/corrupt-*"))
         with open_snapshot(fleet.get_directory(node) / "data", READINGS_FILE) as store:
             log = ReadingLog(store)
             for device_id, slot in read_slots(store).items():

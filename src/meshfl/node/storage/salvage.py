@@ -39,8 +39,8 @@ class _Variant:
     """The store as it is with some frames of its log, each given with its index."""
 
     def __init__(self, file: BinaryIO, frames: Iterable[tuple[int, Frame]]) -> None:
-        self._frames = {frame.page_number: (index, frame.page) for index, frame in frames}
-        self.image = PageImage(file, {number: page for number, (_, page) in self._frames.items()})
+        self._frames = {frame.page_number: (index, frame) for index, frame in frames}
+        self.image = PageImage(file, {n: frame.page for n, (_, frame) in self._frames.items()})
         self.index_keys, self.is_index_complete = self.image.read_index_keys()
         self._free_pages = self.image.find_free_pages()
         self._table_pages = {number for number, _ in self.image.walk_tree(TABLE_ROOT_PAGE)}
@@ -48,6 +48,9 @@ class _Variant:
     def list_used_pages(self) -> list[int]:
         unused_pages = self._free_pages - self._table_pages
         return [number for number in self.image.list_page_numbers() if number not in unused_pages]
+
+    def is_frame_damaged(self, page_number: int) -> bool:
+        return page_number in self._frames and not self._frames[page_number][1].is_intact
 
     def rank_row(self, page_number: int, row: Row) -> _Rank:
         frame_index = self._frames[page_number][0] if page_number in self._frames else -1
@@ -76,7 +79,7 @@ class SalvagedRows(Mapping[bytes, bytes]):
         else:
             variants = _build_variants(file, log, damage.frames)
             keys = self._collect_variants(variants, damage.frames)
-        self._search_keys(variants, keys if damage else keys - self._locations.keys())
+        self._search_keys(variants, keys)
         self._locations = {key: self._locations[key] for key in sorted(keys) if key in self}
         # A flipped bit in the index counts too.
         self.lost_row_count = len(keys) - len(self)
@@ -120,10 +123,14 @@ class SalvagedRows(Mapping[bytes, bytes]):
 
     def _search_keys(self, variants: list[_Variant], keys: set[bytes]) -> None:
         """Find rows whose page header or cell header is damaged."""
-        for variant in variants if keys else ():
+        missing_keys = keys - self._locations.keys()
+        for variant in variants:
             for page_number in variant.list_used_pages():
-                for row in variant.image.search_rows(variant.image.read_page(page_number), keys):
-                    self._add_row(variant, page_number, row)
+                # A damaged frame can hide a newer row of any key.
+                if page_keys := keys if variant.is_frame_damaged(page_number) else missing_keys:
+                    page = variant.image.read_page(page_number)
+                    for row in variant.image.search_rows(page, page_keys):
+                        self._add_row(variant, page_number, row)
 
     def _add_row(self, variant: _Variant, page_number: int, row: Row) -> _Rank:
         rank = variant.rank_row(page_number, row)

@@ -77,7 +77,9 @@ def read_log(database_path: Path) -> Log:
     rows = body.reshape(frame_count, -1)
     word_type = _WORD_TYPES.get(content[:4], "=u4")
     zeros = np.zeros((1, 8), np.uint8)
-    is_header_intact = _verify_checksums(header[:, :24], zeros, header[:, 24:], word_type)[0]
+    is_header_intact = (
+        _compute_checksums(header[:, :24], zeros, word_type) == header[:, 24:]
+    ).all()
     salt = content[16:24] if is_header_intact and content[:4] in _WORD_TYPES else None
     seeds = np.vstack([header[:, 24:], rows[:-1, _CHECKSUM]])
     word_type = word_type if salt else "=u4"
@@ -86,6 +88,12 @@ def read_log(database_path: Path) -> Log:
     page_numbers = []
     if valid_count < frame_count and frames[valid_count].salt == salt:
         page_numbers = _repair_page_number(rows[valid_count], seeds[valid_count], word_type)
+        pair = rows[valid_count : valid_count + 2]
+        seed = _compute_frame_checksums(pair[:1], seeds[valid_count, None], word_type)
+        if len(pair) == 2 and _verify_frames(pair[1:], seed, word_type)[0]:
+            # Only the stored checksum between these two frames is damaged.
+            for index in (valid_count, valid_count + 1):
+                frames[index] = frames[index]._replace(is_intact=True)
     return Log(salt, frames, valid_count, page_numbers)
 
 
@@ -117,19 +125,21 @@ def _repair_page_number(row: _Bytes, seed: _Bytes, word_type: str) -> list[int]:
 
 
 def _verify_frames(rows: _Bytes, seeds: _Bytes, word_type: str) -> NDArray[np.bool_]:
+    checksums = _compute_frame_checksums(rows, seeds, word_type)
+    is_equal: NDArray[np.bool_] = (checksums == rows[:, _CHECKSUM]).all(axis=1)
+    return is_equal
+
+
+def _compute_frame_checksums(rows: _Bytes, seeds: _Bytes, word_type: str) -> _Bytes:
     data = np.hstack([rows[:, :8], rows[:, _FRAME_HEADER.size :]])
-    return _verify_checksums(data, seeds, rows[:, _CHECKSUM], word_type)
+    return _compute_checksums(data, seeds, word_type)
 
 
-def _verify_checksums(
-    data: _Bytes, seeds: _Bytes, expected: _Bytes, word_type: str
-) -> NDArray[np.bool_]:
+def _compute_checksums(data: _Bytes, seeds: _Bytes, word_type: str) -> _Bytes:
     """Compute SQLite's checksum for all rows of `data` at once."""
     words = np.ascontiguousarray(data).view(word_type).T
     first, second = np.ascontiguousarray(seeds).view(">u4").T.astype(np.uint32)
     for even_words, odd_words in zip(words[::2], words[1::2], strict=True):
         first += even_words + second
         second += odd_words + first
-    stored = np.ascontiguousarray(expected).view(">u4").T
-    is_equal: NDArray[np.bool_] = (first == stored[0]) & (second == stored[1])
-    return is_equal
+    return np.column_stack([first, second]).astype(">u4").view(np.uint8)
