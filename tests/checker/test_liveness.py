@@ -78,6 +78,15 @@ def test_a_device_that_votes_in_alternate_rounds_needs_a_version_too(vote_count,
     assert get_rules(verify_entries(entries)) == expected
 
 
+@pytest.mark.parametrize(("round_count", "expected"), [(12, set()), (13, {"no_version"})])
+def test_a_device_that_commits_and_never_votes_needs_a_version_too(round_count, expected):
+    entries = build_history() + build_boot(4, -1, time=3.0)
+    for number in range(4, 5 + round_count):
+        entries += build_epoch(number, range(4))
+        entries += build_entries(events.Commit(number, f"e{number}", None), [4], number)
+    assert get_rules(verify_entries(entries)) == expected
+
+
 def test_restart_disconnection_and_millisecond_rounds_are_no_lag():
     start = build_history() + build_boot(4, -1, time=3.0) + build_rounds_without_device_4([4, 5, 6])
     restarted = start + build_boot(4, 6, time=6.0) + build_rounds_without_device_4([7, 8, 9])
@@ -128,6 +137,38 @@ def test_epochs_that_an_old_disk_commits_again_are_no_lag():
 )
 def test_cluster_whose_majority_votes_must_train(entries, expected):
     assert get_rules(verify_entries(entries)) == expected
+
+
+def add_collect_events(entries, voters):
+    """Return the history of a release that records the `voters` of each collect wave."""
+    hashes = [e.event.epoch_hash for e in entries if isinstance(e.event, events.Propose)]
+    collects = (events.Collect(epoch_hash, encode_indexes(voters)) for epoch_hash in hashes)
+    return entries + [build_entries(event, [0], entries[-1].time)[0] for event in collects]
+
+
+@pytest.mark.parametrize(
+    ("epoch_count", "collected", "expected"),
+    [
+        (4, range(3), {"stalled_cluster"}),
+        (12, range(2), set()),
+        (13, range(2), {"stalled_cluster"}),
+    ],
+)
+def test_only_a_missed_collect_wave_excuses_a_stall(epoch_count, collected, expected):
+    entries = build_versionless_epochs(epoch_count, DEVICES, reply_counts=(3, 5))
+    verdict = verify_entries(add_collect_events(entries, collected))
+    assert get_rules(verdict) == expected
+    assert expected or "epochs 4 to 15" in verdict.notes[0]
+
+
+def test_a_count_above_the_recounted_members_fails_without_a_stall():
+    entries = add_collect_events(build_versionless_epochs(1, DEVICES, member_count=6), DEVICES)
+    assert get_rules(verify_entries(entries)) == {"overcount"}
+
+
+def test_corrupt_collect_voters_are_an_input_error():
+    with pytest.raises(InputError, match="corrupt voters"):
+        verify_entries(build_history() + build_entries(events.Collect("e4", b"\0"), [0]))
 
 
 def build_cut_history(absent_cluster_id, *, new_prefix="c", joiners=()):
@@ -190,6 +231,16 @@ def test_a_surplus_member_needs_an_unlabeled_joiner_and_an_unlabeled_silent_devi
     entries = build_cut_history("c2", joiners=joiners)
     entries = change_events(entries, events.Propose, unlabeled=encode_indexes(unlabeled))
     assert get_rules(verify_entries(entries)) == expected
+
+
+def test_the_first_count_of_a_partition_excuses_no_stall():
+    entries = change_events(
+        build_cut_history("c2"),
+        events.Propose,
+        unlabeled=encode_indexes(range(9)),
+        heads=tuple(events.HeadSummary(name, 6, 0, 0, "", "", "", (), 6) for name in ("c1", "c2")),
+    )
+    assert get_rules(verify_entries(entries)) == {"stalled_cluster"}
 
 
 def build_idle_history(interval_seconds, stop_time, *last_entries):

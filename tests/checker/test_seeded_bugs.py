@@ -38,11 +38,9 @@ class MoverWorkload(LightWorkload):
         return [pool[device % 2 if device else self.has_moved][device] for device in devices]
 
     def compute_updates(self, devices, model, round_number, member_count=1):
-        updates = super().compute_updates(devices, model, round_number, member_count)
-        return [
-            None if device % 2 and round_number > 2 else update
-            for device, update in zip(devices, updates, strict=True)
-        ]
+        if round_number > 2 and any(device % 2 for device in devices):
+            raise ValueError("the odd devices fail to train")
+        return super().compute_updates(devices, model, round_number, member_count)
 
 
 def plan_faults(*faults):

@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.protocol.history import Commit, Decide, Entry, Propose, Save, Serve
 
@@ -54,12 +54,16 @@ class Evidence:
         self.proposals: EventIndex[Propose] = EventIndex()
         # Records that a later ballot proposed again, without a new collect wave's answers.
         self.recovered_hashes: set[str] = set()
-        # Records whose tree changed its size between the collect wave and the proposal.
+        # By epoch hash, the confirmed voters of the collect wave from which the record was built.
+        self.collected: dict[str, AbstractBitMap] = {}
+        # For histories without those: the records whose tree changed its size before the proposal.
         self.unstable_hashes: set[str] = set()
         self.decisions: EventIndex[Decide] = EventIndex()
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()
         self.saves: EventIndex[Save] = EventIndex()
+        # The newest epoch on a node that reported each. A head may be certified in a later epoch.
+        self.save_epochs: dict[Save, int] = {}
         # Keyed by (epoch hash, ballot, voter status).
         self.voters: dict[tuple[str, Ballot, str], BitMap] = defaultdict(BitMap)
         # Keyed by the record's hash and the hashes in the voters' seal.

@@ -13,7 +13,7 @@ import msgspec
 
 from meshfl.client.results import RESULTS_SUFFIX, is_results_archive, read_results
 from meshfl.errors import InputError
-from meshfl.protocol.history import Boot, Commit, Entry
+from meshfl.protocol.history import Boot, Commit, Entry, Persist, Traffic
 
 HISTORY_PATTERNS = ("*.jsonl", f"*{RESULTS_SUFFIX}")
 ENTRY_PREFIX = b'{"time"'
@@ -102,7 +102,9 @@ def get_milliseconds(entry: Entry) -> int:
 def add_branch(branches: list[Path], path: Path) -> None:
     """Add `path` to `branches`, which start with the same entry, and keep none that is a prefix."""
     for index, other_path in enumerate(branches):
-        for entry, other in zip_longest(read_history(path), read_history(other_path)):
+        has_archive = is_results_archive(path) or is_results_archive(other_path)
+        read_entries = read_outline if has_archive else read_history
+        for entry, other in zip_longest(read_entries(path), read_entries(other_path)):
             if entry is None or other is None:
                 branches[index] = other_path if entry is None else path
                 return
@@ -111,10 +113,30 @@ def add_branch(branches: list[Path], path: Path) -> None:
             if is_other_boot or entry.event != other.event:
                 break
         else:
+            branches[index] = max(other_path, path, key=count_events)
             return
         if not is_boot or find_first_commit(path) != find_first_commit(other_path):
             raise InputError(f"{other_path} and {path} are of different runs; verify one at a time")
     branches.append(path)
+
+
+def read_outline(path: Path) -> Iterator[Entry]:
+    """Yield the boots and each boot's committed epochs, which a result archive leaves unchanged."""
+    commits: dict[int, Entry] = {}
+    for entry in read_history(path):
+        if isinstance(event := entry.event, Boot):
+            yield from map(commits.pop, sorted(commits))
+            yield entry
+        elif isinstance(event, Commit):
+            commit = Commit(event.epoch, event.epoch_hash, None)
+            commits[event.epoch] = msgspec.structs.replace(entry, event=commit)
+    yield from map(commits.pop, sorted(commits))
+
+
+def count_events(path: Path) -> int:
+    """Count each device's events, except for the kinds that a result archive reduces."""
+    entries = read_history(path)
+    return sum(len(e.devices) for e in entries if not isinstance(e.event, Persist | Traffic))
 
 
 def find_first_commit(path: Path) -> Commit | None:

@@ -13,6 +13,8 @@ from meshfl.checker.verdict import Findings
 from meshfl.protocol.history import Commit
 
 MAX_LAG_ROUNDS = 3
+# The limit for devices that keep up with the epochs, but miss the waves that count their answers.
+MAX_UNSTABLE_EPOCH_COUNT = 4 * MAX_LAG_ROUNDS
 
 
 def check_connected_lag(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
@@ -50,11 +52,23 @@ def check_unserved_devices(evidence: Evidence, log: EpochLog, findings: Findings
     Until the device is a member, that may be a round of any cluster. After a round that it
     missed while running, its next vote shows only that it has reconnected, possibly too late for
     that round's collect wave. That exempts one round per wait, so a device cannot hide a lag by
-    voting only in alternate rounds.
+    voting only in alternate rounds. Whatever its votes, the limit is MAX_UNSTABLE_EPOCH_COUNT.
     """
+    _check_waits(evidence, log, evidence.unserved_voters, MAX_LAG_ROUNDS, findings)
+    _check_waits(evidence, log, evidence.unserved_commits, MAX_UNSTABLE_EPOCH_COUNT, findings)
+
+
+def _check_waits(
+    evidence: Evidence,
+    log: EpochLog,
+    voters: dict[str, BitMap],
+    max_rounds: int,
+    findings: Findings,
+) -> None:
+    """`voters` holds, by epoch hash, the devices that count as connected."""
     # At index n, the devices that have waited for at least n rounds.
-    waiting = [BitMap() for _ in range(MAX_LAG_ROUNDS + 2)]
-    commits, voters, previous = evidence.commits, evidence.unserved_voters, None
+    waiting = [BitMap() for _ in range(max_rounds + 2)]
+    commits, previous = evidence.commits, None
     disconnected, exempted = BitMap(), BitMap()
     for number, record in log.records.items():
         unserved, continuing = evidence.unserved_commits[record.epoch_hash], BitMap()
@@ -76,7 +90,7 @@ def check_unserved_devices(evidence: Evidence, log: EpochLog, findings: Findings
         if late := (waiting[-1] & advancing) - evidence.starting_commits[record.epoch_hash]:
             message = (
                 f"{len(late):,} connected devices, such as index {late.min()}, had no version for "
-                f"over {MAX_LAG_ROUNDS} rounds, up to epoch {number}"
+                f"over {max_rounds} rounds, up to epoch {number}"
             )
             commit = next(
                 commit

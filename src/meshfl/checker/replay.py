@@ -16,6 +16,7 @@ from meshfl.checker.verdict import Findings, Promise
 from meshfl.errors import InputError
 from meshfl.protocol import history
 from meshfl.protocol.history import Entry
+from meshfl.protocol.records import decode_indexes
 
 # Rounds that run back to back can take milliseconds, so no wait shorter than this is a lag or a
 # stall. A starting node gets further time for the signatures of its devices.
@@ -75,6 +76,7 @@ class NodeReplay:
             history.Save: self._apply_save,
             history.Halt: self._apply_halt,
             history.WaveEnd: self._apply_wave_end,
+            history.Collect: self._apply_collect,
             history.Propose: self._apply_propose,
             history.Decide: lambda entry, event: evidence.decisions.add_entry(event, entry),
         }
@@ -88,6 +90,11 @@ class NodeReplay:
         """Note that the running devices' next events may be lost: histories are not fsynced."""
         if self.running:
             self._open_gap(self.running, min(map(self._current_epochs.__getitem__, self.running)))
+
+    def mark_end(self) -> None:
+        """Note the end of the history. Stopped devices may have run again, in later epochs."""
+        self.mark_truncation()
+        self._open_gap(self.devices, self._newest_epoch + 1)
 
     def find_confirmed_devices(self, time: float) -> BitMap:
         """Return the devices whose last start was confirmed, and lasted beyond `time`."""
@@ -129,6 +136,9 @@ class NodeReplay:
         devices = BitMap(entry.devices)
         if event.epoch != 0 and (without_past := devices - self.devices):
             self._open_gap(without_past, 0)
+        if event.epoch > max(self._newest_epoch, 0) and (restarted := devices & self.devices):
+            # The node has run without this history.
+            self._open_gap(restarted, self._newest_epoch + 1)
         for device in devices & self.devices:
             self._restart_epochs[device] = max(
                 self._restart_epochs.get(device, -1), self._current_epochs[device]
@@ -186,6 +196,12 @@ class NodeReplay:
         self._evidence.voters[event.epoch_hash, event.ballot, event.voter_status] |= devices
         if unserved := devices - self.serving:
             self._evidence.unserved_voters[event.epoch_hash] |= unserved
+
+    def _apply_collect(self, entry: Entry, event: history.Collect) -> None:
+        try:
+            self._evidence.collected[event.epoch_hash] = decode_indexes(event.voters)
+        except ValueError as error:
+            raise InputError(f"the history of {entry.node} has corrupt voters: {error}") from error
 
     def _apply_propose(self, entry: Entry, event: history.Propose) -> None:
         if event in self._evidence.proposals.devices:
@@ -269,13 +285,14 @@ class NodeReplay:
 
     def _apply_save(self, entry: Entry, event: history.Save) -> None:
         self._evidence.saves.add_entry(event, entry)
+        self._evidence.save_epochs[event] = max(event.version, self._newest_epoch)
 
     def _apply_wave_end(self, entry: Entry, event: history.WaveEnd) -> None:
         self.census_time = entry.time if event.kind == "census" else -math.inf
         self.census_count = event.reply_count
         if event.kind == "collect":
             self._reply_counts.clear()
-        self._reply_counts.add(event.reply_count)
+        self._reply_counts.add(event.tree_size or event.reply_count)
 
     def _apply_halt(self, entry: Entry, event: history.Halt) -> None:
         self._findings.add_violation("P2", "halted", f"a device halted: {event.reason}", entry)

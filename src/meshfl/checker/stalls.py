@@ -4,7 +4,7 @@ A history does not record cuts, so these rules infer connectivity from votes and
 """
 
 from collections.abc import Collection, Iterator
-from itertools import pairwise
+from itertools import chain, pairwise, takewhile
 from statistics import median
 from typing import NamedTuple
 
@@ -12,120 +12,102 @@ from pyroaring import BitMap
 
 from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
-from meshfl.checker.liveness import MAX_LAG_ROUNDS
+from meshfl.checker.liveness import MAX_LAG_ROUNDS, MAX_UNSTABLE_EPOCH_COUNT
+from meshfl.checker.members import recount_members
 from meshfl.checker.replay import MIN_WAIT_SECONDS, NodeReplay
 from meshfl.checker.verdict import Findings
 from meshfl.checker.versions import REQUIRED_WITNESS_COUNT
-from meshfl.protocol.history import Commit, Propose
-from meshfl.protocol.records import decode_indexes, get_cluster_number
+from meshfl.protocol.history import Propose
 
 # Exceeds the longest timeout of a first wave.
 MIN_FLEET_STALL_SECONDS = 35.0
-# While the tree changes, a member that votes may have missed the epoch's earlier waves.
-MAX_UNSTABLE_EPOCH_COUNT = 4 * MAX_LAG_ROUNDS
 
 
 class SkippedEpoch(NamedTuple):
     record: Propose
     description: str
-    # A changing tree may explain the skip.
+    # The members that voted had missed the collect wave.
     is_unstable: bool
+    # They are no majority of a count with a surplus that no proposer could rule out.
+    has_surplus: bool
 
 
 def check_cluster_stalls(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
-    """A cluster may skip at most MAX_LAG_ROUNDS consecutive epochs for which its majority votes."""
+    """A cluster may skip at most MAX_LAG_ROUNDS consecutive epochs that heard its majority.
+
+    A longer stall that has an excuse is noted.
+    """
     skipped: dict[str, list[SkippedEpoch]] = {}
-    for newest in iterate_skipped_clusters(evidence, log):
+    for newest in chain(iterate_skipped_clusters(evidence, log), [{}]):
+        for cluster_id, skips in skipped.items():
+            if cluster_id not in newest and _is_long(skips, evidence):
+                findings.notes.append(_describe_excused_stall(cluster_id, skips))
         skipped = {cluster_id: skipped.get(cluster_id, []) for cluster_id in newest}
         for cluster_id, skips in skipped.items():
             skips.append(newest[cluster_id])
-            records = skips[0].record, skips[-1].record
-            first, last = map(evidence.proposals.get_entry, records)
-            stable_count = sum(not skip.is_unstable for skip in skips)
-            is_stalled = stable_count > MAX_LAG_ROUNDS or len(skips) > MAX_UNSTABLE_EPOCH_COUNT
-            if is_stalled and abs(last.time - first.time) >= MIN_WAIT_SECONDS:
-                message = (
-                    f"{cluster_id} got no version in epochs {records[0].epoch} to "
-                    f"{records[1].epoch}, although {skips[-1].description}"
-                )
-                findings.add_violation("liveness", "stalled_cluster", message, first, last)
+            recent = list(takewhile(lambda skip: not skip.has_surplus, reversed(skips)))[::-1]
+            stable_count = sum(not skip.is_unstable for skip in recent)
+            is_stalled = stable_count > MAX_LAG_ROUNDS or len(recent) > MAX_UNSTABLE_EPOCH_COUNT
+            if is_stalled and _is_long(recent, evidence):
+                entries = map(evidence.proposals.get_entry, (recent[0].record, recent[-1].record))
+                message = _describe_stall(cluster_id, recent)
+                findings.add_violation("liveness", "stalled_cluster", message, *entries)
                 return
+
+
+def _is_long(skips: list[SkippedEpoch], evidence: Evidence) -> bool:
+    first, last = map(evidence.proposals.get_entry, (skips[0].record, skips[-1].record))
+    return len(skips) > MAX_LAG_ROUNDS and abs(last.time - first.time) >= MIN_WAIT_SECONDS
+
+
+def _describe_stall(cluster_id: str, skips: list[SkippedEpoch]) -> str:
+    return (
+        f"{cluster_id} got no version in epochs {skips[0].record.epoch} to "
+        f"{skips[-1].record.epoch}, although {skips[-1].description}"
+    )
+
+
+def _describe_excused_stall(cluster_id: str, skips: list[SkippedEpoch]) -> str:
+    excuse = "its majority missed the collect waves"
+    if any(skip.has_surplus for skip in skips):
+        excuse = "the member table did not yet name the silent devices"
+    return f"{_describe_stall(cluster_id, skips)}; excused because {excuse}"
 
 
 def iterate_skipped_clusters(
     evidence: Evidence, log: EpochLog
 ) -> Iterator[dict[str, SkippedEpoch]]:
-    """Yield, for each record, the clusters that it skips although their majority voted for it.
-
-    Members are recounted from the devices' own commits, since a record's count may be wrong. A
-    device whose cluster is unknown counts as an absent member of every cluster. No proposer
-    can know of a device's move before its next vote, so until then it counts in both clusters,
-    whether or not it has committed the move.
-
-    No proposer can rule out that a silent device without a label is a member. That excuses as many
-    surplus members as the partition's first count had, and one more for each device that joined a
-    cluster or was revoked before it had a label.
-    """
-    voters = evidence.merge_voters("confirmed")
-    # By cluster number, so that absent members stay counted across a rename.
-    members: dict[str, BitMap] = {}
-    known, relabeled = BitMap(), BitMap()
-    first_surpluses: dict[str, int] = {}
-    for parent, record in pairwise(log.records.values()):
-        current = {
-            head.cluster_id: evidence.commits.devices.get(
-                Commit(parent.epoch, parent.epoch_hash, head.cluster_id), BitMap()
-            )
-            for head in parent.heads
-        }
-        assigned, roster = BitMap().union(*current.values()), expand_ranges(parent.roster)
-        reported = assigned & voters[record.epoch_hash]
-        known |= reported
-        former_members, members = members, {}
-        counts = {get_cluster_number(h.cluster_id): h.max_member_count for h in record.heads}
-        for head in parent.heads:
-            number = get_cluster_number(head.cluster_id)
-            absent = (former_members.get(number, BitMap()) | expand_ranges(head.joiners)) - reported
-            members[number] = (absent | current[head.cluster_id]) & roster
-            first_surpluses.setdefault(
-                number, max(0, counts.get(number, 0) - len(members[number] & known))
-            )
-        unlabeled = BitMap(decode_indexes(parent.unlabeled))
-        joiners = BitMap().union(*(expand_ranges(head.joiners) for head in record.heads))
-        relabeled |= unlabeled & joiners | (unlabeled - expand_ranges(record.roster))
-        if record.parent_hash != parent.epoch_hash:
-            members, known = {}, BitMap()
-        elif record.partition_hash != parent.partition_hash:
-            # A device that answered the survey may be counted in a cluster that it never commits.
-            known, current = known - assigned, {}
-            first_surpluses, relabeled = {}, BitMap()
+    """Yield, for each record, the clusters that it skips although their majority voted for it."""
+    for record, recounts, _ in recount_members(evidence, log):
         skips, epoch_hash = {}, record.epoch_hash
-        is_unstable = (
-            epoch_hash in evidence.unstable_hashes or epoch_hash in evidence.recovered_hashes
-        )
-        for head in record.heads:
-            cluster_id, number = head.cluster_id, get_cluster_number(head.cluster_id)
-            if head.version == record.epoch or number not in members or cluster_id not in current:
-                continue
-            present_count = current[cluster_id].intersection_cardinality(voters[epoch_hash])
-            possible = members[number] | (roster - known)
-            member_count = min(
-                len(possible | (unlabeled - voters[epoch_hash])),
-                len(possible) + first_surpluses[number] + len(relabeled),
-            )
-            has_counted_majority = 2 * present_count > head.member_count
-            has_majority = has_counted_majority or 2 * present_count > member_count
+        for head, voters, member_count, surplus, silent_count in recounts:
+            has_counted_majority = _is_majority(len(voters), head.member_count)
             frozen_ids = record.frozen_ids
-            may_be_frozen = has_counted_majority if frozen_ids is None else cluster_id in frozen_ids
-            if has_majority and present_count >= REQUIRED_WITNESS_COUNT and not may_be_frozen:
-                description = (
-                    f"{present_count:,} of its at most {member_count:,} members voted; "
-                    f"the record counts {head.member_count:,} members"
+            is_frozen = (
+                has_counted_majority if frozen_ids is None else head.cluster_id in frozen_ids
+            )
+            has_majority = has_counted_majority or _is_majority(len(voters), member_count)
+            if head.version == record.epoch or is_frozen or not has_majority:
+                continue
+            excused_count = min(head.member_count, member_count + min(surplus, silent_count))
+            if (collected := evidence.collected.get(epoch_hash)) is not None:
+                is_unstable = not _is_majority(len(voters & collected), excused_count)
+            else:
+                is_unstable = has_counted_majority and (
+                    epoch_hash in evidence.unstable_hashes
+                    or epoch_hash in evidence.recovered_hashes
                 )
-                skips[cluster_id] = SkippedEpoch(
-                    record, description, is_unstable and has_counted_majority
-                )
+            description = (
+                f"{len(voters):,} of its at most {member_count:,} members voted; "
+                f"the record counts {head.member_count:,} members"
+            )
+            has_surplus = not _is_majority(len(voters), excused_count)
+            skips[head.cluster_id] = SkippedEpoch(record, description, is_unstable, has_surplus)
         yield skips
+
+
+def _is_majority(present_count: int, member_count: int) -> bool:
+    return 2 * present_count > member_count and present_count >= REQUIRED_WITNESS_COUNT
 
 
 def check_fleet_stall(

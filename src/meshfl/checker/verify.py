@@ -16,6 +16,7 @@ from meshfl.checker.epochs import EpochLog
 from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_histories
 from meshfl.checker.liveness import check_connected_lag, check_recovery, check_unserved_devices
+from meshfl.checker.members import check_member_counts
 from meshfl.checker.replay import NodeReplay
 from meshfl.checker.stalls import check_cluster_stalls, check_fleet_stall
 from meshfl.checker.verdict import Findings, Status, Verdict, merge_verdicts
@@ -89,12 +90,13 @@ class Generation:
     def check_promises(self, faults_end_time: float | None) -> Verdict:
         evidence, findings = self.evidence, self.findings
         for replay in self._replays.values():
-            replay.mark_truncation()
+            replay.mark_end()
         log = EpochLog(evidence, findings)
         log.check_epochs()
         check_versions(evidence, log, findings)
         check_connected_lag(evidence, log, findings)
         check_unserved_devices(evidence, log, findings)
+        check_member_counts(evidence, log, findings)
         check_cluster_stalls(evidence, log, findings)
         check_fleet_stall(evidence, log, self._replays.values(), faults_end_time, findings)
         if faults_end_time is not None:

@@ -116,6 +116,7 @@ def check_witnesses(evidence: Evidence, log: EpochLog, findings: Findings) -> No
         if proven_count >= REQUIRED_WITNESS_COUNT:
             continue
         possible = proven | evidence.find_unrecorded_devices(named, save.version)
+        possible |= evidence.find_unrecorded_devices(named, evidence.save_epochs[save])
         possible_count = count_witnesses(indexes, possible)
         if not evidence.assume_complete:
             possible_count += indexes.count(())
