@@ -5,11 +5,12 @@ import pytest
 from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.clustering.member_entries import count_serving_members
 from meshfl.protocol.history import Save, WaveEnd
-from meshfl.simulator.light_fleet import LightFleet, LightWorkload
+from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
     check_promises,
     collect_entries,
+    control_signatures,
     find_smallest_cluster,
     get_newest_epoch,
     group_members,
@@ -100,6 +101,32 @@ def test_members_that_miss_a_repartition_stay_counted_once_while_others_remain_s
             simulation.run_for(5)
             assert get_recorded_counts(simulation) == counts
         assert get_true_counts(simulation) == counts
+    assert not check.violations
+    check_promises(simulation)
+
+
+def test_the_silent_members_of_a_merged_cluster_count_in_its_successor(monkeypatch):
+    pool = compute_signature_pool()
+    signatures = [*pool[0][:28], *pool[1][:4], *pool[2][:20]]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(52, 1)) as simulation:
+        check, absent = MinorityCheck(simulation), list(range(44, 52))
+        simulation.run_for(4)
+        assert sorted(get_recorded_counts(simulation).values()) == [4, 20, 28]
+        set_running(simulation, absent, False)
+        simulation.run_for(3)
+        signatures[:] = [*pool[0][1:29], *pool[1][:24]]
+        # Refreshed signatures make a survey due, which hears the others before they move.
+        number = get_newest_epoch(simulation).number
+        report_changes(list(range(28)))
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 5)
+        report_changes(list(range(28, 44)))
+        simulation.run_for(8)
+        counts = get_recorded_counts(simulation)
+        assert len(counts) == 2 and sum(counts.values()) == 52
+        set_running(simulation, absent, True)
+        simulation.run_for(8)
+        assert get_recorded_counts(simulation) == get_true_counts(simulation)
     assert not check.violations
     check_promises(simulation)
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 from meshfl.checker.verify import verify_entries
 from meshfl.faults.actions import SetCuts, SetDeviceRunning
 from meshfl.protocol.history import Decide
-from meshfl.simulator.light_fleet import plan_light_fleet
+from meshfl.simulator.light_fleet import LightWorkload, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.simulation import Simulation
@@ -15,6 +15,18 @@ def start_simulation(fleet, profile="lan", seed=0, **options):
     return Simulation(
         plan_light_fleet(fleet, SimulationOptions(seed, LINK_PROFILES[profile], **options))
     )
+
+
+def control_signatures(monkeypatch, signatures):
+    """Make a one-node fleet read `signatures`. Return a function that reports changed indexes."""
+    changes = []
+    monkeypatch.setattr(
+        LightWorkload, "compute_signatures", lambda _, devices: [signatures[i] for i in devices]
+    )
+    monkeypatch.setattr(
+        LightWorkload, "take_changed_devices", lambda _: changes.pop() if changes else []
+    )
+    return changes.append
 
 
 def collect_entries(simulation, seconds, event_type=Decide):

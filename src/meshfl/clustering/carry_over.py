@@ -42,12 +42,9 @@ def plan_repartition(
         return None
     new = decode_record(planned)
     member_counts = list(new.member_counts)
+    successors = list_successors(previous, planned)
     for index in present:
-        if (number := old.cluster_numbers[index]) in new.cluster_numbers:
-            successor = new.cluster_numbers.index(number)
-        else:
-            successor = _find_successor(old, index, planned)
-        member_counts[successor] += silent_counts[index]
+        member_counts[successors[index]] += silent_counts[index]
     kept = _select_clusters(old, sorted(absent))
     combined = structs.replace(
         new,
@@ -62,6 +59,24 @@ def plan_repartition(
         or len(combined.labels) > MAX_LANDMARK_COUNT
     )
     return None if is_too_large else msgpack.encode(combined)
+
+
+def list_successors(previous: bytes, partition: bytes) -> list[int]:
+    """Return, for each cluster of `previous`, the index of the one that gets its silent members."""
+    if not previous:
+        return []
+    old, numbers = decode_record(previous), decode_record(partition).cluster_numbers
+    return [
+        numbers.index(number) if number in numbers else _find_successor(old, index, partition)
+        for index, number in enumerate(old.cluster_numbers)
+    ]
+
+
+def keep_clusters(partition: bytes, indexes: list[int]) -> bytes:
+    """Return `partition` with only the clusters `indexes`."""
+    return msgpack.encode(
+        structs.replace(_select_clusters(decode_record(partition), indexes), carried=())
+    )
 
 
 def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:

@@ -2,7 +2,7 @@
 
 A device answers with its index, which gives it a label in the member table, or anonymously, which
 gives it UNKNOWN. Either way, exactly one cluster counts it. A silent device stays counted in its
-former cluster if that continues, since it holds that cluster until it returns.
+former cluster, which it holds until it returns, or if that ends, in its successor.
 """
 
 from collections import Counter
@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.clustering.carry_over import list_successors
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition
 from meshfl.clustering.partition_ids import add_carried_devices
@@ -73,23 +74,23 @@ def apply_choices(
     carried = BitMap()
     if head.partition:
         carried |= select_labeled(record.member_table, UNKNOWN) - heard
-    carried_counts = _count_unlabeled_members(head)
-    for index, cluster_id in enumerate(head.cluster_indexes):
-        carried_counts[cluster_id] -= (choices.former_counts or {}).get(index, 0)
+    successors = list_successors(head.partition, partition)
     cluster_ids = decode_partition(partition).cluster_ids
     identified = {i: decode_vote_set(votes) for i, votes in (choices.votes.members or {}).items()}
-    table = repartition_table(
-        record.member_table, list(head.cluster_indexes), cluster_ids, heard, identified
-    )
+    table = repartition_table(record.member_table, successors, heard, identified)
     former_entries = {entry.head.cluster_id: entry for entry in record.clusters}
     entries = []
     for index, cluster_id in enumerate(cluster_ids):
         former = former_entries.get(cluster_id, ClusterEntry(Version(cluster_id), 0))
-        waiting = decode_indexes(former.joiners) - heard
+        waiting, carried_count = BitMap(), 0
+        for old_index in (i for i, successor in enumerate(successors) if successor == index):
+            waiting |= decode_indexes(record.clusters[old_index].joiners) - heard
+            heard_count = (choices.former_counts or {}).get(old_index, 0)
+            carried_count += max(0, _count_unlabeled_members(head, old_index) - heard_count)
         member_count = (
             len(select_labeled(table, index) | waiting)
             + (choices.counts or {}).get(index, 0)
-            + max(0, min(carried_counts[cluster_id], len(carried)))
+            + min(carried_count, len(carried))
         )
         entries.append(
             ClusterEntry(
@@ -109,10 +110,7 @@ def apply_choices(
     )
 
 
-def _count_unlabeled_members(head: Epoch) -> Counter[str]:
-    """Return, by cluster identifier, the members that `head` counts without naming them."""
-    counts: Counter[str] = Counter()
-    for index, entry in enumerate(head.record.clusters):
-        known = select_labeled(head.member_table, index) | decode_indexes(entry.joiners)
-        counts[entry.head.cluster_id] = entry.max_member_count - len(known)
-    return counts
+def _count_unlabeled_members(head: Epoch, cluster_index: int) -> int:
+    entry = head.record.clusters[cluster_index]
+    known = select_labeled(head.member_table, cluster_index) | decode_indexes(entry.joiners)
+    return entry.max_member_count - len(known)

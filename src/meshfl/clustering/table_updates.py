@@ -73,20 +73,18 @@ def update_table(
 
 def repartition_table(
     table: bytes,
-    old_ids: Sequence[str],
-    new_ids: Sequence[str],
+    successors: Sequence[int],
     surveyed: AbstractBitMap,
     identified: Mapping[int, AbstractBitMap],
 ) -> bytes:
-    """Return `table` for a new partition, in which the `surveyed` devices choose their clusters.
+    """Return `table` for a new partition, in which the `surveyed` devices have chosen.
 
-    `identified` holds, by cluster index, those whose choice is known already.
+    `identified` holds, by cluster index, those that named themselves. Any other member moves
+    from cluster index i to `successors[i]`.
     """
     new_labels = np.full(UNKNOWN + 1, UNCOUNTED, np.uint8)
-    new_labels[UNKNOWN] = UNKNOWN if old_ids else UNCOUNTED
-    for cluster_index, cluster_id in enumerate(old_ids):
-        if cluster_id in new_ids:
-            new_labels[cluster_index] = new_ids.index(cluster_id)
+    new_labels[UNKNOWN] = UNKNOWN if successors else UNCOUNTED
+    new_labels[: len(successors)] = successors
     labels = new_labels[np.frombuffer(table, np.uint8)]
     labels[list_indexes(surveyed)] = UNKNOWN
     for cluster_index, members in identified.items():
