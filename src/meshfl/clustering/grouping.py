@@ -154,7 +154,9 @@ class _Partitioner:
     def _measure_largest_radius(self, parts: list[Part]) -> float:
         """Return the radius of the largest cluster that `parts` would give."""
         varying = [part for part in parts if not _is_constant(part)]
-        if varying and sum(part.count > MIN_MEMBER_COUNT for part in varying) < 2:
+        counts = sorted(part.count for part in varying)[:-1]
+        # A cut cannot isolate fewer devices than a side needs, and would divide the largest part.
+        if sum(counts) >= parameters.MIN_SMALL_SIDE_COUNT and max(counts) <= MIN_MEMBER_COUNT:
             # A kind with few devices can consist of fragments, which one cluster would absorb.
             return measure_radius(self._join_parts(*varying))
         return measure_radius(max(parts, key=_get_count))
