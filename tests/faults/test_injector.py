@@ -151,3 +151,17 @@ def test_a_crash_of_many_devices_has_one_annotation_for_its_stops_and_one_for_it
     injector = create_injector(schedule.DeviceCrash(targets=("all",), duration_seconds=1))
     texts = filter(None, map(describe_action, injector.take_actions(0) + injector.take_actions(1)))
     assert list(texts) == ["12 devices begin to crash", "12 devices begin to restart"]
+
+
+def test_device_stays_stopped_through_a_node_restart_and_an_overlapping_crash():
+    injector = create_injector(
+        schedule.DeviceCrash(targets=(0,), duration_seconds=9),
+        schedule.DeviceCrash(targets=(0,), duration_seconds=1, wipe=True),
+        schedule.Crash(targets=(0,), at_seconds=2, duration_seconds=1),
+        schedule.Crash(targets=(0,), at_seconds=10, duration_seconds=1),
+    )
+    timeline = {time: injector.take_actions(time) for time in (0, 1, 2, 3, 9, 10, 11)}
+    assert timeline[1] == []
+    assert timeline[3] == [StartNode(0), SetDeviceRunning(0, 0, False, annotated_count=0)]
+    assert timeline[9] == [SetDeviceRunning(0, 0, True, wipe=True)]
+    assert timeline[11] == [StartNode(0)]

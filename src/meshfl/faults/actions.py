@@ -63,7 +63,10 @@ class SetConditions(BaseAction, frozen=True):
 
 
 class SetDeviceRunning(BaseAction, frozen=True):
-    """Stop or start one device. It has no effect on a stopped node or a device in that state."""
+    """Stop or start one device. It has no effect on a stopped node or a device in that state.
+
+    A stop is issued again after each start of the node.
+    """
 
     node: int
     device: int

@@ -62,6 +62,10 @@ class NodeState:
     is_paused: bool = False
     conditions: NodeConditions = field(default_factory=NodeConditions)
     clock_jump_seconds: float = 0.0
+    # By device, the number of active device crashes that have stopped it.
+    device_crash_counts: Counter[int] = field(default_factory=Counter)
+    # The stopped devices that will return with a blank disk.
+    wiped_devices: set[int] = field(default_factory=set)
 
 
 class FaultInjector:
@@ -210,10 +214,7 @@ class FaultInjector:
                 annotated_count = 0 if is_running in annotated_states else len(stopped or devices)
                 annotated_states.add(is_running)
             (stopped.remove if is_running else stopped.add)(device)
-            node, wipe = tracker.get_node(device), is_running and fault.wipe
-            self._actions.append(
-                actions.SetDeviceRunning(node, device, is_running, wipe, annotated_count)
-            )
+            self._reconcile_device(device, is_running, fault.wipe, annotated_count)
 
         try:
             for time, device in self._draw_times(devices, fault.stop_spread_seconds):
@@ -227,6 +228,23 @@ class FaultInjector:
         finally:
             for device in sorted(stopped):
                 set_running(device, True)
+
+    def _reconcile_device(
+        self, device: int, is_running: bool, wipe: bool, annotated_count: int
+    ) -> None:
+        """Start or end one crash of `device`, which runs again once all of its crashes end."""
+        node = self._tracker.get_node(device)
+        state = self._nodes[node]
+        state.device_crash_counts[device] += -1 if is_running else 1
+        if wipe:
+            state.wiped_devices.add(device)
+        if is_running and state.device_crash_counts[device]:
+            return
+        if is_wiped := is_running and device in state.wiped_devices:
+            state.wiped_devices.remove(device)
+        self._actions.append(
+            actions.SetDeviceRunning(node, device, is_running, is_wiped, annotated_count)
+        )
 
     def _draw_times(self, devices: list[int], spread_seconds: float) -> list[tuple[float, int]]:
         if not spread_seconds:
@@ -315,6 +333,10 @@ class FaultInjector:
         if not state.is_running:
             self._actions.append(state.next_start)
             state.is_running, state.next_start = True, actions.StartNode(node)
+            self._actions += [
+                actions.SetDeviceRunning(node, device, is_running=False, annotated_count=0)
+                for device in +state.device_crash_counts
+            ]
         is_paused = any(isinstance(fault, schedule.Pause) for fault in state.faults)
         if is_paused != state.is_paused:
             state.is_paused = is_paused
