@@ -172,16 +172,33 @@ def simulate_fleet(
     SIGINT or SIGTERM ends the run and writes its outputs. Before `rounds`, it then raises
     KeyboardInterrupt.
     """
-    from meshfl.launcher.supervisor import catch_stop_signals
     from meshfl.launcher.topology_check import check_topology
+    from meshfl.synthetic.stand_in import has_reading_source, open_stand_in_fleet
+
+    _check_minimum(1, worker_count=worker_count)
+    run = RunRequest(fleet, rounds, arguments)
+    check_topology(run.fleet)
+    with ExitStack() as stack:
+        if not has_reading_source(run.fleet):
+            run.disable_evaluation()
+            run.console.out(
+                f"{run.fleet.path} has no readings, so its devices get generated ones of one kind "
+                "of load. The report omits accuracy."
+            )
+            run.fleet = stack.enter_context(open_stand_in_fleet(run.fleet, run.seed))
+        return _run_simulation(run, link_profile, history_path, worker_count)
+
+
+def _run_simulation(
+    run: "RunRequest", link_profile: str, history_path: AnyPath | None, worker_count: int | None
+) -> Report:
+    from meshfl.launcher.supervisor import catch_stop_signals
     from meshfl.report.progress import ProgressDisplay
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
     from meshfl.simulator.plan import SimulationOptions
     from meshfl.simulator.profiles import get_link_profile
 
-    _check_minimum(1, worker_count=worker_count)
-    run = RunRequest(fleet, rounds, arguments)
-    check_topology(run.fleet)
+    rounds = run.rounds
     values = run.default_values | run.setting_values
     settings = build_settings(f"simulation-{run.seed}", run.fleet, values)
     run.check_outputs(settings)
@@ -255,6 +272,16 @@ class RunRequest:
         self.default_values = defaults | {"seed": self.seed}
         self.console = _create_console(arguments)
         self.fleet = _resolve_fleet(fleet)
+
+    def disable_evaluation(self) -> None:
+        """For a fleet without readings. Raise InputError if an option needs a held-out range."""
+        train_fraction = self.setting_values.get("train_fraction", 1)
+        if self._predictions_path or self.replay_steps or train_fraction < 1:
+            raise InputError(
+                f"{self.fleet.path} has no readings; add them, or omit --predictions, --replay "
+                "and --train-fraction"
+            )
+        self.default_values["train_fraction"] = 1.0
 
     def check_outputs(self, settings: FleetSettings) -> None:
         from meshfl.report.output_checks import check_held_out_range, check_outputs

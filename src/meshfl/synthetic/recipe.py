@@ -5,13 +5,14 @@ group, its final group and its weather zone. A device's identifier holds its num
 """
 
 import re
+import zlib
 from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
@@ -39,6 +40,8 @@ class Recipe(Struct, frozen=True, forbid_unknown_fields=True):
     seed: Annotated[int, Meta(ge=0)]
     days: Annotated[int, Meta(ge=1, le=MAX_DAYS)]
     tag_samples: bool = False
+    # A device's number is the checksum of its identifier, which may have any form.
+    covers_any_id: bool | UnsetType = UNSET
 
 
 def format_device_id(number: int) -> str:
@@ -79,6 +82,9 @@ class RecipeSource:
             raise InputError(
                 f"a recipe has step_seconds {DEFAULT_STEP_SECONDS}, not {step_seconds}"
             )
+        if self._recipe.covers_any_id is True:
+            checksums = (zlib.crc32(device_id.encode()) for device_id in device_ids)
+            device_ids = [format_device_id(checksum % 10**7) for checksum in checksums]
         matches = [_DEVICE_ID_PATTERN.fullmatch(device_id) for device_id in device_ids]
         rows = iter(self.expand_devices([int(match[1]) for match in matches if match]))
         return [Series(FIRST_STEP, next(rows)) if match else EMPTY_SERIES for match in matches]
