@@ -4,6 +4,7 @@ import os
 import shutil
 import sys
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -29,7 +30,14 @@ from meshfl.admin.tokens import ensure_token
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, TransportName
-from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, sync_trees, write_file
+from meshfl.node.files import (
+    PRIVATE_DIRECTORY_MODE,
+    PRIVATE_FILE_MODE,
+    lock_directory,
+    sync_directory,
+    sync_trees,
+    write_file,
+)
 from meshfl.node.storage.data_directory import Identity, format_directory
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.settings import FleetSettings
@@ -37,6 +45,8 @@ from meshfl.readings.forked_workers import map_in_forks
 
 # Encoding this many specs takes about ten times as long as a fork.
 MIN_DEVICES_PER_WORKER = 50_000
+# In a state directory, from before its first file until after nodes.json.
+INCOMPLETE_MARKER_FILE = "provisioning-incomplete"
 
 
 class FleetTopology(Topology, Protocol):
@@ -63,11 +73,7 @@ def provision_fleet(
     `first_rows` are the fleet's rows of the voters of epoch 0. The default is all.
     """
     state_directory = state_directory.absolute()
-    if existing_paths := _list_state_paths(state_directory):
-        raise InputError(
-            f"{state_directory} already holds a fleet's state ({existing_paths[0].name}); "
-            "start that fleet with `meshfl up`, or choose another --state directory"
-        )
+    _check_no_state(state_directory)
     sites = plan_sites(node_count, hosts, api_port, remote_api)
     domains = [site.failure_domain for site in sites]
     if transport is None:
@@ -80,10 +86,8 @@ def provision_fleet(
         has_stream_links=transport == TransportName.STREAM,
         on_regions=on_regions,
     )
-    state_directory.mkdir(parents=True, exist_ok=True)
-    # Of two concurrent calls, only one passes this line.
-    (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
-    try:
+    with _create_state_atomically(state_directory):
+        (state_directory / files.OPERATOR_DIRECTORY).mkdir(PRIVATE_DIRECTORY_MODE)
         state = _create_operator_state(state_directory, settings.fleet_id, placement)
         if first_rows is not None and len(first_rows) < len(placement.rows):
             indexes = placement.rows.argsort()[first_rows].tolist()
@@ -91,10 +95,6 @@ def provision_fleet(
         nodes = _register_nodes(state, fleet.path, settings, placement, sites, transport)
         write_node_directories(state, nodes, len(sites), report_progress)
         state.save_registry()
-    except BaseException:
-        for path in _list_state_paths(state_directory):
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-        raise
     return state.entries
 
 
@@ -115,6 +115,43 @@ def format_node(config_path: Path, data_directory: Path) -> None:
         ),
     )
     sync_trees([data_directory])
+
+
+def _check_no_state(state_directory: Path) -> None:
+    """Accept only the files of a provisioning that was killed."""
+    is_marked = (state_directory / INCOMPLETE_MARKER_FILE).exists()
+    if is_marked and not files.is_provisioned(state_directory):
+        return
+    if existing_paths := _list_state_paths(state_directory):
+        raise InputError(
+            f"{state_directory} already holds a fleet's state ({existing_paths[0].name}); "
+            "start that fleet with `meshfl up`, or choose another --state directory"
+        )
+
+
+@contextmanager
+def _create_state_atomically(state_directory: Path) -> Iterator[None]:
+    """Remove the caller's files if it fails. If its process is killed, the next call does."""
+    state_directory.mkdir(parents=True, exist_ok=True)
+    marker_path = state_directory / INCOMPLETE_MARKER_FILE
+    with lock_directory(state_directory):
+        _check_no_state(state_directory)
+        _remove_state(state_directory)
+        marker_path.touch()
+        sync_directory(state_directory)
+        try:
+            yield
+        except BaseException:
+            _remove_state(state_directory)
+            marker_path.unlink()
+            raise
+        marker_path.unlink()
+        sync_directory(state_directory)
+
+
+def _remove_state(state_directory: Path) -> None:
+    for path in _list_state_paths(state_directory):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
 def _list_state_paths(state_directory: Path) -> list[Path]:

@@ -24,7 +24,7 @@ def run_demo(
     from meshfl.checker.verify import verify_histories
     from meshfl.launcher import demo
     from meshfl.launcher.state import plan_state
-    from meshfl.launcher.supervisor import check_outcome, run_fleet
+    from meshfl.launcher.supervisor import check_outcome, run_to_last_round
     from meshfl.report.summary import format_summary, write_outputs
     from meshfl.synthetic.generator import generate_fleet
 
@@ -38,7 +38,7 @@ def run_demo(
         f"Starting {devices:,} devices on {demo.PROCESS_COUNT} node processes. During training, "
         "the proposer's node will be killed and restarted, then the mesh will be cut and healed."
     )
-    local_fleet = run_fleet(fleet, state_directory, demo.RUN_OPTIONS)
+    local_fleet = run_to_last_round(fleet, state_directory, demo.RUN_OPTIONS)
     with console.status("Checking the promises and evaluating the models"):
         verdict = verify_histories(local_fleet.history_paths)
         summary = write_outputs(

@@ -1,6 +1,7 @@
 """Runs a local fleet until a round is saved or a signal arrives, with progress and faults."""
 
 import signal
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -76,7 +77,9 @@ def provision_nodes(plan: StatePlan, preloaded: PreloadedProcesses) -> None:
             request = ReadingRequest(fleet_directory, plan.settings, devices)
             preloaded.request_preparation(format_node_name(node), request)
 
-    plan.create_state(request_preparations)
+    # As an exception, a signal removes the partial state and ends the preloaded processes.
+    with _handle_stop_signals(lambda _: sys.exit(128 + signal.SIGINT)):
+        plan.create_state(request_preparations)
 
 
 def run_fleet(
@@ -110,14 +113,19 @@ def run_fleet(
             local_fleet, display, awaits_readings=not options.rounds or options.replay_steps > 0
         )
         while not stop_signals:
-            local_fleet.poll_nodes()
+            try:
+                local_fleet.poll_nodes()
+            except MeshflError:
+                # Ctrl-C also reaches the nodes, and ends those that are still starting.
+                if not stop_signals:
+                    raise
             on_poll(local_fleet)
             if options.rounds is not None and observer.has_finished_round(options.rounds):
                 break
             if driver is not None:
                 driver.apply_due_actions()
             has_pending_faults = driver is not None and not driver.injector.is_finished
-            if not has_pending_faults and not local_fleet.has_running_nodes():
+            if not (has_pending_faults or local_fleet.has_running_nodes() or stop_signals):
                 raise MeshflError("all nodes have ended; run the same command again to resume")
             display.refresh(local_fleet.elapsed_seconds)
             stall_reporter.report_stall()
@@ -126,6 +134,14 @@ def run_fleet(
         # While the nodes stop, cache the labels for the summary, which reports an invalid file.
         with suppress(MeshflError, OSError):
             fleet.load_labels()
+    return local_fleet
+
+
+def run_to_last_round(fleet: Fleet, state_directory: Path, options: RunOptions) -> LocalFleet:
+    """Like `run_fleet`, but raise KeyboardInterrupt if a signal precedes `options.rounds`."""
+    local_fleet = run_fleet(fleet, state_directory, options)
+    if options.rounds and not local_fleet.observer.has_finished_round(options.rounds):
+        raise KeyboardInterrupt
     return local_fleet
 
 
@@ -143,11 +159,15 @@ def catch_stop_signals() -> Iterator[list[int]]:
     An Event would deadlock if a second signal interrupted the handler of the first.
     """
     stop_signals: list[int] = []
+    with _handle_stop_signals(stop_signals.append):
+        yield stop_signals
+
+
+@contextmanager
+def _handle_stop_signals(handle_signal: Callable[[int], None]) -> Iterator[None]:
     is_main_thread = threading.current_thread() is threading.main_thread()
     with ExitStack() as stack:
         for signal_number in (signal.SIGINT, signal.SIGTERM) if is_main_thread else ():
-            previous_handler = signal.signal(
-                signal_number, lambda number, _: stop_signals.append(number)
-            )
+            previous_handler = signal.signal(signal_number, lambda number, _: handle_signal(number))
             stack.callback(signal.signal, signal_number, previous_handler)
-        yield stop_signals
+        yield

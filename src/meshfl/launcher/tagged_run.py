@@ -2,9 +2,8 @@
 
 from pathlib import Path
 
-from meshfl.errors import MeshflError
 from meshfl.launcher.state import plan_state
-from meshfl.launcher.supervisor import RunOptions, check_outcome, run_fleet
+from meshfl.launcher.supervisor import RunOptions, check_outcome, run_to_last_round
 from meshfl.synthetic.generator import generate_fleet
 
 DEVICE_COUNT = 200
@@ -20,8 +19,5 @@ def run_tagged_fleet(directory: Path) -> Path:
     state_directory = directory / "state"
     plan_state(fleet, state_directory, PROCESS_COUNT, SETTING_VALUES).create_state()
     options = RunOptions(ROUND_COUNT, capture_directory=state_directory / "capture")
-    local_fleet = run_fleet(fleet, state_directory, options)
-    check_outcome(local_fleet)
-    if not local_fleet.observer.has_finished_round(ROUND_COUNT):
-        raise MeshflError(f"the run was interrupted before round {ROUND_COUNT}")
+    check_outcome(run_to_last_round(fleet, state_directory, options))
     return state_directory
