@@ -17,7 +17,7 @@ from meshfl.node.storage.data_directory import (
     Identity,
     format_directory,
     open_directory,
-    scrub_archive,
+    scrub_store,
 )
 from meshfl.node.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
 from meshfl.node.storage.store_writer import StoreWriter
@@ -120,7 +120,7 @@ def test_a_damaged_version_is_found_at_the_start_and_by_the_scrub(tmp_path):
         stores.state.write_batch(rows)
     damage_marker(tmp_path / "state.sqlite", b"model 600.")
     with pytest.raises(CorruptStoreError), SqliteStore(tmp_path / "state.sqlite") as store:
-        list(islice(scrub_archive(store), SCRUB_PAUSE_STEPS + len(rows)))
+        list(islice(scrub_store(store), SCRUB_PAUSE_STEPS + len(rows)))
     with open_directory(tmp_path, IDENTITY) as stores:
         assert [stored.version.round for stored in list_versions(stores.state)] == [*range(1, 600)]
 

@@ -43,7 +43,7 @@ from meshfl.node.storage.change_store import (
     read_branch_revocations,
     read_provisioned_changes,
 )
-from meshfl.node.storage.data_directory import Stores, scrub_archive
+from meshfl.node.storage.data_directory import Stores, scrub_store
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.change_driver import describe_conflict
 from meshfl.node.transport.selection import create_transport
@@ -122,7 +122,7 @@ class Node:
             recorder.close()
 
     async def run_maintenance(self) -> None:
-        scrub_steps = scrub_archive(self.store)
+        scrub_steps = zip(*map(scrub_store, self._stores), strict=True)
         while True:
             self.credentials.log_expiry()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)

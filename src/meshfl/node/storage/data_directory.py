@@ -123,7 +123,7 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
         yield Stores(state, readings)
 
 
-def scrub_archive(store: SqliteStore) -> Iterator[None]:
+def scrub_store(store: SqliteStore) -> Iterator[None]:
     """Verify a few rows per step, with a pause before each pass. Raise CorruptStoreError."""
     while True:
         yield from repeat(None, SCRUB_PAUSE_STEPS)

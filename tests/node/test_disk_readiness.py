@@ -1,0 +1,33 @@
+"""/readyz follows the disk, also while no round writes to it."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from meshfl.client.node import NodeError
+from meshfl.faults.actions import NodeConditions
+from meshfl.launcher.fault_commands import ApplyConditions
+from tests.support.running_fleet import post_next_reading
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("has_rounds", [True, False])
+def test_a_node_with_a_frozen_disk_is_not_ready(create_fleet, has_rounds):
+    fleet = create_fleet(4, 1)
+    fleet.start_node(0, "--round-interval", "0.5" if has_rounds else "900")
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    wait_until(lambda: client.list_versions() and client.is_ready())
+    fleet.send_command(0, ApplyConditions(NodeConditions(write_delay_seconds=3600)))
+
+    def post_until_stalled():
+        while not has_rounds:
+            post_next_reading(client, device_id)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(post_until_stalled)
+        try:
+            wait_until(lambda: not client.is_ready())
+            with pytest.raises(NodeError, match="slow or frozen"):
+                client.send_request("GET", "/readyz")
+        finally:
+            fleet.kill_nodes(0)
