@@ -18,7 +18,7 @@ from meshfl.node.credentials import Credentials
 from meshfl.node.options import ExitCode
 from tests.support.commands import run_command
 from tests.support.running_fleet import get_metric
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 START = datetime(2024, 1, 1, tzinfo=UTC)
 READINGS = [
@@ -29,11 +29,13 @@ READINGS = [
 def change_fleet(fleet, *arguments):
     """Run `meshfl device`, publishing to node-0 alone so that the mesh must spread the change."""
     options = ["--state", fleet.state, "--url", fleet.get_entry(0).api_url]
-    assert "Published to 1 " in run_command("device", *arguments, *options).output
+    output = run_command("device", *arguments, *options).output
+    assert "Published to 1 " in output
+    return output
 
 
 @pytest.mark.parametrize("transport", ["stream", "dtls"])
-def test_enroll_replace_and_revoke_with_one_device_per_node(create_fleet, transport):
+def test_enroll_replace_and_revoke_with_one_device_per_node(create_fleet, monkeypatch, transport):
     fleet = create_fleet(3, 3, "uniform", transport)
     fleet.start_all()
     device_ids = [fleet.get_device_id(node) for node in range(3)]
@@ -52,7 +54,8 @@ def test_enroll_replace_and_revoke_with_one_device_per_node(create_fleet, transp
     fleet.wait_for_new_version(0, 2)
     assert fleet.get_device_id(2) == device_ids[2]
 
-    change_fleet(fleet, "revoke", device_ids[1])
+    monkeypatch.setattr("meshfl.admin.gateways.COMMIT_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    assert "An epoch has committed" in change_fleet(fleet, "revoke", device_ids[1])
     assert fleet.wait_for_exit(1) == ExitCode.REVOKED
     fleet.wait_for_new_version(0, 2, 3)
     assert get_metric(fleet.get_client(3), "meshfl_peer_up", peer="node-1") is None
@@ -73,7 +76,7 @@ def test_changes_on_shared_nodes_are_durable_and_need_no_quorum(create_fleet):
 
     fleet.send_command(0, BlockPeers(["node-1"], ["node-1"]))
     wait_until(lambda: get_metric(client, "meshfl_peer_up", peer="node-0") == 0)
-    change_fleet(fleet, "revoke", revoked_id)
+    assert "no epoch has committed" in change_fleet(fleet, "revoke", revoked_id)
     fleet.processes[0].kill()
     fleet.wait_for_exit(0)
     assert client.get_device(revoked_id)

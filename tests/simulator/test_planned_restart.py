@@ -5,8 +5,9 @@ import pytest
 from experiments import unsafe_consensus
 from meshfl.checker.verify import verify_entries
 from meshfl.consensus.freshness import FreshnessRelay
-from meshfl.faults.actions import SnapshotDisk, StartNode, StopNode
-from meshfl.protocol.history import Save, Vouch
+from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
+from meshfl.host.group_commit import GroupCommit
+from meshfl.protocol.history import Propose, Save, Vouch
 from meshfl.rounds import candidates
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
@@ -51,6 +52,47 @@ def test_a_clean_restart_keeps_the_quorum_on_radio(node):
     with start_with_one_node_down(900, "wisun-150", settling_seconds=2000) as simulation:
         restart_node(simulation, node, down_seconds=10)
         assert collect_entries(simulation, 2000, Save) and is_training(simulation)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("delay_seconds", [0.0, 0.3])
+def test_overlapping_clean_restarts_keep_the_quorum_after_a_failed_proposal(delay_seconds):
+    with start_simulation(LightFleet(15, 5, 1, round_interval_seconds=0)) as simulation:
+        simulation.run_for(1)
+        [root] = [node for node, host in simulation.get_hosts().items() if host.get_proposers()]
+        voter, _, *crashed = sorted(set(range(5)) - {root})
+        for node in crashed:
+            simulation.apply_action(StopNode(node, "crash"))
+        # The third running node then holds both seals.
+        simulation.apply_action(SetCuts(frozenset({(root, voter), (voter, root)})))
+        simulation.run_for(4)
+        assert any(collect_entries(simulation, 0.0001, Propose) for _ in range(100_000))
+        simulation.apply_action(StopNode(voter, "shutdown"))
+        simulation.run_for(delay_seconds)
+        restart_node(simulation, root, down_seconds=4)
+        simulation.apply_action(StartNode(voter))
+        assert collect_entries(simulation, 10, Save) and has_recovered(simulation, 9)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("end", ["depositor", "holder"])
+@pytest.mark.parametrize("is_started", [False])
+def test_a_seal_is_redeemed_after_the_revocation_of_an_end_of_its_link(
+    monkeypatch, end, is_started
+):
+    seals, queue_seal = [], GroupCommit.queue_seal
+    monkeypatch.setattr(
+        GroupCommit, "queue_seal", lambda self, seal: seals.append(seal) or queue_seal(self, seal)
+    )
+    with start_with_one_node_down() as simulation:
+        simulation.apply_action(StopNode(1, "shutdown"))
+        simulation.run_for(4)
+        if is_started:
+            simulation.apply_action(StartNode(1))
+        simulation.revoke_device(getattr(seals[0], end))
+        if not is_started:
+            simulation.apply_action(StartNode(1))
+        assert simulation.run_until(lambda: has_recovered(simulation, 11), 30)
     check_promises(simulation)
 
 

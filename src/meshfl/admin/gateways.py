@@ -1,8 +1,10 @@
 """The running nodes through which the operator reads and publishes signed changes."""
 
+import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
 from itertools import accumulate
@@ -16,6 +18,9 @@ from meshfl.node import config as files
 from meshfl.node.credentials import hash_certificate
 
 GATEWAY_COUNT = 16
+# A revocation needs no quorum, so its command does not wait for a slow or impossible epoch.
+COMMIT_TIMEOUT_SECONDS = 3.0
+POLL_SECONDS = 0.1
 
 
 @dataclass(frozen=True)
@@ -56,6 +61,18 @@ class Gateway:
                     raise
             if (start := stop) >= len(changes):
                 return
+
+
+def wait_for_revocations(gateways: Sequence[Gateway]) -> bool:
+    """Return whether a gateway's newest roster loses all revoked devices within the timeout."""
+    deadline = time.monotonic() + COMMIT_TIMEOUT_SECONDS
+    while gateways and time.monotonic() < deadline:
+        for gateway in gateways:
+            with suppress(NodeError):
+                if gateway.client.get_changes(1, limit=0).revoked_voter_count == 0:
+                    return True
+        time.sleep(POLL_SECONDS)
+    return False
 
 
 def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:

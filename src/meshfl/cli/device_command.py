@@ -12,6 +12,7 @@ from meshfl.cli.operator_options import (
     StateOption,
     UrlOption,
     change_fleet,
+    report_change,
     report_publication,
 )
 from meshfl.errors import InputError
@@ -129,18 +130,29 @@ def run_revoke(
 ) -> None:
     """Exclude devices for good. A node's certificate is revoked with its last device."""
     from meshfl.admin.device_files import open_device_ids
+    from meshfl.admin.gateways import wait_for_revocations
     from meshfl.admin.life_cycle import revoke_devices
+    from meshfl.admin.publishing import open_fleet_change
 
     if (device_id is None) == (path is None):
         raise InputError("give either DEVICE_ID or --from FILE")
     selection = open_device_ids(path) if path else nullcontext([device_id or ""])
-    with selection as device_ids, change_fleet(state, urls) as operator:
-        entries = revoke_devices(operator, device_ids, force=force)
+    with selection as device_ids, open_fleet_change(state, urls or ()) as change:
+        entries = revoke_devices(change.state, device_ids, force=force)
         if path:
             print(f"Revoked {len(set(device_ids)):,} devices on {len(entries):,} nodes.")
         else:
             [entry] = entries
             print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
+    report_change(change)
+    if wait_for_revocations([g for g in change.gateways if g.client.url in change.published_urls]):
+        print("An epoch has committed the revocation.")
+    else:
+        typer.echo(
+            "warning: no epoch has committed the revocation yet, so the devices count as absent "
+            "voters; restart no nodes until `meshfl status` shows the smaller roster",
+            err=True,
+        )
 
 
 @app.command("publish")

@@ -32,6 +32,10 @@ def change_fleet(state: Path, urls: list[str] | None) -> Iterator["OperatorState
 
     with open_fleet_change(state, urls or ()) as change:
         yield change.state
+    report_change(change)
+
+
+def report_change(change: "FleetChange") -> None:
     report_publication(change)
     for gateway in change.gateways:
         if gateway.head.conflict:

@@ -51,19 +51,31 @@ class SealExchange:
         # sent are by nonce. Only the one that is acknowledged first is written.
         self._unsent: list[Seal] = []
         self._sent: dict[int, Seal] = {}
+        # The device whose timer repeats `_rejoin_fleet`, and the neighbors that refused to vouch.
+        self._rejoining_index = NO_DEVICE
+        self._refusing_neighbors: set[int] = set()
         # When to call `send_deposits`.
         self.deadline = math.inf
 
     def handle_start(self, indexes: Container[int]) -> None:
         seal = self._unanswered
-        if seal is None or seal.depositor not in indexes:
+        if seal is None or self._queues.storage.newest_epoch.hash not in seal.epoch_hashes:
             return
-        if self._queues.storage.newest_epoch.hash in seal.epoch_hashes:
-            port = self._ports[seal.depositor]
+        is_revoked = seal.depositor not in self._queues.router.specs
+        index = next(iter(self._devices), NO_DEVICE) if is_revoked else seal.depositor
+        if index in indexes:
+            self._rejoining_index, port = index, self._ports[index]
             self._rejoin_fleet(port, list(BitMap.deserialize(seal.devices)), MIN_RETRY_HOP_COUNT)
+
+    def handle_revocation(self, index: int) -> None:
+        if index == self._rejoining_index:
+            self.handle_start(self._devices)
 
     def seal_disk(self) -> None:
         """Deposit a seal and write it, if a peer answers. No device may vote afterwards."""
+        for device in self._devices.values():
+            if device.proposer is not None:
+                device.proposer.abandon_proposal()
         if (contents := self._build_contents()) is not None:
             self._unsent = [
                 replace(contents, nonce=nonce, depositor=depositor, holder=holder)
@@ -105,9 +117,13 @@ class SealExchange:
         elif message.seal_nonce in self._sent:
             self._handle_deposit_answer(message)
         elif self._unanswered is not None and message.seal_nonce == self._unanswered.nonce:
-            seal, self._unanswered = self._unanswered, None
-            if message.step is SealStep.VOUCHED:
+            seal, is_vouched = self._unanswered, message.step is SealStep.VOUCHED
+            if is_vouched or source == seal.holder:
+                self._unanswered = None
+            if is_vouched:
                 self._apply_seal(seal)
+            else:
+                self._refusing_neighbors.add(source)
 
     def _is_waiting(self) -> bool:
         links = ((self._ports.get(seal.depositor), seal.holder) for seal in self._sent.values())
@@ -126,7 +142,12 @@ class SealExchange:
         hashes = {key for replica in replicas.values() for key in replica.list_epoch_hashes()}
         devices = BitMap.union(*devices_by_bound.values()).serialize()
         bounds = tuple((bound, indexes.serialize()) for bound, indexes in devices_by_bound.items())
-        return Seal(0, NO_DEVICE, NO_DEVICE, devices, tuple(sorted(hashes)), bounds)
+        abandoned = {
+            index: event
+            for index, replica in replicas.items()
+            if (event := replica.core.get_abandonment())
+        }
+        return Seal(0, NO_DEVICE, NO_DEVICE, devices, tuple(sorted(hashes)), bounds, abandoned)
 
     def _list_links(self) -> list[tuple[int, int]]:
         """Return one link to each peer, first those that need no handshake."""
@@ -163,7 +184,7 @@ class SealExchange:
         if seal and not {head.hash, head.record.parent_hash}.intersection(seal.epoch_hashes):
             seal = self._unanswered = None
         if seal is not None:
-            port.send(seal.holder, SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce))
+            self._request_voucher(seal)
         unconfirmed = []
         for device in filter(None, map(self._devices.get, indexes)):
             core = device.replica.core
@@ -176,6 +197,15 @@ class SealExchange:
             retry = partial(self._rejoin_fleet, port, unconfirmed, next_hop_count)
             port.call_later(retry_hop_count * self._hop_seconds, retry)
 
+    def _request_voucher(self, seal: Seal) -> None:
+        """If the link of the deposit was removed, another may lead to the holder's node."""
+        spec = self._queues.router.specs.get(seal.depositor)
+        is_linked = spec is not None and seal.holder in spec.neighbors
+        message = SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce)
+        for index, neighbor in [(seal.depositor, seal.holder)] if is_linked else self._list_links():
+            if neighbor not in self._refusing_neighbors:
+                self._ports[index].send(neighbor, message)
+
     def _apply_seal(self, seal: Seal) -> None:
         self._vouched = seal
         indexes = [index for index in BitMap.deserialize(seal.devices) if index in self._devices]
@@ -185,4 +215,6 @@ class SealExchange:
         for index in indexes:
             replica = self._devices[index].replica
             replica.core.apply_voucher(seal.epoch_hashes, bounds.get(index))
+            if index in seal.abandoned:
+                replica.core.abandon_record(seal.abandoned[index])
             replica.serve_head()

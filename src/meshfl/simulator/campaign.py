@@ -22,6 +22,7 @@ from meshfl.simulator.liveness import LivenessCheck, ReconnectionCheck
 from meshfl.simulator.minorities import MinorityCheck
 from meshfl.simulator.plan import SimulationOptions, SimulationPlan
 from meshfl.simulator.profiles import LINK_PROFILES, LinkProfile
+from meshfl.simulator.replacements import has_replacement, run_replacement
 from meshfl.simulator.simulation import Simulation
 from meshfl.synthetic.scenarios import Territory
 
@@ -149,6 +150,8 @@ def run_seed(seed: int, *, beyond_model: bool = False, **case_options: Any) -> C
     """Beyond the fault model, only safety is required, and only with a reachable intact disk."""
     case = draw_case(seed, beyond_model=beyond_model, **case_options)
     result = run_case(case.build_simulation())
+    if has_replacement(case.options) and not beyond_model:
+        result.failures += run_replacement(case.options)
     if beyond_model:
         rules = {rule for rule, _ in result.failures} - {"exception", "device_error"}
         result.unpromised_rules = sorted(

@@ -37,8 +37,12 @@ class NodeChanges(ABC):
             for index in change.indexes if isinstance(change, RevocationBatch) else ():
                 self._host.remove_device(index, now)
         if changes:
+            self.request_roster_update(now)
             with suppress(StorageError):
                 self._store.write_batch(build_replacement_batch(self._store, self.signed_changes))
+
+    def request_roster_update(self, now: float) -> None:
+        self._host.request_roster_update(self._log.incarnations, now)
 
     @abstractmethod
     def post_changes(self, post: PostChanges, now: float) -> None: ...

@@ -56,6 +56,10 @@ class Revoke(Struct, frozen=True, tag=True):
     index: int
 
 
+class SwitchIncarnation(Struct, frozen=True, tag=True):
+    """Suspends the node's process and resumes the other, which first starts on a blank disk."""
+
+
 class PostChanges(Struct, frozen=True, tag=True):
     signed_changes: list[bytes]
     # The enrolled device whose node directory holds them, if they are not posted to an API.
@@ -86,6 +90,7 @@ Event = (
     | SetBlockedPeers
     | Enroll
     | Revoke
+    | SwitchIncarnation
     | PostChanges
     | ChangePacket
     | WriteDone

@@ -34,6 +34,7 @@ from meshfl.simulator.events import (
     Frame,
     Revoke,
     SetBlockedPeers,
+    SwitchIncarnation,
     WriteDone,
 )
 from meshfl.simulator.plan import SimulationPlan
@@ -70,6 +71,9 @@ class SimulatedNode:
         self.next_time = math.inf
         self.disk = Disk()
         self.process: SimulatedProcess | None = None
+        self._incarnation = 0
+        # The disk and the process of the other incarnation.
+        self._suspended: tuple[Disk, SimulatedProcess | None] = Disk(), None
         self._plan, self._entries, self._outbox, self._capture = plan, entries, outbox, capture
         self._recorder = Recorder(self._append_entry)
         self._time = 0.0
@@ -161,6 +165,8 @@ class SimulatedNode:
                 self.process.is_paused = event.is_paused
             case SnapshotDisk():
                 self.disk.take_snapshot(event.snapshot_id)
+            case SwitchIncarnation():
+                self._switch_incarnation()
             case SetBlockedPeers():
                 self._connections.set_blocked_peers(event.peers, self._time)
             case Enroll():
@@ -193,6 +199,16 @@ class SimulatedNode:
             self._time,
         )
 
+    def _switch_incarnation(self) -> None:
+        if self.process:
+            self.process.suspend()
+        suspended = self.disk, self.process
+        (self.disk, self.process), self._suspended = self._suspended, suspended
+        self._incarnation = 1 - self._incarnation
+        self._connections.boot_count += 1
+        if self.process is None:
+            self._start_process(StartNode(self.number))
+
     def _create_host(
         self,
         seed: int,
@@ -211,6 +227,7 @@ class SimulatedNode:
             hop_seconds=self._plan.options.profile.estimated_hop_seconds,
             field_links=field_links,
             revoked_devices=self._revoked_devices,
+            incarnations=dict.fromkeys(self._specs, 1) if self._incarnation else None,
             record=record,
             capture=self._capture.write_message if self._capture else None,
         )

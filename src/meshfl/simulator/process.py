@@ -21,6 +21,7 @@ from meshfl.simulator.channel import Channel
 from meshfl.simulator.connections import Connections, Peer
 from meshfl.simulator.costs import SLICE_SECONDS, KernelCost, MeteredWorkload
 from meshfl.simulator.events import (
+    CONTROLLER,
     ChangePacket,
     Connect,
     Disconnect,
@@ -149,6 +150,15 @@ class SimulatedProcess:
         self.host.begin_shutdown(self._now)
         self._wake_time = self._idle_time
 
+    def suspend(self) -> None:
+        """Close the connections and finish the write in flight, whose events would be lost."""
+        self.inputs = deque(pair for pair in self.inputs if type(pair[1]) is WriteDone)
+        for peer in self._connections.peers.values():
+            self._set_connection(peer, None)
+        if self._write_batch is not None:
+            self.sync_write()
+            self.inputs.append((CONTROLLER, WriteDone(self._connections.boot_count)))
+
     def sync_write(self) -> None:
         """Make the write in flight durable. The host learns of it from a WriteDone input."""
         batch, self._write_batch = self._write_batch, None
@@ -208,6 +218,7 @@ class SimulatedProcess:
                 self._enroll_device(event)
             case Revoke():
                 self.host.remove_device(event.index, self._now)
+                self._changes.request_roster_update(self._now)
 
     def _set_connection(self, peer: Peer, connection_id: int | None) -> None:
         if peer.connection_id is not None:

@@ -14,16 +14,25 @@ from typing import Self
 
 from pyroaring import BitMap
 
+from meshfl.admin.placement import format_node_name
 from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, StartNode, StopNode
 from meshfl.faults.injector import FaultInjector
 from meshfl.host.archive import read_model
 from meshfl.host.host import Host
-from meshfl.node.changes import PolicyChange
+from meshfl.node.changes import CertificateRevocation, PolicyChange
 from meshfl.protocol.history import Entry
 from meshfl.protocol.policy import Directive
+from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import DeviceStatus
-from meshfl.simulator.events import CONTROLLER, Enroll, Event, PostChanges, Revoke
+from meshfl.simulator.events import (
+    CONTROLLER,
+    Enroll,
+    Event,
+    PostChanges,
+    Revoke,
+    SwitchIncarnation,
+)
 from meshfl.simulator.network import Network
 from meshfl.simulator.node import NodeOutcome
 from meshfl.simulator.plan import SimulationPlan
@@ -65,6 +74,7 @@ class Simulation:
         self._new_indexes = count(len(placement.device_ids))
         # The current device at each site whose first device was replaced.
         self._site_devices: dict[int, int] = {}
+        self._replaced_nodes: set[int] = set()
         self._enrollments: dict[int, Enroll] = {}
         nodes = range(len(placement.node_ranges))
         worker_count = min(options.worker_count, len(nodes))
@@ -159,6 +169,20 @@ class Simulation:
             self._send_event(self.time, node, Revoke(index))
         self.device_count -= 1
         self.revoked_devices.add(index)
+
+    def switch_incarnation(self, node: int) -> None:
+        """Replace `node`, or on later calls switch between its old and its new process.
+
+        No node refuses the old one, as if it were behind relays that lack the signed change.
+        """
+        if node not in self._replaced_nodes:
+            self._replaced_nodes.add(node)
+            name, devices = format_node_name(node), self.plan.placement.node_ranges[node]
+            change = CertificateRevocation(0, name, 1, True, devices=encode_indexes(devices))
+            self._signer.sign_change(change)
+        self._send_event(self.time, node, SwitchIncarnation())
+        self._network.update_node(StartNode(node), self.time)
+        self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
 
     def issue_directive(self, node: int, directive: Directive) -> None:
         """Sign `directive`, and post all changes so far to `node`, which ignores them if down."""

@@ -41,6 +41,8 @@ class ChangeHandlers:
         parent_hash = changes.get_hash(query.start)
         revocations = () if query.start else changes.branch_revocations.values()
         config = self._node.config
+        roster = self._node.host.newest_epoch.roster
+        revoked_count = sum(map(roster.__contains__, changes.revoked_devices))
         page = schema.ChangePage(
             fleet_id=config.settings.fleet_id,
             authority_hash=hash_certificate(self._node.credentials.authority_pem),
@@ -52,6 +54,7 @@ class ChangeHandlers:
             shared_settings=select_shared_settings(config.settings)
             | {"transport": config.transport},
             branch_revocations=list(map(msgpack.encode, revocations)),
+            revoked_voter_count=revoked_count if roster else None,
         )
         return build_json(page)
 

@@ -1,0 +1,40 @@
+"""The old and the new node of a replacement never both count for a quorum."""
+
+import pytest
+
+from experiments import unsafe_consensus
+from meshfl.faults.actions import StartNode
+from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.profiles import LINK_PROFILES
+from meshfl.simulator.replacements import run_replacement
+from tests.support.simulated_fleet import collect_entries, get_newest_epoch, start_simulation
+
+
+def list_failed_rules(seed):
+    return [rule for rule, _ in run_replacement(SimulationOptions(seed, LINK_PROFILES["lan"]))]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_moving_cuts_between_two_incarnations_give_no_fork(seed):
+    assert list_failed_rules(seed) == []
+
+
+def test_a_replaced_incarnation_that_votes_gives_a_fork():
+    with unsafe_consensus.keep_replaced_vote():
+        assert any("epoch_fork" in list_failed_rules(seed) for seed in range(12))
+
+
+def test_a_revocation_is_committed_before_the_next_round_is_due():
+    with start_simulation(LightFleet(30, 3, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(100)
+        [root] = [
+            index for host in simulation.get_hosts().values() for index in host.get_proposers()
+        ]
+        for index in [index for index in range(0, 30, 3) if index != root][:9]:
+            simulation.revoke_device(index)
+        simulation.run_for(10)
+        assert len(get_newest_epoch(simulation).roster) == 21
+        for node in range(3):
+            simulation.apply_action(StartNode(node))
+        assert collect_entries(simulation, 60)
