@@ -13,8 +13,19 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from meshfl.host.recorder import Recorder
-from meshfl.protocol.history import Boot, Commit, Entry, Persist, Provision, Serve, Traffic
+from meshfl.protocol.history import (
+    Boot,
+    Commit,
+    Entry,
+    Persist,
+    Provision,
+    Serve,
+    Traffic,
+    VisibleRange,
+)
 from meshfl.protocol.records import Version
+
+UNMERGED_EVENT_TYPES = Boot, Provision, Traffic, VisibleRange
 
 
 def sum_traffic(entries: Sequence[Entry]) -> Iterator[Entry]:
@@ -71,7 +82,7 @@ def split_windows(entries: Iterable[Entry], window_seconds: float) -> Iterator[l
     for entry in entries:
         if window and (
             abs(entry.time - window[0].time) >= window_seconds
-            or any(isinstance(e.event, Boot | Provision | Traffic) for e in (entry, window[0]))
+            or any(isinstance(e.event, UNMERGED_EVENT_TYPES) for e in (entry, window[0]))
         ):
             yield window
             window = []

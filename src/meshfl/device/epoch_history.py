@@ -6,6 +6,7 @@ from pyroaring import AbstractBitMap
 from meshfl.clustering.table_updates import select_labeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose
 from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.policy import MODEL_SETTINGS
 from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.settings import FleetSettings
 
@@ -32,6 +33,8 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         )
         for entry in record.clusters
     )
+    settings = policy.override_settings(settings)
+    setting_names = sorted({*MODEL_SETTINGS, *dict(policy.settings)})
     return Propose(
         epoch.number,
         epoch.hex_hash,
@@ -41,8 +44,10 @@ def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) ->
         heads,
         epoch.number - previous.number - 1,
         tuple(sorted(frozen_ids)),
-        policy.override_settings(settings).round_interval_seconds,
+        settings.round_interval_seconds,
         encode_indexes(select_labeled(epoch.member_table, UNKNOWN)),
+        tuple((name, getattr(settings, name)) for name in setting_names),
+        policy.min_version,
     )
 
 

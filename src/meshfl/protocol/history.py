@@ -7,6 +7,8 @@ or response that depends on them leaves the node. A restarted node appends to it
 
 from msgspec import Struct, field
 
+from meshfl.protocol.policy import SettingValues
+
 HISTORY_FORMAT_VERSION = 1
 
 
@@ -26,6 +28,14 @@ class Provision(BaseEvent, frozen=True, tag="provision"):
     """Names the entry's devices, in order."""
 
     device_ids: tuple[str, ...]
+
+
+class VisibleRange(BaseEvent, frozen=True, tag="visible_range"):
+    """What the node's devices may train on. Releases up to 0.3.0 did not record this."""
+
+    train_fraction: float
+    # The further steps that --replay has revealed since the boot.
+    revealed_step_count: int = 0
 
 
 class Start(BaseEvent, frozen=True, tag="start"):
@@ -100,6 +110,10 @@ class Propose(BaseEvent, frozen=True, tag="propose"):
     round_interval_seconds: float | None = None
     # From encode_indexes: the devices whose cluster the member table does not name.
     unlabeled: bytes = b""
+    # The values of MODEL_SETTINGS and of `meshfl fleet set`, and Policy.min_version. Releases up to
+    # 0.3.0 recorded neither field.
+    settings: SettingValues = ()
+    min_version: int = 0
 
 
 class Decide(BaseEvent, frozen=True, tag="decide"):
@@ -196,6 +210,7 @@ class Traffic(BaseEvent, frozen=True, tag="traffic"):
 Event = (
     Boot
     | Provision
+    | VisibleRange
     | Start
     | Stop
     | Persist
