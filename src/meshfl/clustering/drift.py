@@ -3,11 +3,16 @@
 from meshfl.clustering import parameters
 from meshfl.clustering.partition import decode_partition
 from meshfl.protocol.answers import Survey
-from meshfl.protocol.records import WITNESS_COUNT, Epoch
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch
 
 
 def may_repartition(present_count: int, head: Epoch) -> bool:
     return 4 * present_count > 3 * len(head.roster)
+
+
+def is_too_small(entry: ClusterEntry) -> bool:
+    """Return whether all members answered, and are too few for a version."""
+    return entry.answered_count == entry.max_member_count < WITNESS_COUNT
 
 
 class DriftMonitor:
@@ -31,8 +36,5 @@ class DriftMonitor:
             new_outlier_count >= max(WITNESS_COUNT, parameters.SURVEY_OUTLIER_SHARE * present_count)
             or 2 * survey.refreshed_count > present_count
             or present_count > parameters.SURVEY_FLEET_GROWTH * self._surveyed_count
-            or any(
-                entry.answered_count == entry.member_count < WITNESS_COUNT
-                for entry in head.record.clusters
-            )
+            or any(map(is_too_small, head.record.clusters))
         )

@@ -92,6 +92,11 @@ def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> No
         candidate_set.stall_reason = (
             f"too few updates: {update_count} received, {required_count} required"
         )
+        if total.ineligible_count:
+            candidate_set.stall_reason += f"; {total.ineligible_count} members lack history"
+            # That lasts for days, and a restarted member serves only a version newer than its boot.
+            if head_model is not None:
+                candidate_set.candidates, candidate_set.is_rollback = [head_model], True
         return
     best_model = total.comparison and total.comparison.best_model
     if best_model and compute_regression(total.comparison) > MAX_LOSS_RATIO:

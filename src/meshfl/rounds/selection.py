@@ -119,6 +119,8 @@ class CandidateSet:
             return None
         regression = compute_regression(self.total.comparison)
         best_hash = self.entry.best_hash if regression > 1 else self.entry.head.model_hash
+        if not result.scored_count and self.candidates == [self.head_model]:
+            return Selection(self.candidates[0], self.entry.validation_loss, self.entry.best_hash)
         if not result.scored_count:
             return None if self.head_model else Selection(self.candidates[0], None, best_hash)
         losses = result.loss_sums[-len(self.candidates) :]
