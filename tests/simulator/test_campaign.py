@@ -3,6 +3,7 @@ from unittest.mock import patch
 
 import pytest
 
+from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.contributions import ContributorAggregation
 from meshfl.simulator.directives import has_directives
@@ -13,6 +14,13 @@ FAILED_SEEDS = [
     for line in Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
     for seed in line.partition("#")[0].split()
 ]
+# These failed with other options; see journal/fault-campaign.md and journal/member-counts.md.
+FAILED_RADIO_SEEDS = [71, 92, 302, 471, 585]
+FAILED_SEEDS_BY_ROLL_CALL_COUNT = {
+    0: [65, 98, 105, 175, 214, 259, 317, 420, 469, 485, 502, 511, 543, 591, 610, 761, 875, 984],
+    16: [502, 610, 875],
+    1024: [875],
+}
 
 
 @pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), *FAILED_SEEDS}))
@@ -41,7 +49,7 @@ def test_a_failed_seed_also_passes_without_the_additions_that_could_mask_its_cau
     assert run_case(simulation, allows_directives=False).failures == []
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3, 4, 6, 7, 8, 9])
+@pytest.mark.parametrize("seed", [*range(10), *FAILED_RADIO_SEEDS])
 def test_promises_hold_and_the_fleet_recovers_on_radio(seed):
     result = run_seed(seed, on_radio=True)
     assert result.failures == []
@@ -49,8 +57,25 @@ def test_promises_hold_and_the_fleet_recovers_on_radio(seed):
 
 
 @pytest.mark.parametrize(
+    ("label_count", "seed"),
+    [(count, seed) for count, seeds in FAILED_SEEDS_BY_ROLL_CALL_COUNT.items() for seed in seeds],
+)
+def test_promises_hold_while_the_member_table_fills(label_count, seed, monkeypatch):
+    limit_roll_calls(label_count, monkeypatch.setattr)
+    assert run_seed(seed).failures == []
+
+
+def test_a_seed_that_failed_with_cluster_trees_passes():
+    assert run_seed(1180, aggregation_mode="cluster-parents").failures == []
+
+
+@pytest.mark.parametrize(
     "seed",
-    [seed for seed in range(60) if draw_case(seed, beyond_model=True).has_reachable_evidence()],
+    [
+        seed
+        for seed in (*range(60), 88)
+        if draw_case(seed, beyond_model=True).has_reachable_evidence()
+    ],
 )
 def test_one_reachable_intact_disk_prevents_a_fork_beyond_the_fault_model(seed):
     assert run_seed(seed, beyond_model=True).failures == []
