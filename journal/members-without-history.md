@@ -11,6 +11,6 @@ two served nothing, and `verify` reported `stalled_cluster`.
 after a rejected candidate. It needs no validation loss. The members still report `paused`, with the number that lack history.
 Merging the cluster would discard its model for a gap of two days, and training on 2 updates would weaken the rule on updates.
 
-**Cost.** One version per round that names the same model. A cluster that has no model yet still waits for history or for a survey.
+**Cost.** One version per round that names the same model. A cluster that has no model yet starts a survey instead, which merges it.
 
 **Test.** `test_a_restarted_member_serves_although_too_few_have_history` in `tests/simulator/test_small_clusters.py`.

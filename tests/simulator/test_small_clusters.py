@@ -1,11 +1,15 @@
 """Clusters with few members or little history, and the surveys that change them."""
 
+import numpy as np
 import pytest
 
+from meshfl.clustering.encoding import encode_signatures
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload
+from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.support.simulated_fleet import (
     check_promises,
+    control_signatures,
     find_smallest_cluster,
     get_newest_epoch,
     group_members,
@@ -91,3 +95,34 @@ def test_a_fleet_that_is_resumed_cluster_by_cluster_is_repartitioned():
         assert len(group_members(simulation)) == 3
         assert {status.state for status in simulation.get_statuses().values()} == {"training"}
     check_promises(simulation)
+
+
+def test_a_cluster_of_two_ends_although_a_third_signature_is_nearest_to_it(monkeypatch):
+    points = np.vstack([draw_points(10, 0), draw_points(4, 1)])
+    signatures = list(encode_signatures(points))
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(14, 1)) as simulation:
+        simulation.run_for(4)
+        # Hysteresis keeps this device in the large cluster.
+        signatures[:1] = encode_signatures(0.45 * points[:1] + 0.55 * points[10])
+        report_changes([0])
+        simulation.run_for(4)
+        assert find_smallest_cluster(simulation)[1] == [10, 11, 12, 13]
+        for index in (12, 13):
+            simulation.revoke_device(index)
+        simulation.run_for(10)
+        assert {status.state for status in simulation.get_statuses().values()} == {"training"}
+    check_promises(simulation)
+
+
+def test_a_cluster_without_a_model_is_merged_if_too_few_members_have_history(monkeypatch):
+    signatures = list(draw_groups(10, 4))
+    report_changes = control_signatures(monkeypatch, signatures)
+    remove_history(monkeypatch, [12, 13])
+    with start_simulation(LightFleet(14, 1)) as simulation:
+        simulation.run_for(1)
+        assert len(group_members(simulation)) == 2
+        signatures[12:] = None, None
+        report_changes([12, 13])
+        simulation.run_for(6)
+        assert all(status.serving for status in simulation.get_statuses().values())
