@@ -16,6 +16,9 @@
 The review proposed to fail any count above the recount plus the silent unlabeled devices. That bound applies to stalls only:
 a proposer cannot tell whose sum was lost, so it cannot always meet it in a cluster that trains.
 
+The first form of `overcount` raised a false alarm at seed 80, where 10 devices chose a new cluster before they had committed
+the parent epoch durably. The proposer now records who chose.
+
 Histories of earlier releases lack the voters, and keep the rule on the tree's size.
 
 **Cost.** One more event per epoch in the proposer's history, with about 2 bytes per silent device.

@@ -58,6 +58,8 @@ class Evidence:
         self.collected: dict[str, AbstractBitMap] = {}
         # For histories without those: the records whose tree changed its size before the proposal.
         self.unstable_hashes: set[str] = set()
+        # By partition hash, the devices that chose a cluster in it.
+        self.choosers: dict[str, AbstractBitMap] = {}
         self.decisions: EventIndex[Decide] = EventIndex()
         self.commits: EventIndex[Commit] = EventIndex()
         self.serves: EventIndex[Serve] = EventIndex()

@@ -70,8 +70,7 @@ def recount_members(
             members, known, current, surplus = {}, BitMap(), {}, len(roster)
         elif record.partition_hash != parent.partition_hash:
             # A device may be counted in a cluster that it chose and never commits.
-            unassigned = Commit(parent.epoch, parent.epoch_hash, None)
-            known -= assigned | evidence.commits.devices.get(unassigned, BitMap())
+            known -= evidence.choosers.get(record.partition_hash, assigned)
             # The silent members of a cluster that ends are counted in its successor.
             ended = members.keys() - {get_cluster_number(head.cluster_id) for head in record.heads}
             known -= BitMap().union(*(members[number] for number in ended))

@@ -9,7 +9,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Any
 
-from pyroaring import BitMap
+from pyroaring import AbstractBitMap, BitMap
 
 from meshfl.checker.evidence import Evidence, Gap
 from meshfl.checker.verdict import Findings, Promise
@@ -77,6 +77,7 @@ class NodeReplay:
             history.Halt: self._apply_halt,
             history.WaveEnd: self._apply_wave_end,
             history.Collect: self._apply_collect,
+            history.Choose: self._apply_choose,
             history.Propose: self._apply_propose,
             history.Decide: lambda entry, event: evidence.decisions.add_entry(event, entry),
         }
@@ -198,10 +199,10 @@ class NodeReplay:
             self._evidence.unserved_voters[event.epoch_hash] |= unserved
 
     def _apply_collect(self, entry: Entry, event: history.Collect) -> None:
-        try:
-            self._evidence.collected[event.epoch_hash] = decode_indexes(event.voters)
-        except ValueError as error:
-            raise InputError(f"the history of {entry.node} has corrupt voters: {error}") from error
+        self._evidence.collected[event.epoch_hash] = decode_devices(entry, event.voters)
+
+    def _apply_choose(self, entry: Entry, event: history.Choose) -> None:
+        self._evidence.choosers[event.partition_hash] = decode_devices(entry, event.choosers)
 
     def _apply_propose(self, entry: Entry, event: history.Propose) -> None:
         if event in self._evidence.proposals.devices:
@@ -296,6 +297,13 @@ class NodeReplay:
 
     def _apply_halt(self, entry: Entry, event: history.Halt) -> None:
         self._findings.add_violation("P2", "halted", f"a device halted: {event.reason}", entry)
+
+
+def decode_devices(entry: Entry, encoded: bytes) -> AbstractBitMap:
+    try:
+        return decode_indexes(encoded)
+    except ValueError as error:
+        raise InputError(f"the history of {entry.node} has corrupt voters: {error}") from error
 
 
 def find_greater(values: dict[int, int], devices: list[int], limit: int) -> int | None:

@@ -12,7 +12,9 @@ from meshfl.device.collect_retry import MAX_RETRY_COUNT
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, ChoiceAnswer
-from meshfl.protocol.records import encode_indexes
+from meshfl.protocol.effects import Port
+from meshfl.protocol.history import Choose
+from meshfl.protocol.records import compute_hash, encode_indexes
 from meshfl.protocol.round_messages import ChoiceRequest
 
 # A surveyed device whose choice is missing may have to join by its index, in a later record. The
@@ -23,6 +25,7 @@ MAX_MISSING_SHARE = 1 / 16
 class ChoiceDriver:
     def __init__(
         self,
+        port: Port,
         waves: Waves,
         runner: WaveRunner,
         record: ProposeRecord,
@@ -32,6 +35,7 @@ class ChoiceDriver:
         on_restart: Callable[[], None],
     ) -> None:
         """`on_finished` gets `record` with `partition`. `on_restart` starts the epoch again."""
+        self._port = port
         self._waves = waves
         self._runner = runner
         self._head = runner.get_head()
@@ -57,7 +61,8 @@ class ChoiceDriver:
     def _handle_answer(self, answer: Answer) -> None:
         assert isinstance(answer, ChoiceAnswer)
         self._choices = merge_choices((self._choices, answer))
-        missing_count = len(self._surveyed - decode_vote_set(self._choices.votes.voters))
+        heard = decode_vote_set(self._choices.votes.voters)
+        missing_count = len(self._surveyed - heard)
         max_count = min(MAX_MISSING_SHARE * len(self._surveyed), FIELD_ROLL_CALL_COUNT)
         if self._runner.get_head() is not self._head:
             self._on_restart()
@@ -69,4 +74,5 @@ class ChoiceDriver:
             self._on_restart()
         else:
             record = apply_choices(self._record, self._head, self._partition, self._choices)
+            self._port.record(Choose(compute_hash(record.partition).hex(), encode_indexes(heard)))
             self._on_finished(record)

@@ -94,6 +94,14 @@ class Collect(BaseEvent, frozen=True, tag="collect"):
     voters: bytes
 
 
+class Choose(BaseEvent, frozen=True, tag="choose"):
+    """The device, as proposer, counted a new partition's members."""
+
+    partition_hash: str
+    # From encode_indexes: the devices that chose a cluster. They may never commit it.
+    choosers: bytes
+
+
 class Propose(BaseEvent, frozen=True, tag="propose"):
     """The device, as proposer, sent out a record. `roster` holds half-open index ranges."""
 
@@ -217,6 +225,7 @@ Event = (
     | Vote
     | Vouch
     | Collect
+    | Choose
     | Propose
     | Decide
     | Commit
