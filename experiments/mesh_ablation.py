@@ -33,7 +33,7 @@ RULES = {
     "better-parents": {"mesh.reparenting.Reparenting.improve_parent": ignore_call},
     "parent-probes": {"mesh.monitor.LinkMonitor._probe_parent": ignore_call},
     "child-probes": {"mesh.monitor.LinkMonitor._probe_silent": ignore_call},
-    "absent-search": {"mesh.absent_search.AbsentSearch.schedule_batch": ignore_call},
+    "absent-search": {"mesh.contact.NeighborContact.search_absent": ignore_call},
     "orphan-probes": {"mesh.neighbors.Neighbors.list_down": lambda *_: []},
     "fan-out": {"mesh.repair.CANDIDATE_BATCH_SIZE": 1},
     "reversals": {"mesh.reparenting.REVERSAL_SIZE_FACTOR": NEVER},

@@ -12,9 +12,19 @@ from meshfl.simulator.profiles import LINK_PROFILES
 STEP_SECONDS = 1.0
 
 
-def plan_fleet(device_count, node_count=5, profile="wisun-150", *, links=None, **fleet_options):
-    """Return a plan with 15-minute rounds. `links` replaces the generated mesh."""
-    fleet = LightFleet(device_count, node_count, 1, round_interval_seconds=900, **fleet_options)
+def plan_fleet(
+    device_count,
+    node_count=5,
+    profile="wisun-150",
+    *,
+    links=None,
+    round_seconds=900,
+    **fleet_options,
+):
+    """`links` replaces the generated mesh."""
+    fleet = LightFleet(
+        device_count, node_count, 1, round_interval_seconds=round_seconds, **fleet_options
+    )
     plan = plan_light_fleet(fleet, SimulationOptions(profile=LINK_PROFILES[profile]))
     if links is None:
         return plan

@@ -285,7 +285,7 @@ def test_a_child_that_was_dropped_in_a_shortened_pause_returns_in_the_next_early
     with Simulation(plan) as simulation:
         run_to_round(simulation, 3)
         simulation.run_for(5)
-        drop_packets(monkeypatch, lambda link: link == {leaf, plan.placement.uplinks[leaf, 0]})
+        drop_packets(monkeypatch, lambda link: leaf in link)
         restart_device(simulation, other_leaves[0])
         # The outage outlasts the link layer's first 3 probes, and the 4th is due after 600 s.
         simulation.run_for(250)

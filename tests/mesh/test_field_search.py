@@ -7,9 +7,9 @@ import pytest
 from pyroaring import BitMap
 
 from meshfl.host.packet_exchange import PacketExchange
+from meshfl.mesh.contact import NeighborContact
 from meshfl.mesh.neighbors import is_absent
 from meshfl.mesh.pacing import Pacer
-from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
@@ -58,24 +58,26 @@ def test_a_majority_that_only_an_unused_link_connects_trains_during_a_cut(monkey
         wait_until(simulation, lambda: max(list_served_rounds(simulation)) >= expected_round, 120)
 
 
-def test_each_outage_of_10_minutes_contacts_each_cut_link_twice(monkeypatch):
-    contact_absent, contact_counts = Tree._contact_absent, Counter()
+def test_each_outage_contacts_each_cut_link_two_to_three_times_per_round_interval(monkeypatch):
+    contact_neighbor, contact_counts = NeighborContact._contact_neighbor, Counter()
 
-    def count_contact(tree, census_time, neighbor):
-        contact_counts[tree.neighbors.spec.index, neighbor] += 1
-        contact_absent(tree, census_time, neighbor)
+    def count_contact(contact, neighbor):
+        contact_counts[contact._port.index, neighbor] += 1
+        contact_neighbor(contact, neighbor)
 
-    with create_simulation(0) as simulation:
+    with create_simulation(0, round_seconds=60) as simulation:
         for _ in range(2):
             wait_until_served(simulation, max(list_served_rounds(simulation)) + 2, 600)
             contact_counts.clear()
             cut_mesh(simulation, monkeypatch, has_bridge=False)
-            monkeypatch.setattr(Tree, "_contact_absent", count_contact)
+            monkeypatch.setattr(NeighborContact, "_contact_neighbor", count_contact)
             simulation.run_for(600)
             monkeypatch.undo()
             specs = [s for host in simulation.get_hosts().values() for s in host.specs.values()]
             links = [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
-            assert {contact_counts[a, b] for a, b in links if PARTS[a] != PARTS[b]} == {2}
+            counts = {contact_counts[a, b] for a, b in links if PARTS[a] != PARTS[b]}
+            # Noticing the cut and electing roots takes up to 2 of the 10 intervals.
+            assert 2 * 8 <= min(counts) <= max(counts) <= 3 * 10
 
 
 def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
@@ -83,7 +85,9 @@ def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
     port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock()
     waves, plans = Waves(port, hop_seconds=0.065), []
     pacer = Pacer(port, Mock(is_successor=False), waves, runner, 900, plans.append, Mock())
-    tally = Mock(present=present, roster_size=2000, has_quorum=lambda: False)
+    tally = Mock(
+        present=present, voter_count=len(present), roster_size=2000, has_quorum=lambda: False
+    )
     tally.get_shortfall.return_value = len(present), 1001
     for _ in range(8):
         pacer.start_next_wave()

@@ -57,6 +57,10 @@ class Cadence(ABC):
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         """Account for the round that was decided. `is_complete`: each cluster got a version."""
 
+    def announce_pause(self, pause_seconds: float) -> int:
+        """Record the pause of a census. Return how many rounds an idle device may have missed."""
+        return 0
+
     @abstractmethod
     def compute_idle_seconds(self, change_time: float) -> float:
         """Return the pause between censuses of a fleet whose size last changed at `change_time`."""
@@ -99,11 +103,19 @@ class FieldCadence(Cadence):
         self._charged_seconds, self._empty_time = 0.0, -math.inf
         # The end of the newest round that showed a rollout.
         self._rollout_time = -math.inf
+        # By the check-in time of each announced pause, the rounds that have started before it.
+        self._early_round_counts: dict[float, int] = {}
 
     def set_round_interval(self, seconds: float) -> None:
         self._interval_seconds = seconds
         self.max_delay_seconds = max(self.min_ceiling_seconds, seconds)
         self._runner.round_seconds = max(FIELD_REPAIR_SECONDS, seconds)
+
+    def announce_pause(self, pause_seconds: float) -> int:
+        now = self._port.get_time()
+        counts = {time: count for time, count in self._early_round_counts.items() if time > now}
+        self._early_round_counts = {now + pause_seconds - FIELD_REPAIR_SECONDS: 0} | counts
+        return max(counts.values(), default=0)
 
     def choose_interval(self, epoch: Epoch) -> float:
         """A rollout resets the interval, which then backs off with the time since."""
@@ -123,6 +135,8 @@ class FieldCadence(Cadence):
 
     def add_round(self, start_time: float, next_start_time: float, is_complete: bool) -> None:
         now, interval_seconds = self._port.get_time(), self._interval_seconds
+        for check_in_time in self._early_round_counts:
+            self._early_round_counts[check_in_time] += 1
         # The time in which the bucket earns this round.
         cost_seconds = (self._runner.busy_seconds - self._charged_seconds) / ROUND_DUTY_CYCLE
         self._charged_seconds = self._runner.busy_seconds

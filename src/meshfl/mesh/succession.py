@@ -5,7 +5,7 @@
 - A device that becomes a root has its nearest descendants contact other nodes. Trees thus merge
   next to the failure, and keep their paths elsewhere.
 - A root that is far from the center of its tree hands its role to the center.
-- A root whose disk fails hands it to another machine.
+- A root whose disk fails hands it to another machine. On field links, so does one that stops.
 
 Only the last applies on field links, where the others would cost handshakes or bytes in each round.
 """
@@ -44,6 +44,13 @@ class Succession:
     def transfer_root(self, failure_domain: int) -> None:
         """Make a device outside `failure_domain` the root, if the subtree has one."""
         self._forward_transfer(RootTransfer(failure_domain))
+
+    def leave_tree(self, failure_domain: int) -> None:
+        """Call before a planned stop. Stream links report a stop by themselves."""
+        if self._waves.has_field_links:
+            if self._waves.position.is_root and self._tree.term:
+                self.transfer_root(failure_domain)
+            self._tree.announce_departure()
 
     def start_tree(self) -> None:
         """Call at a device that has just become a root, before its first wave."""

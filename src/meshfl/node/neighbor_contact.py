@@ -4,15 +4,11 @@ Field links are silent until the tree needs them, and signed changes spread only
 A neighbor whose only route is a new relay would therefore never learn of that relay.
 """
 
-import asyncio
 from collections.abc import Iterable
 
 from meshfl.node.config import Provisioning
 from meshfl.node.driver import HostDriver
 from meshfl.protocol.settings import DeviceSpec
-
-# A handshake takes 2 kB, so this uses a sixth of a 50 kbit/s radio.
-CONTACT_INTERVAL_SECONDS = 2.0
 
 
 def list_new_links(
@@ -29,10 +25,8 @@ def list_new_links(
     ]
 
 
-async def contact_neighbors(driver: HostDriver, provisioning: Provisioning) -> None:
-    """Probe each new link once. The link layer repeats a probe until it is answered."""
+def contact_neighbors(driver: HostDriver, provisioning: Provisioning) -> None:
+    """Pass the new links to meshfl.mesh.contact, which tries each until it is answered."""
     for local, neighbor in list_new_links(provisioning, driver.host.specs.values()):
-        if neighbor not in driver.host.specs:
-            await asyncio.sleep(CONTACT_INTERVAL_SECONDS)
-            driver.host.probe_unheard_link(local, neighbor, driver.get_time())
-            driver.schedule_slice()
+        driver.host.require_link(local, neighbor, driver.get_time())
+    driver.schedule_slice()

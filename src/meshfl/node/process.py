@@ -140,8 +140,7 @@ async def _serve(
             tasks.append(asyncio.create_task(monitor_speed(node.driver, node.transport.suspension)))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]
         if node.transport.field_links:
-            provisioning = read_provisioning(options.config_path)
-            tasks.append(asyncio.create_task(contact_neighbors(node.driver, provisioning)))
+            contact_neighbors(node.driver, read_provisioning(options.config_path))
         done, _ = await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:
             task.cancel()

@@ -12,7 +12,6 @@ from itertools import count
 from meshfl.host.host import Host
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import skip_verification
-from meshfl.node.neighbor_contact import CONTACT_INTERVAL_SECONDS
 from meshfl.node.transport.change_exchange import ChangeExchange
 from meshfl.protocol import history
 from meshfl.protocol.frames import MAX_DATAGRAM_BYTES
@@ -88,18 +87,14 @@ class RadioChanges(NodeChanges):
         heappush(self._tasks, (deadline, next(self._sequence_numbers), task))
 
     def _contact_neighbors(self, devices: list[int]) -> None:
-        """Each probes the links that a signed change created, as in node.neighbor_contact."""
+        """Each contacts the links that a signed change created, as in node.neighbor_contact."""
         initial_count = self._connections.initial_device_count
         for device in self._running.intersection(devices):
             neighbors = self._host.specs[device].neighbors
             if device < initial_count:
                 neighbors = tuple(index for index in neighbors if index >= initial_count)
-            for number, neighbor in enumerate(neighbors):
-                deadline = self._now + number * CONTACT_INTERVAL_SECONDS
-                self._schedule(deadline, partial(self._probe_link, device, neighbor))
-
-    def _probe_link(self, device: int, neighbor: int) -> None:
-        self._host.probe_unheard_link(device, neighbor, self._now)
+            for neighbor in neighbors:
+                self._host.require_link(device, neighbor, self._now)
 
     def _build_chain(self, change_count: int) -> ChangeChain:
         chain = ChangeChain(skip_verification)

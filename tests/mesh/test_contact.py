@@ -1,0 +1,172 @@
+"""A field device that has a working link hears the next round."""
+
+from itertools import combinations, pairwise
+
+import pytest
+
+from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import (
+    list_roots,
+    list_sent_bytes,
+    list_served_rounds,
+    plan_fleet,
+    run_to_round,
+    set_running,
+    wait_until,
+    wait_until_served,
+)
+
+GRID_LINKS = [(a, a + 4) for a in range(20)] + [(a, a + 1) for a in range(24) if a % 4 != 3]
+
+
+def create_simulation(links, round_seconds=900):
+    """Each device has a node of its own."""
+    count = 1 + max(map(max, links))
+    return Simulation(plan_fleet(count, count, links=links, round_seconds=round_seconds))
+
+
+def get_node(simulation, index):
+    return int(simulation.plan.placement.device_nodes[index])
+
+
+def get_device_hosts(simulation):
+    return {index: host for host in simulation.get_hosts().values() for index in host.specs}
+
+
+def set_cut_links(simulation, links):
+    pairs = {(get_node(simulation, a), get_node(simulation, b)) for a, b in links}
+    simulation.apply_action(SetCuts(frozenset(pairs | {pair[::-1] for pair in pairs})))
+
+
+def get_device(simulation, index):
+    return get_device_hosts(simulation)[index].find_current_device()
+
+
+def find_leaf(simulation):
+    """Return the device with one neighbor, and that neighbor."""
+    specs = (host.specs[index] for index, host in get_device_hosts(simulation).items())
+    return next((spec.index, *spec.neighbors) for spec in specs if len(spec.neighbors) == 1)
+
+
+def get_lag(simulation, index):
+    serving = simulation.get_statuses()[index].serving
+    return max(list_served_rounds(simulation)) - (serving.round if serving else 0)
+
+
+def run_early_round(simulation):
+    """As after a directive."""
+    expected_round = max(list_served_rounds(simulation)) + 1
+    for root in list_roots(simulation):
+        get_device(simulation, root).proposer._pacer.request_round()
+        # Makes the simulator read the host's new deadline.
+        set_running(simulation, root, True)
+    wait_until(simulation, lambda: expected_round in list_served_rounds(simulation), 60)
+    simulation.run_for(5)
+
+
+def test_the_child_of_a_crashed_relay_is_back_before_the_next_round():
+    with create_simulation([*combinations(range(5), 2), (0, 5), (5, 6)]) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        leaf, relay = find_leaf(simulation)
+        simulation.apply_action(StopNode(get_node(simulation, relay), "crash"))
+        simulation.apply_action(StartNode(get_node(simulation, relay)))
+        simulation.run_for(30)
+        assert leaf in get_device(simulation, relay).waves.children
+        run_early_round(simulation)
+        assert get_lag(simulation, leaf) == 0
+
+
+def test_a_subtree_whose_relay_stays_dead_follows_early_rounds():
+    """Only the last device of the subtree has another link."""
+    links = [*combinations(range(12), 2), *pairwise([*range(11, 19), 0])]
+    with create_simulation(links) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        sizes = {
+            index: get_device(simulation, index).waves.measure_subtree()[0]
+            for index, host in get_device_hosts(simulation).items()
+            if len(host.specs[index].neighbors) == 2
+        }
+        relay = max((index for index in sizes if sizes[index] < 8), key=sizes.get)
+        assert sizes[relay] >= 4
+        simulation.apply_action(StopNode(get_node(simulation, relay), "crash"))
+        for _ in range(6):
+            run_early_round(simulation)
+            rounds = list_served_rounds(simulation)
+            assert max(rounds) - min(rounds) <= 3
+
+
+def test_no_planned_stop_makes_another_device_miss_an_early_round():
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        [root] = list_roots(simulation)
+        for index in (*get_device(simulation, root).waves.children, root):
+            simulation.apply_action(StopNode(get_node(simulation, index), "shutdown"))
+            simulation.run_for(15)
+            run_early_round(simulation)
+            assert len(list_served_rounds(simulation)) == 1
+            simulation.apply_action(StartNode(get_node(simulation, index)))
+            simulation.run_for(30)
+            run_early_round(simulation)
+
+
+@pytest.mark.parametrize("round_seconds", [10, 900])
+def test_a_link_that_only_one_end_knows_is_tried_until_the_other_starts(round_seconds):
+    with create_simulation([*combinations(range(5), 2), (0, 5)], round_seconds) as simulation:
+        wait_until_served(simulation, 3, 100)
+        leaf, relay = find_leaf(simulation)
+        successor = min(set(range(6)) - {leaf, relay})
+        for index in (leaf, relay):
+            simulation.apply_action(StopNode(get_node(simulation, index), "crash"))
+        host = get_device_hosts(simulation)[successor]
+        host.add_link(successor, leaf, get_device(simulation, successor).port.get_time())
+        simulation.run_for(max(100, 3 * round_seconds))
+        send_packet, targets = host._packets._send_packet, []
+
+        def record_target(source, target, *arguments):
+            targets.append(target)
+            send_packet(source, target, *arguments)
+
+        host._packets._send_packet = record_target
+        for _ in range(3):
+            targets.clear()
+            wait_until(simulation, lambda: leaf in targets, round_seconds + 1)
+
+
+@pytest.mark.parametrize("cut_seconds", range(1000, 1060, 15))
+def test_a_device_catches_up_within_3_rounds_of_the_end_of_a_long_cut(cut_seconds):
+    with create_simulation([*combinations(range(4), 2), (0, 4)], 10) as simulation:
+        wait_until_served(simulation, 3, 100)
+        link = find_leaf(simulation)
+        set_cut_links(simulation, [link])
+        simulation.run_for(cut_seconds)
+        set_cut_links(simulation, [])
+        wait_until(simulation, lambda: get_lag(simulation, link[0]) <= 1, 3 * 10)
+
+
+def test_a_majority_that_a_cut_leaves_as_a_line_of_unused_links_trains():
+    links = list(combinations(range(31), 2))
+    with create_simulation(links, 20) as simulation:
+        wait_until_served(simulation, 4, 300)
+        line = sorted(set(range(31)) - set(list_roots(simulation)))[:16]
+        cut_links = {link for link in links if set(link) & set(line)} - set(pairwise(line))
+        set_cut_links(simulation, cut_links)
+        # The next round may have been decided before the cut.
+        expected_round = max(list_served_rounds(simulation)) + 2
+        wait_until(simulation, lambda: max(list_served_rounds(simulation)) >= expected_round, 120)
+
+
+def test_links_are_silent_once_the_neighbors_of_a_restarted_device_have_answered():
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        simulation.apply_action(StopNode(get_node(simulation, 5), "shutdown"))
+        simulation.run_for(5)
+        simulation.apply_action(StartNode(get_node(simulation, 5)))
+        # Moves to a better parent end after three quarters of the pause.
+        simulation.run_for(720)
+        sent_bytes = list_sent_bytes(simulation)
+        simulation.run_for(120)
+        assert list_sent_bytes(simulation) == sent_bytes
