@@ -5,7 +5,7 @@ import pytest
 
 from meshfl.clustering.encoding import encode_signatures
 from meshfl.protocol.policy import SetFrozen
-from meshfl.simulator.light_fleet import LightFleet, LightWorkload
+from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.support.simulated_fleet import (
     check_promises,
@@ -126,3 +126,15 @@ def test_a_cluster_without_a_model_is_merged_if_too_few_members_have_history(mon
         report_changes([12, 13])
         simulation.run_for(6)
         assert all(status.serving for status in simulation.get_statuses().values())
+
+
+def test_first_signatures_start_a_survey_although_they_are_no_outliers(monkeypatch):
+    first, second, *_ = compute_signature_pool()
+    signatures = [*first[:7], second[0], *[None] * 5]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(13, 1)) as simulation:
+        simulation.run_for(4)
+        signatures[8:] = [second[0]] * 5
+        report_changes(list(range(8, 13)))
+        simulation.run_for(8)
+        assert sorted(group_members(simulation).values()) == [list(range(7)), list(range(7, 13))]

@@ -20,12 +20,14 @@ class DriftMonitor:
         self.is_survey_due = False
         # The outliers that the last survey left; None until the next wave has counted them.
         self._outlier_floor: int | None = 0
+        # The signatures in the last survey.
         self._surveyed_count: int | None = None
 
     def add_survey(self, survey: Survey, present_count: int, head: Epoch) -> None:
+        signature_count = present_count - survey.missing_count
         if survey.summary is not None or not head.partition:
             self.is_survey_due, self._outlier_floor = False, None
-            self._surveyed_count = present_count
+            self._surveyed_count = signature_count
             return
         if self._surveyed_count is None:
             self._surveyed_count = sum(decode_partition(head.partition).member_counts)
@@ -35,6 +37,6 @@ class DriftMonitor:
         self.is_survey_due = may_repartition(present_count, head) and (
             new_outlier_count >= max(WITNESS_COUNT, parameters.SURVEY_OUTLIER_SHARE * present_count)
             or 2 * survey.refreshed_count > present_count
-            or present_count > parameters.SURVEY_FLEET_GROWTH * self._surveyed_count
+            or signature_count > parameters.SURVEY_FLEET_GROWTH * self._surveyed_count
             or any(map(is_too_small, head.record.clusters))
         )

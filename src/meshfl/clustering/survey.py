@@ -34,20 +34,23 @@ class Surveyor:
             totals = {membership.cluster_index: (int(is_surveyed), cut_weight, volume)}
         elif is_member and is_surveyed:
             totals = {membership.cluster_index: (1, 0.0, 0.0)}
-        if totals or summary or membership.is_outlier or membership.is_refreshed:
-            return Survey(int(membership.is_outlier), int(membership.is_refreshed), totals, summary)
+        is_missing = membership.is_signature_known and membership.signature is None
+        if totals or summary or is_missing or membership.is_outlier or membership.is_refreshed:
+            counts = int(membership.is_outlier), int(membership.is_refreshed)
+            return Survey(*counts, totals, summary, int(is_missing))
         return None
 
 
 def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
     if len(parts) == 1:
         return parts[0]
-    outlier_count = refreshed_count = 0
+    outlier_count = refreshed_count = missing_count = 0
     totals: dict[int, tuple[int, float, float]] = {}
     summaries = []
     for part in parts:
         outlier_count += part.outlier_count
         refreshed_count += part.refreshed_count
+        missing_count += part.missing_count
         if part.totals:
             for cluster_index, new in part.totals.items():
                 old = totals.get(cluster_index)
@@ -59,4 +62,4 @@ def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
     summary = summaries[0] if summaries else None
     if len(summaries) > 1:
         summary = merge_summaries(summaries, is_compact)
-    return Survey(outlier_count, refreshed_count, totals or None, summary)
+    return Survey(outlier_count, refreshed_count, totals or None, summary, missing_count)
