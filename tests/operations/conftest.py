@@ -2,6 +2,7 @@ from contextlib import closing
 
 import pytest
 
+from tests.support.browser import start_browser
 from tests.support.process_fleet import ProcessFleet
 
 
@@ -12,3 +13,9 @@ def running_fleet(tmp_path_factory):
         fleet.start_all()
         fleet.wait_for_new_version(0, 1, 2)
         yield fleet
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as driver:
+        yield driver

@@ -22,6 +22,10 @@ def get_text(browser, element_id):
     return browser.find_element("id", element_id).get_attribute("innerText")
 
 
+def wait_for_text(browser, element_id, text):
+    wait_until(lambda: text in get_text(browser, element_id))
+
+
 def count_pixels(browser, color):
     return browser.execute_script(COUNT_PIXELS_SCRIPT, color)
 

@@ -7,7 +7,6 @@ from contextlib import closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
-import pytest
 from msgspec.structs import replace
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
@@ -18,16 +17,9 @@ from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions
 from tests.operations.dashboard_page import count_pixels, get_text, open_dashboard, search_device
 from tests.operations.mock_nodes import PAUSE_REASON, MockNodes, build_summary
-from tests.support.browser import start_browser
 from tests.support.waiting import wait_until
 
 FIRST_CLUSTER_COLOR, PROBLEM_COLOR, UNREACHABLE_COLOR = 0x4269D0, 0xD7191C, 0xD0D5DB
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with start_browser() as driver:
-        yield driver
 
 
 def test_page_follows_tls_nodes_through_a_full_disk_into_a_stop(browser, create_fleet):

@@ -25,6 +25,13 @@ def run_json(*arguments):
     return json.loads(result.stdout)
 
 
+def revoke_devices(state_directory, device_ids, *options):
+    path = state_directory.with_name("revoked.csv")
+    path.write_text("\n".join(["device_id", *device_ids]))
+    result = run_command("device", "revoke", "--from", path, "--state", state_directory, *options)
+    assert result.exit_code == 0, result.output
+
+
 class BackgroundCommand:
     """A command in its own process group, as a shell would start it."""
 

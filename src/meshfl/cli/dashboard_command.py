@@ -1,6 +1,7 @@
 """`meshfl dashboard`."""
 
 import sys
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -28,11 +29,14 @@ def run_dashboard(
 ) -> None:
     """Serve a live, read-only view of a running fleet."""
     from meshfl.dashboard.devices import DeviceTable
+    from meshfl.dashboard.inventory import Inventory
     from meshfl.dashboard.monitor import FleetMonitor
     from meshfl.dashboard.server import serve_dashboard
     from meshfl.readings.fleet import open_fleet
 
-    client = options.create_client(state_directory, urls, token, token_file, ca_file, timeout)
+    create_client = partial(
+        options.create_client, state_directory, urls, token, token_file, ca_file, timeout
+    )
     if fleet_directory is None and state_directory and not urls:
         fleet_directory = find_fleet_directory(state_directory)
     if fleet_directory is None:
@@ -41,7 +45,8 @@ def run_dashboard(
     else:
         fleet = open_fleet(fleet_directory)
         devices = DeviceTable(fleet.device_ids, fleet.positions)
-    serve_dashboard(FleetMonitor(client, devices, has_all_nodes=not urls), port)
+    inventory = Inventory(create_client, state_directory, devices.device_ids)
+    serve_dashboard(FleetMonitor(inventory, devices, has_all_nodes=not urls), port)
 
 
 def find_fleet_directory(state_directory: Path) -> Path | None:

@@ -1,18 +1,22 @@
 """Per-device columns behind the map: position, state, cluster, version and recent traffic."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
 from meshfl.client.schema import FleetInfo, NodeSummary, Serving
+from meshfl.client.status import count_voters
+from meshfl.protocol.status import CURRENT_STATES, describe_freeze
 
 # The browser receives indexes into this tuple.
 STATES = (
     # No queried node hosts the device.
     "unknown",
+    # Revoked, or otherwise no part of the fleet. The map omits it.
+    "removed",
     # Its node is queried, and does not respond.
     "unreachable",
     "training",
@@ -26,6 +30,7 @@ STATES = (
 ROW_TYPE = np.dtype(
     [
         ("state", "u1"),
+        ("is_outside_roster", "?"),
         ("cluster", "<u2"),
         ("node", "<u4"),
         ("serving", object),
@@ -47,6 +52,8 @@ class DeviceView(Struct, frozen=True):
     serving: Serving | None
     # Rounds from `serving` to the head of its cluster; None if that cluster no longer exists.
     lag_rounds: int | None
+    # False if the queried nodes may have missed epochs, which makes `lag_rounds` a lower bound.
+    is_lag_exact: bool
     sent_bytes: int
     load_ratio: float
 
@@ -59,6 +66,15 @@ def normalize_id(device_id: str) -> str:
     return "".join(device_id.casefold().split())
 
 
+def has_current_device(summaries: Iterable[NodeSummary]) -> bool:
+    """Return whether any device follows the fleet's epochs."""
+    return any(
+        group.state in CURRENT_STATES or describe_freeze(group.cluster_id) in (group.reason or "")
+        for summary in summaries
+        for group in summary.groups
+    )
+
+
 class DeviceTable:
     """One row per device. Rows are only appended, so that a row number stays valid."""
 
@@ -66,10 +82,12 @@ class DeviceTable:
         self.device_ids = list(device_ids)
         self.rows = {device_id: row for row, device_id in enumerate(self.device_ids)}
         self.cluster_indexes: dict[str | None, int] = {None: 0}
+        self.are_heads_current = False
         self.mean_sent_bytes = 0.0
         self.traffic_period_seconds = MIN_TRAFFIC_PERIOD_SECONDS
         self._period_start_time = -math.inf
         self._uptimes: dict[str, float] = {}
+        self._roster_size = 0
         self._head_rounds: dict[str, int] = {}
         self._node_indexes: dict[str | None, int] = {None: 0}
         self._positions = np.asarray([] if positions is None else positions, float).reshape(-1, 2)
@@ -97,7 +115,7 @@ class DeviceTable:
         responding = [intern_name(self._node_indexes, summary.name) for summary in summaries]
         states[:] = STATES.index("unreachable")
         states[nodes == 0] = STATES.index(unseen_state)
-        states[np.isin(nodes, responding)] = STATES.index("unknown")
+        states[np.isin(nodes, responding)] = STATES.index("removed")
         for summary in summaries:
             self._update_node(summary)
         if period_count >= 1:
@@ -108,6 +126,24 @@ class DeviceTable:
         sent_bytes = self._table["sent"][is_reachable]
         self.mean_sent_bytes = float(sent_bytes.mean()) if len(sent_bytes) else 0.0
 
+    def mark_removed_rows(
+        self, summaries: Sequence[NodeSummary], fleet: FleetInfo | None, revoked_ids: Iterable[str]
+    ) -> None:
+        """Call it after `update_rows`. A device that a node lists is never removed."""
+        states, is_outside = self._table["state"], self._table["is_outside_roster"]
+        is_unlisted = states <= STATES.index("unreachable")
+        if fleet and fleet.roster_size:
+            voter_count = sum(count_voters(s) for s in summaries if s.epoch == fleet.epoch)
+            if voter_count == fleet.roster_size:
+                is_outside[:] = True
+            elif fleet.roster_size > self._roster_size:
+                is_outside[:] = False
+            self._roster_size = fleet.roster_size
+        is_outside &= is_unlisted
+        is_removed = is_outside.copy()
+        is_removed[[self.rows[name] for name in revoked_ids if name in self.rows]] = True
+        states[is_removed & is_unlisted] = STATES.index("removed")
+
     def find_row(self, text: str) -> int | None:
         """Prefer an exact identifier, then ignore case and white space."""
         if text in self.rows:
@@ -116,7 +152,7 @@ class DeviceTable:
         return next((row for name, row in self.rows.items() if normalize_id(name) == key), None)
 
     def get_view(self, row: int) -> DeviceView:
-        state, cluster, node, serving, _, sent_bytes, _ = self._table[row].item()
+        state, _, cluster, node, serving, _, sent_bytes, _ = self._table[row].item()
         node_name = list(self._node_indexes)[node]
         lag_rounds = None
         if serving and serving.cluster_id in self._head_rounds:
@@ -129,6 +165,7 @@ class DeviceTable:
             cluster_id=list(self.cluster_indexes)[cluster],
             serving=serving,
             lag_rounds=lag_rounds,
+            is_lag_exact=self.are_heads_current,
             sent_bytes=sent_bytes,
             load_ratio=sent_bytes / max(self.mean_sent_bytes, 1),
         )

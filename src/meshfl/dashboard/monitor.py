@@ -2,17 +2,18 @@
 
 import asyncio
 import math
+import secrets
 import time
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.client.alarms import list_alarms, list_notices
-from meshfl.client.fleet import FleetClient
 from meshfl.client.schema import FleetInfo, NodeSummary
 from meshfl.client.status import FleetStatus
 from meshfl.dashboard.clusters import ClusterDetails, ClusterTracker
-from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView
+from meshfl.dashboard.devices import STATES, DeviceTable, DeviceView, has_current_device
+from meshfl.dashboard.inventory import Inventory
 
 MIN_POLL_INTERVAL_SECONDS = 2.0
 # Lengthens the poll interval on large fleets, which bounds the load on their nodes.
@@ -35,6 +36,8 @@ class Snapshot(Struct, frozen=True):
     # Meaning of the indexes in DeviceTable.encode_columns.
     states: tuple[str, ...]
     cluster_ids: list[str | None]
+    # Row numbers and positions are valid only under one `table_id`.
+    table_id: str
     poll_unix_seconds: float
     # How long the next poll has been running.
     pending_seconds: float = 0.0
@@ -43,11 +46,12 @@ class Snapshot(Struct, frozen=True):
 class FleetMonitor:
     """Sends requests only while a page asks for snapshots. State changes on the event loop."""
 
-    def __init__(self, client: FleetClient, devices: DeviceTable, *, has_all_nodes: bool) -> None:
-        """`has_all_nodes` says that `client` queries every node of the fleet."""
+    def __init__(self, inventory: Inventory, devices: DeviceTable, *, has_all_nodes: bool) -> None:
+        """`has_all_nodes` says that `inventory.client` queries every node of the fleet."""
         self._has_all_nodes = has_all_nodes
         self.devices = devices
-        self._client = client
+        self._inventory = inventory
+        self._table_id = secrets.token_hex(8)
         self._fleet: FleetInfo | None = None
         self._clusters = ClusterTracker()
         self._snapshot: Snapshot | None = None
@@ -77,10 +81,12 @@ class FleetMonitor:
         devices.update_rows(
             summaries, status.fleet, now, "unreachable" if has_outage else "unknown"
         )
+        devices.mark_removed_rows(summaries, status.fleet, self._inventory.revoked_ids)
+        devices.are_heads_current = not status.health_outdated and has_current_device(summaries)
         self._fleet = status.fleet or self._fleet
         self._snapshot = Snapshot(
             status=status,
-            alarms=list_alarms(status),
+            alarms=list(filter(None, [*list_alarms(status), self._inventory.problem])),
             notices=list_notices(self._fleet) if self._fleet else [],
             fleet=self._fleet,
             details=self._clusters.details,
@@ -89,14 +95,16 @@ class FleetMonitor:
             traffic_period_seconds=devices.traffic_period_seconds,
             states=STATES,
             cluster_ids=list(devices.cluster_indexes),
+            table_id=self._table_id,
             poll_unix_seconds=time.time(),
         )
         interval_seconds = len(devices.rows) / MAX_POLLED_DEVICES_PER_SECOND
         self._expiry_time = now + max(MIN_POLL_INTERVAL_SECONDS, interval_seconds)
 
     def _poll_nodes(self) -> tuple[FleetStatus, list[NodeSummary]]:
-        summaries = self._client.get_summaries(with_devices=True)
-        status = self._client.get_status(summaries)
+        self._inventory.reload_if_changed()
+        summaries = self._inventory.client.get_summaries(with_devices=True)
+        status = self._inventory.client.get_status(summaries)
         if status.fleet is None:
             return status, []
         current = {
@@ -104,5 +112,7 @@ class FleetMonitor:
             for node, summary in summaries.items()
             if isinstance(summary, NodeSummary) and summary.fleet_id == status.fleet.fleet_id
         }
-        self._clusters.update_details(status.fleet, {**current})
-        return status, list(current.values())
+        # A cluster whose members are all revoked stays in the epochs until the next partition.
+        fleet = replace(status.fleet, clusters=[c for c in status.fleet.clusters if c.member_count])
+        self._clusters.update_details(fleet, {**current})
+        return replace(status, fleet=fleet), list(current.values())

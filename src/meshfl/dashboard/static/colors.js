@@ -15,6 +15,7 @@ const STATE_COLORS = {
   stopped: 0x24292f,
   unreachable: 0xd0d5db,
   unknown: 0xe9e2d0,
+  removed: 0xffffff,
 };
 // These states replace the cluster's color, so that they show in the default mode.
 const MARKED_STATES = ["paused", "stopped", "unreachable", "unknown"];
@@ -40,7 +41,7 @@ const describeState = (state) => ({
 
 // Each mode returns its legend and every device's index into it. Where devices overlap, the highest
 // `layer` wins, so that a paused device or an overloaded bridge is not hidden by its neighbors.
-export const COLOR_MODES = {
+const COLOR_MODES = {
   cluster(snapshot, { clusters, states }) {
     const current = (snapshot.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id);
     const legend = [
@@ -65,3 +66,13 @@ export const COLOR_MODES = {
     indexes: loads.map((tenths) => LOAD_BINS.findIndex((bin) => tenths <= bin.maxTenths)),
   }),
 };
+
+// Removed devices get an entry that neither the map nor the legend shows.
+export function computeColors(mode, snapshot, columns) {
+  const { legend, indexes } = COLOR_MODES[mode](snapshot, columns);
+  const removedState = snapshot.states.indexOf("removed");
+  return {
+    legend: [...legend, { color: 0, isHidden: true }],
+    indexes: indexes.map((index, row) => (columns.states[row] === removedState ? legend.length : index)),
+  };
+}

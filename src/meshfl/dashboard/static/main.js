@@ -1,6 +1,6 @@
 // Polls the dashboard server and connects the controls to the map.
 
-import { COLOR_MODES } from "./colors.js";
+import { computeColors } from "./colors.js";
 import { DeviceMap } from "./map.js";
 import { describeMissingDevice, renderLegend, renderPanels, renderSelection, setContent } from "./panels.js";
 
@@ -12,10 +12,13 @@ const MAX_PENDING_SECONDS = 8;
 const MAX_ALARM_COUNT = 4;
 
 const colorMode = document.getElementById("color-mode");
+const selectionHint = document.getElementById("selection").textContent;
 const map = new DeviceMap(document.getElementById("map"), (row) => selectDevice(`rows/${row}`));
 let snapshot = null;
 let columns = null;
 let selectedRow = null;
+// Only the response to the newest selection is shown.
+let selectionCount = 0;
 
 async function fetchResource(path) {
   const response = await fetch(`api/${path}`, {
@@ -36,8 +39,23 @@ function decodeColumns(buffer) {
   };
 }
 
+const describeError = (error) => (error.name === "TimeoutError" ? "no response" : error.message);
+
+function clearSelection(text) {
+  selectionCount++;
+  selectedRow = null;
+  map.selectRow(null, false);
+  setContent("selection", text);
+}
+
 async function selectDevice(path, shouldCenter = false) {
-  const device = await fetchResource(path);
+  clearSelection("Searching…");
+  const expectedCount = selectionCount;
+  const device = await fetchResource(path).catch((error) => error);
+  if (selectionCount !== expectedCount) return;
+  if (device instanceof Error) {
+    return setContent("selection", `Unknown: the request to meshfl dashboard failed (${describeError(device)}).`);
+  }
   selectedRow = device?.row ?? null;
   map.selectRow(selectedRow, shouldCenter && device !== null);
   if (device) renderSelection(device);
@@ -52,7 +70,7 @@ async function refreshSelection() {
 
 function updateColors() {
   if (!columns) return;
-  const colors = COLOR_MODES[colorMode.value](snapshot, columns);
+  const colors = computeColors(colorMode.value, snapshot, columns);
   map.setColors(colors);
   renderLegend(colors);
 }
@@ -75,8 +93,13 @@ async function refreshPage() {
   if (newest === null) return snapshot && "This page is outdated: meshfl dashboard is starting.";
   if (newest.poll_unix_seconds !== snapshot?.poll_unix_seconds) {
     const newestColumns = decodeColumns(await fetchResource("columns"));
-    if (map.positions.length !== 2 * newestColumns.states.length) {
+    const isOtherTable = snapshot !== null && newest.table_id !== snapshot.table_id;
+    if (isOtherTable || map.positions.length !== 2 * newestColumns.states.length) {
       map.setPositions(new Float32Array(await fetchResource("positions")));
+    }
+    if (isOtherTable) {
+      clearSelection(selectionHint);
+      map.resetView();
     }
     [snapshot, columns] = [newest, newestColumns];
     updateColors();

@@ -100,6 +100,7 @@ export class DeviceMap {
     let nearestRow = null;
     let minSquaredDistance = (CLICK_RADIUS_PIXELS / this.#scale) ** 2;
     for (let row = 0; 2 * row < this.positions.length; row++) {
+      if (this.#colors.legend[this.#colors.indexes[row]]?.isHidden) continue;
       const squared = (this.positions[2 * row] - x) ** 2 + (this.positions[2 * row + 1] - y) ** 2;
       if (squared < minSquaredDistance) [nearestRow, minSquaredDistance] = [row, squared];
     }
@@ -149,6 +150,7 @@ export class DeviceMap {
       const endX = Math.min(width, startX + size);
       const endY = Math.min(height, startY + size);
       const index = indexes[row];
+      if (legend[index].isHidden) continue;
       for (let y = Math.max(0, startY); y < endY; y++) {
         for (let x = Math.max(0, startX); x < endX; x++) {
           const offset = y * width + x;

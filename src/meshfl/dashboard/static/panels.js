@@ -259,14 +259,20 @@ export function renderLegend({ legend, indexes }) {
   const labels = legend.map(({ color, label }, index) =>
     createColorLabel(color, `${label} (${formatCount(counts[index])})`),
   );
-  setContent("legend", ...labels.filter((_, index) => counts[index]));
+  setContent("legend", ...labels.filter((_, index) => counts[index] && !legend[index].isHidden));
 }
 
-function describeServing({ serving, cluster_id, lag_rounds }) {
+function describeLag({ lag_rounds, is_lag_exact }) {
+  const text = `${lag_rounds} ${lag_rounds === 1 ? "round" : "rounds"} behind`;
+  if (is_lag_exact) return { null: "no longer trained", 0: "up to date" }[lag_rounds] ?? text;
+  return lag_rounds ? `at least ${text}` : "lag unknown: the queried nodes may have missed rounds";
+}
+
+function describeServing(device) {
+  const { serving, cluster_id } = device;
   if (!serving) return "serves no version";
   const origin = serving.cluster_id === cluster_id ? "" : ` of ${serving.cluster_id}`;
-  const lag = { null: "no longer trained", 0: "up to date", 1: "1 round behind" }[lag_rounds];
-  const position = `round ${serving.round}, ${lag ?? `${lag_rounds} rounds behind`}`;
+  const position = `round ${serving.round}, ${describeLag(device)}`;
   return `serves version ${serving.version}${origin} (${position})`;
 }
 
@@ -282,6 +288,9 @@ export function renderSelection(device) {
   const name = createElement("strong", {}, device.device_id);
   if (device.state === "unknown") {
     return setContent("selection", name, ": unknown, since no node that responds hosts it");
+  }
+  if (device.state === "removed") {
+    return setContent("selection", name, ": not in the fleet; it was revoked, or has not joined");
   }
   if (!device.node) return setContent("selection", name, `: ${device.state}`);
   const details = [
