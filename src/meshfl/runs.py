@@ -238,7 +238,9 @@ def _run_simulation(
 
         simulation.run_rounds(rounds, should_stop)
     extra_fields = {"link_profile": link_profile} | simulation.get_report_fields()
-    report = run.write_outputs(simulation.observer, settings, simulation.read_model, extra_fields)
+    report = run.write_outputs(
+        simulation.observer, settings, simulation.read_model, extra_fields, run.replay_steps
+    )
     if rounds and stop_signals:
         raise KeyboardInterrupt
     return report
@@ -310,6 +312,7 @@ class RunRequest:
         settings: FleetSettings,
         read_model: "ModelReader",
         extra_fields: Mapping[str, Any] | None = None,
+        unrecorded_replay_steps: int = 0,
     ) -> Report:
         from meshfl.report.summary import format_summary, write_outputs
 
@@ -322,7 +325,7 @@ class RunRequest:
                 report_path=self._report_path,
                 predictions_path=self._predictions_path,
                 html_path=self._html_path,
-                replay_steps=self.replay_steps,
+                replay_steps=unrecorded_replay_steps,
                 extra_fields=extra_fields,
                 evaluate=self.is_evaluated,
             )

@@ -37,14 +37,14 @@ def observe_event(injector, devices, event):
     injector.observe_entry(history.Entry(0.0, "node-0", list(devices), event))
 
 
-def propose_epoch(injector, epoch, proposer=0, partition_hash="first"):
+def propose_epoch(injector, epoch, proposer=0, partition_hash="first", roster=((0, 12),)):
     head = history.HeadSummary("c1", 12, epoch, epoch - 1, "", "", "")
-    proposal = history.Propose(epoch, str(epoch), "", (), partition_hash, (head,))
+    proposal = history.Propose(epoch, str(epoch), "", roster, partition_hash, (head,))
     observe_event(injector, [proposer], proposal)
 
 
-def decide_epoch(injector, epoch):
-    propose_epoch(injector, epoch)
+def decide_epoch(injector, epoch, **fields):
+    propose_epoch(injector, epoch, **fields)
     observe_event(injector, [0], history.Decide(epoch, str(epoch), (), (1, 1)))
 
 
@@ -165,3 +165,12 @@ def test_device_stays_stopped_through_a_node_restart_and_an_overlapping_crash():
     assert timeline[3] == [StartNode(0), SetDeviceRunning(0, 0, False, annotated_count=0)]
     assert timeline[9] == [SetDeviceRunning(0, 0, True, wipe=True)]
     assert timeline[11] == [StartNode(0)]
+
+
+def test_rolling_restart_does_not_wait_for_a_revoked_device():
+    injector = create_injector(schedule.RollingRestart(targets=(0, 1)))
+    assert injector.take_actions(0) == [StopNode(0, "shutdown"), StartNode(0)]
+    decide_epoch(injector, 2, roster=((1, 12),))
+    assert injector.take_actions(1) == []
+    observe_event(injector, [1, 2], history.Commit(2, "2", "c1"))
+    assert injector.take_actions(2) == [StopNode(1, "shutdown"), StartNode(1)]

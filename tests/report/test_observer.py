@@ -181,3 +181,52 @@ def test_progress_without_a_terminal_is_one_plain_line_per_event(run):
     assert "c1 200" in lines[1]
     assert lines[2].endswith("killed [bold]node-1")
     assert "round 1/2 served" in lines[3]
+
+
+def decide_epoch(run, epoch, clusters, roster=((0, DEVICE_COUNT),), **fields):
+    """`clusters` holds each cluster's member count and round."""
+    heads = tuple(
+        history.HeadSummary(name, count, epoch, round_number, "", "", "")
+        for name, (count, round_number) in clusters.items()
+    )
+    run.add_event([7], history.Propose(epoch, f"e{epoch}", "", roster, "", heads, **fields))
+    run.add_event([7], history.Decide(epoch, f"e{epoch}", ((0, DEVICE_COUNT),)))
+
+
+def test_revoked_devices_and_their_empty_cluster_do_not_count():
+    run = ScriptedRun(["node-0", "node-1"], epoch=1)
+    decide_epoch(run, 2, {"c1": (130, 1), "c2": (0, 0)}, roster=((0, 130),))
+    run.serve_round(1, range(130))
+    assert [completed.connected_count for completed in run.observer.rounds] == [130]
+    assert run.observer.member_count == len(run.observer.get_bytes_per_round()) == 130
+    assert [head.cluster_id for head in run.observer.heads] == ["c1"]
+
+
+@pytest.mark.parametrize(("moved_count", "expected"), [(200, [1, 2]), (50, [1, 2]), (2, [4, 5])])
+def test_rounds_follow_new_chains(run, moved_count, expected):
+    for round_number in (1, 2, 3):
+        train_round(run, round_number)
+    for number in (0, 1, 2):
+        clusters = {"c1": (DEVICE_COUNT - moved_count, 3 + number), "c2": (moved_count, number)}
+        decide_epoch(run, 5 + number, clusters)
+        if number:
+            run.add_event(ALL[moved_count:], history.Serve("c1", 5 + number, 3 + number, "m"))
+            run.add_event(ALL[:moved_count], history.Serve("c2", 5 + number, number, "m"))
+        else:
+            run.serve_round(3)
+    assert [completed.round for completed in run.observer.rounds] == [1, 2, 3, *expected]
+
+
+def test_traffic_of_frozen_epochs_is_not_charged_to_earlier_rounds(run):
+    train_round(run, 1)
+    for epoch in range(3, 7):
+        decide_epoch(run, epoch, {"c1": (DEVICE_COUNT, 1)}, frozen_ids=("c1",))
+    run.add_event([0], history.Traffic((5000,)))
+    assert run.observer.get_bytes_per_round()[0] == 1000
+
+
+def test_devices_that_serve_over_links_added_later_count_as_connected(run):
+    run.observer.stop_node("node-1")
+    for round_number in range(1, 6):
+        train_round(run, round_number, [*NODES["node-0"], *NODES["node-2"]])
+    assert (run.observer.completed_round, run.observer.connected_count) == (5, 140)

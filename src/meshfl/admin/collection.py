@@ -12,7 +12,7 @@ from typing import NamedTuple
 from meshfl.admin.compaction import merge_entries, reduce_persist_events, sum_traffic
 from meshfl.checker.files import read_history
 from meshfl.client.results import encode_results
-from meshfl.host.archive import list_versions, read_model
+from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.node.config import NodeConfig
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.history import Entry, Serve
@@ -75,6 +75,7 @@ def collect_results(
     # The history is read first: on a running node, the store then has every version that it names.
     entries = list(sum_traffic(list(read_history(history_path))))
     with open_snapshot(data_directory) as store:
+        settings = read_newest_epoch(store).record.policy.override_settings(config.settings)
         versions = [stored.version for stored in list_versions(store)]
         models = {
             version.model_hash.hex(): model
@@ -84,7 +85,7 @@ def collect_results(
     entries = merge_entries(reduce_persist_events(entries, versions), resolution_seconds)
     selected = models
     if max_bytes is not None:
-        history_bytes = len(encode_results(config.settings, entries, {}))
-        selected = select_models(config.settings, models, max_bytes - history_bytes - MARGIN_BYTES)
-    archive = encode_results(config.settings, entries, selected)
+        history_bytes = len(encode_results(settings, entries, {}))
+        selected = select_models(settings, models, max_bytes - history_bytes - MARGIN_BYTES)
+    archive = encode_results(settings, entries, selected)
     return CollectedResults(archive, len(selected), len(models))

@@ -7,6 +7,7 @@ from random import Random
 from meshfl.admin.placement import Placement
 from meshfl.faults.schedule import Phase, Role, Targets
 from meshfl.protocol.history import Commit, Decide, Entry, Propose, Provision, Save, Start, WaveEnd
+from meshfl.report.decided_epochs import build_roster_mask
 
 BRIDGE_COUNT = 3
 # Recovery is complete when at most this fraction of the fleet is still unconfirmed.
@@ -75,6 +76,10 @@ class FleetTracker:
     def _observe_decision(self, proposal: Propose) -> None:
         if self._decided is None or proposal.epoch > self._decided.epoch:
             self._decided = proposal
+            if self._unrecovered:
+                # An initial device outside the roster is revoked, and never recovers.
+                is_in_roster = build_roster_mask(proposal.roster, self.device_count)
+                self._unrecovered.difference_update((~is_in_roster).nonzero()[0].tolist())
             rounds = [head.round for head in proposal.heads if head.version == proposal.epoch]
             if any(rounds):
                 self.round = max(self.round + 1, *rounds)

@@ -81,6 +81,8 @@ class LocalFleet:
             cleanup.enter_context(lock_directory(self.state_directory))
             orphan_count = self._stop_orphans()
             cleanup.callback(self._stop_nodes)
+            if self.settings.train_fraction < 1:
+                self.observer.trained_range.add_histories(self.history_paths)
             self._tails = [HistoryTail(node.history_path) for node in self.nodes]
             self._start_time, self.observer.start_time = time.monotonic(), time.time()
             if orphan_count:
@@ -153,14 +155,17 @@ class LocalFleet:
                 listener(entry)
 
     def _record_failure(self, node: NodeProcess, exit_code: int | None) -> None:
-        if exit_code is not None and exit_code > 0 and node.name in self._started_nodes:
+        if exit_code is None or exit_code == ExitCode.REVOKED:
+            return
+        if exit_code > 0 and node.name in self._started_nodes:
             self.failures.append(node.describe_exit(exit_code))
 
     def _handle_exit(self, node: NodeProcess, exit_code: int) -> None:
         description = node.describe_exit(exit_code)
         self.observer.stop_node(node.name)
         is_fatal = exit_code > 0 and not self.observer.has_majority
-        if is_fatal or node.name not in self._started_nodes:
+        has_failed_start = node.name not in self._started_nodes and exit_code != ExitCode.REVOKED
+        if is_fatal or has_failed_start:
             raise MeshflError(description)
         self._record_failure(node, exit_code)
         if exit_code != ExitCode.REVOKED:

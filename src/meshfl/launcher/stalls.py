@@ -39,7 +39,7 @@ class StallReporter:
             return
         text = f"{group.device_count:,} devices report {group.state}: {group.reason}"
         insufficient_count = status.state_counts.get("insufficient_history")
-        if insufficient_count == fleet.observer.device_count and not self._awaits_readings:
+        if insufficient_count == fleet.observer.member_count and not self._awaits_readings:
             raise InputError(f"{text}; supply more readings, or a larger --train-fraction")
         self._display.log_line(self._report_seconds, text)
 
@@ -50,5 +50,6 @@ class StallReporter:
         if is_first_report and observer.startup_seconds is not None:
             return observer.startup_seconds + BOOTSTRAP_TIMEOUT_SECONDS
         round_seconds = observer.rounds[-1].elapsed_seconds if observer.rounds else 0.0
-        due_seconds = round_seconds + fleet.settings.round_interval_seconds * bool(observer.rounds)
+        interval_seconds = observer.epochs.get_round_interval(fleet.settings.round_interval_seconds)
+        due_seconds = round_seconds + interval_seconds * bool(observer.rounds)
         return max(self._report_seconds, due_seconds) + STALL_TIMEOUT_SECONDS

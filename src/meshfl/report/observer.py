@@ -3,6 +3,8 @@
 A device is *connected* while it runs in the mesh component that holds a majority of the roster.
 A device that has not started yet counts as connected, so that a slow start delays the rounds. A
 device that restarted counts again once it is confirmed, or after RECOVERY_ROUND_LIMIT rounds.
+
+A device is a *member* of the fleet if it is in the newest roster, or runs and awaits admission.
 """
 
 import math
@@ -14,8 +16,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.protocol import history
+from meshfl.report.decided_epochs import DecidedEpochs, build_roster_mask
 from meshfl.report.restarts import RECOVERY_ROUND_LIMIT, RestartTracker
-from meshfl.report.topology import CutPredicate, Indexes, ObservedTopology
+from meshfl.report.topology import CutPredicate, Indexes, Mask, ObservedTopology
+from meshfl.report.trained_range import TrainedRange
 
 COMPLETION_PERCENT = 99
 # The end of a run interrupts a round. That one counts as unfinished only if it has taken this many
@@ -24,7 +28,7 @@ UNFINISHED_ROUND_FACTOR = 3
 SHUTDOWN_SECONDS = 3.0
 
 # Bits of a device's exclusion mask. It is connected while the mask is zero.
-_STOPPED, _PAUSED, _RECOVERING, _ISOLATED = 1, 2, 4, 8
+_STOPPED, _PAUSED, _RECOVERING, _ISOLATED, _REMOVED = 1, 2, 4, 8, 16
 
 
 @dataclass(frozen=True)
@@ -73,17 +77,19 @@ class RunObserver:
         self.topology = ObservedTopology(device_ids, links)
         self.start_time = start_time
         self.elapsed_seconds = 0.0
-        # The newest decided epoch, and when it was decided.
-        self.epoch, self.epoch_seconds = 0, 0.0
-        # Epoch numbers that were left out during this run.
-        self.skipped_epoch_count = 0
-        self.heads: tuple[history.HeadSummary, ...] = ()
+        self.epochs = DecidedEpochs(len(device_ids))
+        self.trained_range = TrainedRange()
+        # When the newest epoch was decided.
+        self.epoch_seconds = 0.0
         self.proposer_node: str | None = None
         # When the last node had loaded its readings and first started its devices.
         self.startup_seconds: float | None = None
         self.bootstrap_seconds: float | None = None
+        # New chains begin at round 1, and so reset this to 0.
         self.completed_round = 0
         self.rounds: list[CompletedRound] = []
+        # The index in `rounds` of the first round after that reset.
+        self.first_round_index = 0
         self.versions: list[ServedVersion] = []
         self.saves: dict[str, list[tuple[float, history.Save]]] = {}
         self.waves: list[tuple[float, history.WaveEnd]] = []
@@ -101,12 +107,11 @@ class RunObserver:
         self._served_rounds = np.zeros(len(device_ids), np.int32)
         self._served_positions = np.full(len(device_ids), -1, np.int32)
         self._byte_counts = np.zeros(len(device_ids), np.int64)
-        self._roster_size = len(device_ids)
+        self._was_in_roster = np.zeros(len(device_ids), np.bool_)
         self._snapshot_limit = snapshot_limit
         self._is_resumed = False
-        self._round_interval_seconds: float | None = None
-        # No round is due before the last change of the interval, or while a cluster is frozen.
-        self._min_due_seconds = 0.0
+        # Lower versions precede the last reset of `completed_round`, and count as round 0.
+        self._min_counted_version = 0
         self._is_topology_stale = True
         self._proposals: dict[str, history.Propose] = {}
         self._version_positions: dict[history.Serve, int] = {}
@@ -115,12 +120,29 @@ class RunObserver:
         self._recovery_deadlines: dict[int, list[Indexes]] = {}
 
     @property
+    def epoch(self) -> int:
+        return self.epochs.newest.epoch
+
+    @property
+    def heads(self) -> tuple[history.HeadSummary, ...]:
+        return self.epochs.heads
+
+    @property
     def device_count(self) -> int:
+        """The number of device indexes, including those of revoked devices."""
         return len(self._exclusions)
 
     @property
+    def is_member(self) -> Mask:
+        return ~(self._exclusions & _REMOVED).astype(np.bool_)
+
+    @property
+    def member_count(self) -> int:
+        return int(np.count_nonzero(self.is_member))
+
+    @property
     def has_majority(self) -> bool:
-        return 2 * self.connected_count > self._roster_size
+        return 2 * self.connected_count > self.epochs.roster_size
 
     def get_running_count(self) -> int:
         is_stopped = self._exclusions & (_STOPPED | _PAUSED) != 0
@@ -131,11 +153,12 @@ class RunObserver:
         return self._byte_counts.copy()
 
     def get_bytes_per_round(self) -> NDArray[np.float64]:
-        """Divide the byte counts by the epochs that produced a served version.
+        """Divide the members' byte counts by the epochs with a served version or a freeze.
 
         An unfinished round at the end of the run adds bytes only.
         """
-        return self.get_byte_counts() / max(len({served.version for served in self.versions}), 1)
+        numbers = {served.version for served in self.versions} | self.epochs.frozen_numbers
+        return self._byte_counts[self.is_member] / max(len(numbers), 1)
 
     def get_served_positions(self) -> NDArray[np.int32]:
         """Return the position in `versions` of the version each device served last, or -1."""
@@ -167,7 +190,7 @@ class RunObserver:
         While one round stalls, another becomes due in each interval, or in each median round.
         `default_interval_seconds` applies if the histories record no round interval.
         """
-        interval_seconds = self._get_round_interval(default_interval_seconds)
+        interval_seconds = self.epochs.get_round_interval(default_interval_seconds)
         age_seconds = self.elapsed_seconds - self._get_due_seconds(interval_seconds)
         if not self.rounds:
             return [age_seconds] if age_seconds > 0 else []
@@ -205,6 +228,8 @@ class RunObserver:
                 self.saves.setdefault(event.cluster_id, []).append((seconds, event))
             case history.Provision():
                 self.provision_devices(entry.node, entry.devices, event.device_ids)
+            case history.VisibleRange():
+                self.trained_range.add_range(event)
             case history.Start():
                 self._record_start(np.array(entry.devices, int), event)
             case history.Stop():
@@ -230,6 +255,7 @@ class RunObserver:
             self._served_rounds = np.pad(self._served_rounds, padding)
             self._served_positions = np.pad(self._served_positions, padding, constant_values=-1)
             self._byte_counts = np.pad(self._byte_counts, padding)
+            self._was_in_roster = np.pad(self._was_in_roster, padding)
         self.topology.name_devices(devices, device_ids)
         known = self.node_devices.get(node, np.empty(0, int))
         self.node_devices[node] = np.union1d(known, np.array(devices, int))
@@ -263,26 +289,14 @@ class RunObserver:
         self.elapsed_seconds = max(self.elapsed_seconds, seconds)
         return seconds
 
-    def _get_round_interval(self, default_seconds: float) -> float:
-        recorded_seconds = self._round_interval_seconds
-        return default_seconds if recorded_seconds is None else recorded_seconds
-
     def _get_due_seconds(self, interval_seconds: float) -> float:
         """Return the latest time at which the next round should start."""
         if not self.rounds:
-            return self._min_due_seconds
+            return self.epochs.min_due_seconds
         last = self.rounds[-1]
         return max(
-            last.start_seconds + interval_seconds, last.elapsed_seconds, self._min_due_seconds
+            last.start_seconds + interval_seconds, last.elapsed_seconds, self.epochs.min_due_seconds
         )
-
-    def _record_schedule(self, proposal: history.Propose, seconds: float) -> None:
-        is_changed = self._round_interval_seconds not in (None, proposal.round_interval_seconds)
-        self._round_interval_seconds = proposal.round_interval_seconds
-        if proposal.frozen_ids:
-            self._min_due_seconds = math.inf
-        elif is_changed or self._min_due_seconds == math.inf:
-            self._min_due_seconds = seconds
 
     def _record_start(self, devices: Indexes, event: history.Start) -> None:
         restarted = devices[self._has_started[devices]]
@@ -303,20 +317,48 @@ class RunObserver:
         if proposal is None or event.epoch < self.epoch:
             return
         if event.epoch > self.epoch:
-            self.skipped_epoch_count += proposal.gap_length
             self.restarts.round_count += any(h.version == event.epoch for h in proposal.heads)
-        self._record_schedule(proposal, seconds)
-        self.epoch, self.heads, self.epoch_seconds = event.epoch, proposal.heads, seconds
+        new_chain_member_count = self.epochs.count_new_chain_members(proposal)
+        self.epochs.add_epoch(proposal, seconds)
+        self.epoch_seconds = seconds
+        self._update_members(event)
+        if 100 * new_chain_member_count > (100 - COMPLETION_PERCENT) * self.epochs.roster_size:
+            self._reset_completed_round(seconds)
         if entry.node != self.proposer_node:
             self.annotations.append((seconds, f"{entry.node}: hosts the elected proposer"))
         self.proposer_node = entry.node
-        self._roster_size = sum(end - start for start, end in proposal.roster)
         if self.bootstrap_seconds is None and self.heads:
             self.bootstrap_seconds = seconds
         # Once per epoch instead of once per stopped device, because it visits every link.
         if self._is_topology_stale:
             self._refresh_topology()
             self._complete_rounds()
+
+    def _update_members(self, decision: history.Decide) -> None:
+        is_in_roster = build_roster_mask(self.epochs.newest.roster, self.device_count)
+        self._was_in_roster |= build_roster_mask(decision.previous_roster, self.device_count)
+        is_running = self._has_started & (self._exclusions & _STOPPED == 0)
+        is_member, was_member = is_in_roster | (is_running & ~self._was_in_roster), self.is_member
+        if (is_member != was_member).any():
+            self._update_devices(np.flatnonzero(is_member & ~was_member), cleared=_REMOVED)
+            self._update_devices(np.flatnonzero(was_member & ~is_member), added=_REMOVED)
+            self._is_topology_stale = True
+
+    def _reset_completed_round(self, seconds: float) -> None:
+        """Follow the new chains of a repartition, a new horizon or model, or a recovery."""
+        if self.completed_round:
+            self.annotations.append((seconds, "new chains: rounds count from 1 again"))
+        self._recovery_deadlines = {
+            deadline - self.completed_round: devices
+            for deadline, devices in self._recovery_deadlines.items()
+        }
+        self.completed_round, self.first_round_index = 0, len(self.rounds)
+        self._min_counted_version = self.epoch
+        # Position -1 selects the trailing 0.
+        versions = np.array([*(served.version for served in self.versions), 0])
+        self._served_rounds[versions[self._served_positions] < self.epoch] = 0
+        _, self.ahead_count = self._count_devices()
+        self._is_topology_stale = True
 
     def _record_serve(self, devices: list[int], event: history.Serve, seconds: float) -> None:
         if event not in self._version_positions:
@@ -330,7 +372,12 @@ class RunObserver:
         self.restarts.record_serve(devices)
         indexes = np.array(devices, int)
         self._served_positions[indexes] = self._version_positions[event]
-        self._update_devices(indexes, cleared=_RECOVERING, served_round=event.round)
+        served_round = event.round if event.version >= self._min_counted_version else 0
+        self._update_devices(indexes, cleared=_RECOVERING, served_round=served_round)
+        isolated = indexes[self._exclusions[indexes] & _ISOLATED != 0]
+        if len(isolated) and not self._is_topology_stale:
+            linked = self.topology.detect_unknown_links(isolated, event.version)
+            self._update_devices(linked, cleared=_ISOLATED)
         self._complete_rounds()
 
     def _update_devices(
@@ -359,7 +406,9 @@ class RunObserver:
         exclusions = self._exclusions
         exclusions &= 0xFF ^ _ISOLATED
         is_running = exclusions & (_STOPPED | _PAUSED) == 0
-        is_isolated = self.topology.find_isolated_devices(is_running, self.node_devices.values())
+        is_isolated = self.topology.find_isolated_devices(
+            is_running, self.node_devices.values(), self.epoch
+        )
         exclusions[is_isolated] |= _ISOLATED
         self.connected_count, self.ahead_count = self._count_devices()
         self._is_topology_stale = False
@@ -391,7 +440,7 @@ class RunObserver:
         start_seconds = self._training_start_seconds.get(training_epoch, previous_seconds)
         if self.rounds:
             # An election, or epochs that a cluster skipped, may have delayed the training.
-            due_seconds = self._get_due_seconds(self._get_round_interval(math.inf))
+            due_seconds = self._get_due_seconds(self.epochs.get_round_interval(math.inf))
             start_seconds = min(start_seconds, due_seconds)
         return CompletedRound(
             round=self.completed_round,

@@ -18,6 +18,7 @@ from meshfl.report.served import (
     ModelReader,
     collect_served_models,
     count_label_pairs,
+    find_member_rows,
     get_row_clusters,
 )
 
@@ -53,8 +54,9 @@ def render_page(
     cluster_ids += [version.cluster_id for version in observer.versions]
     colors = charts.assign_colors(list(dict.fromkeys(cluster_ids)))
     images = {"traffic": charts.draw_traffic(observer.get_bytes_per_round())}
-    if fleet.positions is not None:
-        images["map"] = charts.draw_map(fleet.positions, get_row_clusters(observer), colors)
+    if fleet.positions is not None and len(rows := find_member_rows(observer)):
+        clusters = get_row_clusters(observer)
+        images["map"] = charts.draw_map(fleet.positions[rows], [clusters[i] for i in rows], colors)
     if observer.versions:
         images["timeline"] = charts.draw_timeline(observer, colors)
     curve = compute_error_curve(observer, fleet, settings, read_model)
@@ -84,11 +86,12 @@ def compute_error_curve(
     observer: RunObserver, fleet: Fleet, settings: FleetSettings, read_model: ModelReader
 ) -> ErrorCurve | None:
     """Evaluate what devices served at the end of some rounds, most densely the first ones."""
-    if settings.train_fraction == 1 or not observer.rounds:
+    current_rounds = observer.rounds[observer.first_round_index :]
+    if settings.train_fraction == 1 or not current_rounds:
         return None
     snapshots = {
         completed.round: completed.served_positions
-        for completed in observer.rounds
+        for completed in current_rounds
         if completed.served_positions is not None
     }
     snapshots.setdefault(observer.completed_round, observer.get_served_positions())

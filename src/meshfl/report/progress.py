@@ -113,9 +113,9 @@ class ProgressDisplay:
         observer = self._observer
         running_count = observer.get_running_count()
         if not observer.heads and running_count < observer.connected_count:
-            return f"starting: {running_count:,} of {observer.device_count:,} devices running"
+            return f"starting: {running_count:,} of {observer.member_count:,} devices running"
         if not observer.has_majority:
-            return f"no majority: {observer.connected_count:,} of {observer.device_count:,} devices"
+            return f"no majority: {observer.connected_count:,} of {observer.member_count:,} devices"
         if not observer.heads:
             return f"waiting for the first epoch: {running_count:,} devices running"
         return (

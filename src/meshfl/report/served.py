@@ -17,9 +17,15 @@ ModelReader = Callable[[str], bytes | None]
 def collect_served_models(
     observer: RunObserver, served_positions: NDArray[np.int32], read_model: ModelReader
 ) -> dict[int, tuple[str, bytes]]:
-    """Return the cluster identifier and the model of each fleet row that serves one."""
+    """Return the cluster identifier and the model of each fleet row that serves one.
+
+    A version from before a change of the horizon or the model is no longer served.
+    """
     row_positions = get_row_positions(observer, served_positions)
-    rows = np.flatnonzero(row_positions >= 0)
+    min_version = observer.epochs.newest.min_version
+    # Position -1 selects the trailing False.
+    is_servable = np.array([*(v.version >= min_version for v in observer.versions), False])
+    rows = np.flatnonzero(is_servable[row_positions])
     models = {}
     for position in np.unique(row_positions[rows]).tolist():
         version = observer.versions[position]
@@ -37,9 +43,16 @@ def collect_served_models(
 def get_row_positions(
     observer: RunObserver, served_positions: NDArray[np.int32]
 ) -> NDArray[np.int32]:
-    """Reorder `served_positions` from device indexes to the rows of the fleet directory."""
+    """Reorder the members' `served_positions` from device indexes to the fleet's rows."""
     indexes = observer.topology.row_indexes
-    return np.where(indexes >= 0, served_positions[indexes], -1)
+    return np.where((indexes >= 0) & observer.is_member[indexes], served_positions[indexes], -1)
+
+
+def find_member_rows(observer: RunObserver) -> NDArray[np.intp]:
+    """A row that no history names counts unless the histories name all members."""
+    indexes, is_member = observer.topology.row_indexes, observer.is_member
+    named_count = sum(is_member[devices].sum() for devices in observer.node_devices.values())
+    return np.flatnonzero(np.where(indexes >= 0, is_member[indexes], named_count < is_member.sum()))
 
 
 def get_row_clusters(observer: RunObserver) -> list[str | None]:

@@ -10,6 +10,7 @@ import numpy as np
 
 from meshfl.checker.verdict import Verdict
 from meshfl.errors import MeshflError
+from meshfl.protocol.history import VisibleRange
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
@@ -40,9 +41,7 @@ def write_outputs(
 
     With `evaluate`, the summary has the errors even if no file needs them.
     """
-    # An upper bound, if earlier runs left out epoch numbers too.
-    replayed_round_count = observer.epoch - observer.skipped_epoch_count - 1
-    settings = include_replayed_range(settings, fleet, replay_steps * replayed_round_count)
+    settings = resolve_settings(observer, fleet, settings, replay_steps)
     summary = build_summary(observer, fleet, settings) | dict(extra_fields or {})
     if verdict is not None:
         summary["verdict"] = msgspec.to_builtins(verdict)
@@ -58,21 +57,27 @@ def write_outputs(
     if predictions_path is not None and "evaluated_device_count" not in summary:
         raise MeshflError(
             f"{predictions_path} was not written: "
-            + ("--replay left no readings held out" if observer.versions else "no model was served")
+            + (
+                "the devices have trained on all readings"
+                if settings.train_fraction == 1
+                else "no model was served under the fleet's present settings"
+            )
         )
     return summary
 
 
-def include_replayed_range(
-    settings: FleetSettings, fleet: Fleet, revealed_step_count: int
+def resolve_settings(
+    observer: RunObserver, fleet: Fleet, settings: FleetSettings, replay_steps: int = 0
 ) -> FleetSettings:
-    """Extend the training range, because readings that were replayed are no longer held out."""
-    if revealed_step_count <= 0:
-        return settings
-    step_count = fleet.get_train_step_count(settings.train_fraction) + revealed_step_count
-    has_held_out_range = step_count + settings.horizon <= fleet.step_count
-    train_fraction = step_count / fleet.step_count if has_held_out_range else 1.0
-    return msgspec.structs.replace(settings, train_fraction=train_fraction)
+    """Return `settings` with the newest epoch's values and the range that was trained on.
+
+    `replay_steps` is for histories without VisibleRange: the simulator's, and those of 0.3.0.
+    """
+    # An upper bound, if earlier runs left out epoch numbers too.
+    step_count = replay_steps * (observer.epoch - observer.epochs.skipped_count - 1)
+    observer.trained_range.add_range(VisibleRange(settings.train_fraction, step_count))
+    settings = observer.epochs.override_settings(settings)
+    return observer.trained_range.override_settings(settings, fleet)
 
 
 def write_json_report(path: Path, summary: Mapping[str, Any]) -> None:
@@ -89,7 +94,7 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
     timeout_counts = Counter(wave.kind for _, wave in observer.waves if wave.timed_out)
     return {
         "format_version": REPORT_FORMAT_VERSION,
-        "device_count": observer.device_count,
+        "device_count": observer.member_count,
         "node_count": len(observer.node_devices),
         "epoch": observer.epoch,
         "clusters": [
@@ -123,7 +128,9 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
         ),
         "unfinished_round_count": len(unfinished_seconds),
         "stalled_seconds": max(unfinished_seconds, default=0.0),
-        "never_served_count": int(np.count_nonzero(observer.get_served_positions() < 0)),
+        "never_served_count": int(
+            np.count_nonzero(observer.get_served_positions()[observer.is_member] < 0)
+        ),
         "restart_rounds": observer.restarts.summarize_waits(),
         "wave_seconds": {
             kind: compute_percentiles(durations)
@@ -151,10 +158,13 @@ def evaluate_run(
     from meshfl.report.collaboration import compare_by_history
     from meshfl.report.evaluation import evaluate_models
 
-    if settings.train_fraction == 1 or not observer.versions:
+    if settings.train_fraction == 1:
         return {}
     served = collect_served_models(observer, observer.get_served_positions(), read_model)
-    round_count = max(version.round for version in observer.versions)
+    if not served:
+        return {}
+    min_version = observer.epochs.newest.min_version
+    round_count = max(v.round for v in observer.versions if v.version >= min_version)
     evaluation = evaluate_models(
         fleet,
         settings,

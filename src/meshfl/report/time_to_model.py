@@ -12,6 +12,7 @@ from meshfl.readings.fleet import Fleet
 from meshfl.report.evaluation import compute_reference, evaluate_models
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader, collect_served_models
+from meshfl.report.summary import resolve_settings
 
 # Larger fleets are evaluated on a sample of this size, stratified by true group.
 DEFAULT_SAMPLE_SIZE = 4000
@@ -61,6 +62,7 @@ def measure_time_to_model(
     max_devices: int | None = DEFAULT_SAMPLE_SIZE,
 ) -> TimeToModel:
     """Evaluate a finished run of either driver. It needs a train_fraction below 1."""
+    settings = resolve_settings(observer, fleet, settings)
     reference = compute_reference(fleet, settings, max_devices=max_devices)
     seconds, rounds = None, []
     for completed in observer.rounds:
@@ -68,6 +70,8 @@ def measure_time_to_model(
         if saved_seconds is None or completed.served_positions is None:
             continue
         served = collect_served_models(observer, completed.served_positions, read_model)
+        if not served:
+            continue
         evaluation = evaluate_models(
             fleet, settings, served, baselines=False, correction=False, max_devices=max_devices
         )

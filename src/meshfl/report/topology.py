@@ -11,6 +11,8 @@ Indexes = NDArray[np.integer]
 Mask = NDArray[np.bool_]
 # Takes the device indexes at the two ends of each link, and returns which links are cut.
 CutPredicate = Callable[[Indexes, Indexes], Mask]
+# A device that is cut off can still serve the versions of this many epochs that were in progress.
+MAX_PENDING_EPOCH_COUNT = 2
 
 
 class ObservedTopology:
@@ -24,6 +26,9 @@ class ObservedTopology:
         self._new_indexes: list[int] = []
         self._new_ids: list[str] = []
         self.is_link_cut: CutPredicate | None = None
+        # For each isolated device, the newest epoch at the time when it became isolated.
+        self._isolation_epochs: dict[int, int] = {}
+        self._devices_with_unknown_links: list[int] = []
 
     @property
     def row_indexes(self) -> NDArray[np.int32]:
@@ -40,7 +45,24 @@ class ObservedTopology:
         self._new_indexes += indexes
         self._new_ids += device_ids
 
-    def find_isolated_devices(self, is_running: Mask, node_devices: Iterable[Indexes]) -> Mask:
+    def detect_unknown_links(self, isolated_devices: Indexes, served_version: int) -> list[int]:
+        """Return the devices that must have got `served_version` over a link that was added later.
+
+        They no longer count as isolated. A run with injected cuts has only the initial links.
+        """
+        if self.is_link_cut is not None:
+            return []
+        linked = [
+            device
+            for device in isolated_devices.tolist()
+            if served_version > self._isolation_epochs[device] + MAX_PENDING_EPOCH_COUNT
+        ]
+        self._devices_with_unknown_links += linked
+        return linked
+
+    def find_isolated_devices(
+        self, is_running: Mask, node_devices: Iterable[Indexes], epoch: int
+    ) -> Mask:
         """Return the running devices outside the largest component of the mesh.
 
         A device that no history has named yet relays as if it were running. A device that was
@@ -62,4 +84,9 @@ class ObservedTopology:
             running = devices[is_running[devices]]
             others = running[~is_enrolled[running]]
             is_isolated[running[is_enrolled[running]]] = 2 * is_isolated[others].sum() > len(others)
+        is_isolated[self._devices_with_unknown_links] = False
+        self._isolation_epochs = {
+            device: self._isolation_epochs.get(device, epoch)
+            for device in np.flatnonzero(is_isolated).tolist()
+        }
         return is_isolated

@@ -1,0 +1,81 @@
+"""`up`, `collect` and `report` after changes of the roster, the settings and the chains."""
+
+import json
+import shutil
+
+import pyarrow.parquet
+import pytest
+
+from meshfl.admin.discovery import connect_fleet
+from meshfl.client.results import read_results
+from meshfl.launcher.collected_run import load_run
+from meshfl.readings.fleet import open_fleet
+from meshfl.report.served import find_member_rows
+from tests.support.commands import revoke_devices, run_command
+from tests.support.running_fleet import wait_for_new_version
+from tests.support.waiting import wait_until
+
+OUTPUT_OPTIONS = "--report", "report.json", "--html", "report.html", "--predictions", "rows.parquet"
+
+
+@pytest.fixture
+def start_up(start_command, uniform_fleet, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    arguments = "up", uniform_fleet, "--state", "state", "--round-interval", 0.3, *OUTPUT_OPTIONS
+    return lambda *options: start_command(*arguments, *options)
+
+
+def read_outputs(directory):
+    report = json.loads((directory / "report.json").read_text())
+    return report, pyarrow.parquet.read_table(directory / "rows.parquet").to_pydict()
+
+
+def test_revoked_node_is_no_failure_and_its_devices_do_not_count(tmp_path, uniform_fleet, start_up):
+    up, state = start_up("--nodes", 4), tmp_path / "state"
+    up.wait_for_output("round 3 served")
+    *remaining, revoked = connect_fleet(state).nodes
+    revoke_devices(state, [device.device_id for device in revoked.list_devices()])
+    wait_until(lambda: remaining[0].get_fleet().roster_size == 45)
+    wait_for_new_version(remaining)
+    up.wait_for_output("exit code 5")
+    up.process.terminate()
+    up.wait_for_exit()
+    report, predictions = read_outputs(tmp_path)
+    assert report["device_count"] == len(set(predictions["device_id"])) == 45
+    assert len(find_member_rows(load_run(open_fleet(uniform_fleet), [state]).observer)) == 45
+
+    start_up("--rounds", report["clusters"][0]["round"] + 2).wait_for_exit()
+    report, _ = read_outputs(tmp_path)
+    assert (report["device_count"], report["never_served_count"]) == (45, 0)
+
+
+def test_rounds_and_evaluation_follow_a_new_horizon(tmp_path, uniform_fleet, start_up):
+    up = start_up()
+    up.wait_for_output("round 5 served")
+    assert run_command("fleet", "set", "horizon=8", "--state", "state").exit_code == 0
+    wait_until(lambda: up.read_output().count("round 2 served") == 2)
+    up.process.terminate()
+    up.wait_for_exit()
+    expected, predictions = read_outputs(tmp_path)
+    assert len(predictions["served_kw"][0]) == 8
+
+    shutil.move("state/changed-settings.json", tmp_path)
+    for node in (tmp_path / "state").glob("node-*"):
+        archive_path = tmp_path / f"results/{node.name}.xz"
+        options = "--history", node / "history.jsonl", "--output", archive_path
+        run_command("collect", node / "node.toml", *options)
+        assert read_results(archive_path).settings.horizon == 8
+    for source in ("results", "state"):
+        assert (
+            run_command("report", uniform_fleet, source, "--report", "report.json").exit_code == 0
+        )
+        assert read_outputs(tmp_path)[0]["error"] == expected["error"]
+
+
+def test_report_counts_the_rounds_after_a_recovery(tmp_path, uniform_fleet, start_up):
+    start_up("--rounds", 6).wait_for_exit()
+    assert run_command("recover", "--state", "state").exit_code == 0
+    start_up("--rounds", 3).wait_for_exit()
+    assert run_command("report", uniform_fleet, "state", *OUTPUT_OPTIONS).exit_code == 0
+    rounds = [entry["round"] for entry in read_outputs(tmp_path)[0]["rounds"]]
+    assert [rounds.count(number) for number in (1, 2, 3)] == [2, 2, 2]
