@@ -16,10 +16,13 @@ class Replay:
         self._steps_per_round = steps_per_round
         self._revealed_count = 0
 
-    def advance(self, newest_epoch: Epoch) -> None:
+    def advance(self, newest_epoch: Epoch) -> int | None:
+        """Return the total of revealed steps if it has grown."""
         # Epoch 1 commits the partition and no round.
         round_count = newest_epoch.record.ancestor_count - 1
         due_count = round_count * self._steps_per_round
         if due_count > self._revealed_count:
             self._reveal_steps(due_count - self._revealed_count)
             self._revealed_count = due_count
+            return due_count
+        return None

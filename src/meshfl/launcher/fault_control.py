@@ -69,8 +69,8 @@ class FaultHooks(DriverHooks):
 
     def finish_slice(self, now: float) -> None:
         self._churn.advance(now)
-        if self._replay:
-            self._replay.advance(self._host.newest_epoch)
+        if self._replay and (step_count := self._replay.advance(self._host.newest_epoch)):
+            self._host.record_visible_range(step_count)
 
     def apply_conditions(self, conditions: NodeConditions) -> None:
         self._clock.set_skew(conditions, time.monotonic())

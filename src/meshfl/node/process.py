@@ -106,6 +106,7 @@ async def _serve(
 ) -> None:
     with closing(Node(options, config, stores, workload_factory)) as node:
         _install_signal_handlers(node)
+        node.host.record_visible_range()
         if prepare_node:
             prepare_node(node)
         is_small = len(node.host.specs) <= MAX_TRIMMED_DEVICE_COUNT
