@@ -208,3 +208,13 @@ def test_a_time_of_day_without_readings_is_forecast_from_adjacent_ones(source, a
     (actual,) = forecast_histories([loads.ravel()[:-72]], source)
     np.testing.assert_allclose(actual, expected, rtol=0.25)
     assert (actual[3] - actual[2] > 0.05 * expected).all()
+
+
+@pytest.mark.xfail(strict=True, reason="two hours cannot tell such a step from an appliance")
+def test_a_single_household_follows_a_step_after_two_hours():
+    loads = generate_loads(30, days=20)
+    expected = 3 * loads[:, :4].sum(axis=1)
+    loads *= np.random.default_rng(0).exponential(1, loads.shape)
+    loads[:, -8:] *= 3
+    ratios = forecast_histories(loads, "local")[:, 0].sum(axis=1) / expected
+    assert np.median(ratios) == pytest.approx(1, abs=0.2)

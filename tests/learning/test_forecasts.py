@@ -184,6 +184,15 @@ def test_a_public_holiday_is_forecast_as_a_sunday(name):
     assert totals["ch-zh"] == pytest.approx([0.5] * 2, abs=0.1)
 
 
+def test_the_day_ahead_total_of_households_follows_a_cold_day():
+    loads = generate_loads(30, days=20)
+    loads *= np.random.default_rng(0).exponential(1, loads.shape)
+    loads[:, -96:] *= 1.4
+    forecasts = create_workload(create_buffer(loads), horizon=96).compute_forecasts(range(30), None)
+    total = sum(sum(forecast.load_kw[48:]) for forecast in forecasts)
+    assert total == pytest.approx(loads[:, -48:].sum(), rel=0.07)
+
+
 def test_the_total_of_households_follows_a_cold_day():
     loads = generate_loads(60, days=20)
     expected_total = 1.4 * loads[:, :4].sum()

@@ -21,7 +21,6 @@ from meshfl.node.storage.store import SqliteStore, UncertainWriteError
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
 from meshfl.readings.log import ReadingLog
-from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS
 from meshfl.readings.posted import StepTotals, build_entries
 from meshfl.readings.series import EMPTY_SERIES, Series
 from meshfl.readings.window import build_window
@@ -270,11 +269,53 @@ async def test_continuous_readings_outrank_the_clock_until_a_current_post(tmp_pa
         await node.post_readings(1, [START], [2])
         assert get_newest_timestamp(node) == end
         await node.post_readings(1, [end - 5 * 3600], [2])
-        assert get_newest_timestamp(node) == end - 5 * 3600 + MAX_CLOCK_SKEW_SECONDS
+        assert get_newest_timestamp(node) == end - 5 * 3600
     async with ReadingNode(tmp_path / "store") as node:
-        assert get_newest_timestamp(node) == end - 5 * 3600 + MAX_CLOCK_SKEW_SECONDS
+        assert get_newest_timestamp(node) == end - 5 * 3600
         monkeypatch.setattr("time.time", lambda: end)
         assert get_newest_timestamp(node) == end
+
+
+@pytest.mark.parametrize(
+    ("device", "timestamp", "load"),
+    [
+        (2, START + DAY, 2),
+        (0, START + DAY, 2),
+        (1, START + DAY, 1),
+        (1, START + DAY, math.nan),
+        (1, START + 5 * DAY, math.nan),
+    ],
+    ids=["other's backfill", "other's correction", "retry", "withdrawal", "future null"],
+)
+@run_async
+async def test_a_post_under_a_clock_that_is_behind_hides_no_reading(
+    tmp_path, monkeypatch, device, timestamp, load
+):
+    end = START + 4 * DAY
+    monkeypatch.setattr("time.time", lambda: end)
+    async with ReadingNode(tmp_path / "store", 3) as node:
+        for index in (0, 1):
+            await node.post_readings(index, range(START, end + 1, 900), np.ones(385))
+        monkeypatch.setattr("time.time", lambda: START + DAY)
+        await node.post_readings(device, [timestamp], [load])
+        assert get_newest_timestamp(node) == end
+    async with ReadingNode(tmp_path / "store", 3) as node:
+        assert get_newest_timestamp(node) == end
+
+
+@run_async
+async def test_each_post_after_a_clock_correction_is_the_origin(tmp_path, monkeypatch):
+    monkeypatch.setattr("time.time", lambda: START + 4 * 3600)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, range(START, START + 4 * 3600, 900), np.ones(16))
+    for timestamp in range(START + 900, START + 6 * 3600, 900):
+        # The sensor's clock is a minute ahead.
+        monkeypatch.setattr("time.time", lambda now=timestamp - 60: now)
+        async with ReadingNode(tmp_path / "store") as node:
+            await node.post_readings(1, [timestamp], [2])
+            assert get_newest_timestamp(node) == timestamp
+        async with ReadingNode(tmp_path / "store") as node:
+            assert get_newest_timestamp(node) == timestamp
 
 
 def build_released_row(device, timestamps, loads):

@@ -195,3 +195,13 @@ def test_a_week_of_history_outlasts_any_long_gaps(tmp_path, channel, gap_days):
     supply_readings(buffer, tmp_path, channel, timestamps, np.ones(len(timestamps)))
     assert buffer.get_window(0).end_step == timestamps[-1] // 900 + 1
     assert buffer.get_window(0).count_readings() > 7 * 96
+
+
+def test_only_the_poll_reads_the_file_of_an_enrolled_device(fleet_path):
+    buffer = open_buffer(fleet_path, "a")
+    buffer.add_device(1, "b")
+    buffer.add_readings(1, [END], [384])
+    assert get_window(buffer, 1)[1].tolist() == [384]
+    buffer.replace_histories(buffer.read_changed_files())
+    assert_array_equal(get_window(buffer, 1)[1], range(385))
+    assert buffer.take_changed_devices() == [1]

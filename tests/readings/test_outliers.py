@@ -117,3 +117,14 @@ def test_node_names_an_outlying_row_in_the_reason(create_fleet):
     client = fleet.get_client(0)
     assert wait_until(lambda: client.get_forecast("d0000000")).origin.year == 2025
     assert "outlying date (2090-01-01)" in client.get_device("d0000000").reason
+
+
+def test_rows_that_a_wrong_clock_set_aside_count_after_its_correction(tmp_path, monkeypatch):
+    timestamps = np.append(build_run("2024-01-01", 3), build_run("2024-01-10", 3))
+    write_fleet(tmp_path, {"a": format_rows(timestamps, np.ones(576))})
+    monkeypatch.setattr("time.time", lambda: int(timestamps[287]))
+    buffer = open_buffer(tmp_path, "a")
+    assert buffer.file_outliers and not buffer.read_changed_files()
+    monkeypatch.setattr("time.time", lambda: int(timestamps[-1]))
+    buffer.replace_histories(buffer.read_changed_files())
+    assert buffer.get_window(0).count_readings() == 576 and not buffer.file_outliers

@@ -138,7 +138,7 @@ class Node:
 
     async def follow_reading_files(self, forecasting: Forecasting) -> None:
         while True:
-            await asyncio.sleep(self.config.readings_poll_seconds)
+            await forecasting.wait_for_poll(self.config.readings_poll_seconds)
             await forecasting.reload_changed_files()
             self.driver.schedule_slice()
 

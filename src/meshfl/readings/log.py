@@ -2,7 +2,8 @@
 
 j<sequence>          journal: the entries of one request, for any devices
 c<slot><start>       chunk: one device's readings from `start` up to its next chunk, in time order
-readings/clock       a Unix time that the node's clock had not passed at the last write
+readings/clock       a Unix time that the node's clock had not passed at any write
+readings/clock<slot> a ClockCorrection of one device
 
 Rows name a device by its *slot*, which belongs to its identifier (node.storage.reading_owners). A
 parameter `device` is a device index.
@@ -21,7 +22,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,6 +42,7 @@ CLOCK_BOUND_SECONDS = 3600
 _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
 _CLOCK_KEY = b"readings/clock"
+_CORRECTION_FORMAT = struct.Struct(">QQ")
 _COUNT_BYTES = 2
 _TIMESTAMP_BYTES = READING_TYPE["timestamp_us"].itemsize
 _OPAQUE_ENTRY_TYPE = np.dtype([("device", "<u4"), ("reading", f"V{READING_TYPE.itemsize}")])
@@ -55,6 +57,15 @@ class RowReader(Protocol):
         """Return, in descending order, the last `row_count` rows of a half-open key range."""
 
 
+class ClockCorrection(NamedTuple):
+    """Records that a device has followed the node's clock back in time."""
+
+    # It applies until the clock passes this bound again.
+    clock_bound: int
+    # The newest reading that the device has posted since.
+    newest_us: int
+
+
 class ReadingLog:
     """Without a `store`, all readings stay pending."""
 
@@ -66,9 +77,10 @@ class ReadingLog:
         self._pending: dict[int, bytearray] = defaultdict(bytearray)
         self.pending_count = 0
         # Keeps acknowledged readings from lying in the future after the node's clock was set back.
-        self.clock_bound = (
-            int.from_bytes(store.read_value(_CLOCK_KEY) or b"") if store else math.inf
-        )
+        self.clock_bound = 0 if store else math.inf
+        # By slot.
+        self._clock_corrections: dict[int, ClockCorrection] = {}
+        self.add_clock_rows(dict(store.scan_prefix(_CLOCK_KEY)) if store else {})
         # The journal rows whose entries were added and which are not deleted yet.
         self.journal_sequences = range(0)
         if rows := store.scan_prefix(b"j") if store else []:
@@ -84,6 +96,23 @@ class ReadingLog:
 
     def _get_slot(self, device: int) -> int:
         return self._slots.get(device, device)
+
+    def get_clock_correction(self, device: int) -> ClockCorrection | None:
+        correction = self._clock_corrections.get(self._get_slot(device))
+        return correction if correction and correction.clock_bound == self.clock_bound else None
+
+    def build_correction_row(self, device: int, newest_us: int) -> dict[bytes, bytes]:
+        key = _CLOCK_KEY + self._get_slot(device).to_bytes(4)
+        return {key: _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)}
+
+    def add_clock_rows(self, rows: dict[bytes, bytes]) -> None:
+        """Apply the durable results of build_clock_row and build_correction_row."""
+        for key, value in rows.items():
+            if slot_bytes := key.removeprefix(_CLOCK_KEY):
+                correction = ClockCorrection(*_CORRECTION_FORMAT.unpack(value))
+                self._clock_corrections[int.from_bytes(slot_bytes)] = correction
+            else:
+                self.clock_bound = int.from_bytes(value)
 
     def build_journal_entries(self, entries: Entries) -> Entries:
         """Return `entries` with each device replaced by its slot."""
@@ -205,10 +234,9 @@ def build_journal_key(sequence: int) -> bytes:
     return _JOURNAL_KEY.pack(b"j", sequence)
 
 
-def build_clock_row(now: float) -> tuple[int, dict[bytes, bytes]]:
-    """Return a `clock_bound` for a write at `now`, and the row that stores it."""
-    bound = int(now) + CLOCK_BOUND_SECONDS
-    return bound, {_CLOCK_KEY: bound.to_bytes(8)}
+def build_clock_row(now: float) -> dict[bytes, bytes]:
+    """Return the row that stores a `clock_bound` for a write at `now`."""
+    return {_CLOCK_KEY: (int(now) + CLOCK_BOUND_SECONDS).to_bytes(8)}
 
 
 def split_entries(entries: Entries) -> Iterator[tuple[int, bytes]]:

@@ -1,13 +1,25 @@
 """Decides which posted readings a window may use, given that the node's clock can be wrong.
 
 A logged reading lies in the future only after the clock was set back. Either the clock was ahead
-and has been corrected, or it is wrong now. Two facts each show a correction: a current reading was
-posted since, or the device's readings jump from the past to the future.
+and has been corrected, or it is wrong now. Two facts each show a correction: the device has posted
+a new, current load since, or its readings jump from the past to the future. Each device decides by
+its own readings, so that no post hides those of another.
 """
 
-from meshfl.readings.log import CLOCK_BOUND_SECONDS, Entries, ReadingLog
+import numpy as np
+
+from meshfl.readings.log import (
+    CLOCK_BOUND_SECONDS,
+    READING_TYPE,
+    Entries,
+    ReadingLog,
+    Readings,
+    build_clock_row,
+    join_readings,
+    split_entries,
+)
 from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS, MIN_PLAUSIBLE_TIMESTAMP
-from meshfl.readings.posted import MICROSECONDS_PER_SECOND
+from meshfl.readings.posted import MAX_TIMESTAMP_US, MICROSECONDS_PER_SECOND
 from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
 
 
@@ -28,6 +40,10 @@ def find_logged_range(
 ) -> range:
     """Return the usable range at `now`, or at the time of the last post if the clock is wrong."""
     usable = compute_usable_range(history_end, now)
+    if correction := log.get_clock_correction(device):
+        # The tolerance for a sender's clock would admit readings from before the correction.
+        last_us = max(int(now * MICROSECONDS_PER_SECOND), correction.newest_us)
+        return range(usable.start, last_us + 1)
     if now >= log.clock_bound - CLOCK_BOUND_SECONDS:
         return usable
 
@@ -42,9 +58,35 @@ def find_logged_range(
     return compute_usable_range(history_end, log.clock_bound)
 
 
-def needs_clock_row(log: ReadingLog, entries: Entries, step_seconds: int, now: float) -> bool:
-    """Return whether storing `entries` at `now` must move `log.clock_bound`, either way."""
-    if now >= log.clock_bound - CLOCK_BOUND_SECONDS:
-        return now > log.clock_bound
-    age_seconds = now - int(entries["timestamp_us"].max()) / MICROSECONDS_PER_SECOND
-    return now >= MIN_PLAUSIBLE_TIMESTAMP and age_seconds <= MAX_CLOCK_SKEW_SECONDS + step_seconds
+def build_clock_rows(
+    log: ReadingLog, entries: Entries, step_seconds: int, now: float
+) -> dict[bytes, bytes]:
+    """Return the rows on the clock that must be stored with `entries` at `now`."""
+    if now > log.clock_bound:
+        return build_clock_row(now)
+    rows: dict[bytes, bytes] = {}
+    is_set_back = MIN_PLAUSIBLE_TIMESTAMP <= now < log.clock_bound - CLOCK_BOUND_SECONDS
+    for device, records in split_entries(entries[~np.isnan(entries["load_kw"])]):
+        readings, correction = (
+            np.frombuffer(records, READING_TYPE),
+            log.get_clock_correction(device),
+        )
+        if correction or (is_set_back and _follows_clock(log, device, readings, step_seconds, now)):
+            newest_us = readings["timestamp_us"].max(
+                initial=correction.newest_us if correction else 0
+            )
+            rows |= log.build_correction_row(device, int(newest_us))
+    return rows
+
+
+def _follows_clock(
+    log: ReadingLog, device: int, readings: Readings, step_seconds: int, now: float
+) -> bool:
+    """Return whether a device with future readings posts a current one, other than as a retry."""
+    start_us = int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND)
+    stop_us = int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1
+    if next(log.read_backward(device, stop_us, MAX_TIMESTAMP_US), None) is None:
+        return False
+    is_current = (readings["timestamp_us"] >= start_us) & (readings["timestamp_us"] < stop_us)
+    logged = join_readings(log.read_backward(device, start_us, stop_us))
+    return not set(readings[is_current].tolist()) <= set(logged.tolist())

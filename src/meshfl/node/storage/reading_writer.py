@@ -9,8 +9,8 @@ from meshfl.errors import StorageError
 from meshfl.node.event_loop import yield_until_idle
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
-from meshfl.readings.log import Entries, ReadingLog, build_clock_row, build_journal_key
-from meshfl.readings.post_dates import needs_clock_row
+from meshfl.readings.log import Entries, ReadingLog, build_journal_key
+from meshfl.readings.post_dates import build_clock_rows
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
 # when the journal takes at most 2 kB per device, but not below the minimum for the node.
@@ -60,14 +60,13 @@ class ReadingWriter:
     async def _store_entries(self, entries: Entries, now: float) -> None:
         if self._count_excess_readings() > MAX_BACKLOG_READINGS:
             await self.wait_for_compaction()
-        moves_bound = needs_clock_row(self._log, entries, self._buffer.step_seconds, now)
-        clock_bound, rows = build_clock_row(now) if moves_bound else (0, {})
+        clock_rows = build_clock_rows(self._log, entries, self._buffer.step_seconds, now)
         journal_entries = self._log.build_journal_entries(entries)
-        rows[build_journal_key(self._next_sequence)] = journal_entries.tobytes()
+        rows = clock_rows | {build_journal_key(self._next_sequence): journal_entries.tobytes()}
         self._next_sequence += 1
         commit = self._writer.submit_batch(rows)
         # Callbacks run in the order of the sequence numbers, which is the order after a restart.
-        commit.add_done_callback(partial(self._finish_commit, journal_entries, clock_bound))
+        commit.add_done_callback(partial(self._finish_commit, journal_entries, clock_rows))
         if not await commit:
             if self._writer.is_failure_uncertain:
                 raise StorageError(
@@ -89,7 +88,7 @@ class ReadingWriter:
                 await yield_until_idle()
 
     def _finish_commit(
-        self, journal_entries: Entries, clock_bound: int, commit: asyncio.Future[bool]
+        self, journal_entries: Entries, clock_rows: dict[bytes, bytes], commit: asyncio.Future[bool]
     ) -> None:
         log = self._log
         # A row can be durable although its commit failed, so it is deleted like the others.
@@ -97,7 +96,7 @@ class ReadingWriter:
         if commit.cancelled() or not commit.result():
             return
         log.add_journal_entries(journal_entries)
-        log.clock_bound = clock_bound or log.clock_bound
+        log.add_clock_rows(clock_rows)
         if self._compaction is None and self._count_excess_readings() >= 0:
             self._compaction = asyncio.create_task(self._compact_journal())
             self._compaction.add_done_callback(self._finish_compaction)
