@@ -27,3 +27,5 @@ list no devices, and are enforced as before.
 **Test.** The scopes `recorded_key` and `unrecorded_key` in `tests/consensus/test_search.py` find a fork if either half
 of the rule is removed. The scopes `replacement` and `replacement_blackout` have no violation in 822,526 and 1,270,857
 states.
+One seed in 9 of the fault campaign moves cuts between both processes (`tests/simulator/test_replacements.py`); 400 such
+runs passed.

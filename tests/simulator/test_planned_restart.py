@@ -76,7 +76,7 @@ def test_overlapping_clean_restarts_keep_the_quorum_after_a_failed_proposal(dela
 
 
 @pytest.mark.parametrize("end", ["depositor", "holder"])
-@pytest.mark.parametrize("is_started", [False])
+@pytest.mark.parametrize("is_started", [False, True])
 def test_a_seal_is_redeemed_after_the_revocation_of_an_end_of_its_link(
     monkeypatch, end, is_started
 ):
