@@ -27,7 +27,8 @@ def test_a_node_with_a_frozen_disk_is_not_ready(create_fleet, has_rounds):
         executor.submit(post_until_stalled)
         try:
             wait_until(lambda: not client.is_ready())
-            with pytest.raises(NodeError, match="slow or frozen"):
+            cause = "slow or frozen" if has_rounds else "a write has not returned"
+            with pytest.raises(NodeError, match=cause):
                 client.send_request("GET", "/readyz")
         finally:
             fleet.kill_nodes(0)

@@ -142,7 +142,7 @@ class WaveParticipant(ChainPeer):
             membership=self.membership,
             models=self.models,
             device_id=self._device_id,
-            location=self._platform.location,
+            platform=self._platform,
             holder_children=self._holder_children,
         )
         self._start_task(source, task, reversed(routes))

@@ -58,10 +58,7 @@ class DelegationTask(ValidationTask, kw_only=True):
         is_open = waves.is_open and waves.wave_id == header.wave_id
         if self.request.delegations and is_open and self.replica.head.hash == header.head_hash:
             if self.delegations is None:
-                # The host applies the head's policy only once that is durable.
-                self.collect.platform.apply_policy(
-                    self.collect.platform, self.replica.head.record.policy
-                )
+                self._follow_policy()
                 self.delegations = self._route_delegations()
                 self._request_models(self.delegations.get(NO_DEVICE, ()))
             if not self.required_hashes.isdisjoint(self.models.requests):

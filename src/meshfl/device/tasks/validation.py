@@ -6,7 +6,7 @@ from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult, 
 from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.round_messages import Validation
-from meshfl.protocol.workload import JobError
+from meshfl.protocol.workload import JobError, Platform
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.validation import merge_validation_results
 
@@ -15,7 +15,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
     membership: Membership
     models: ModelCache
     device_id: str
-    location: int
+    platform: Platform
     # The task adds the child that reported each possible witness.
     holder_children: dict[str, int]
     is_scoring: bool = False
@@ -51,9 +51,14 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
                 scored = tuple(filter(None, map(models.get_model, group.model_hashes)))
                 self.is_scoring = len(scored) == len(group.model_hashes)
                 if self.is_scoring:
+                    self._follow_policy()
                     self.port.compute(ScoreJob(scored), self._handle_losses)
         replica.persist_state()
         return True
+
+    def _follow_policy(self) -> None:
+        """The host does so once the head is durable, which a validation does not wait for."""
+        self.platform.apply_policy(self.platform, self.replica.head.record.policy)
 
     def _advance_work(self) -> bool:
         if self.replica.is_durable:
@@ -76,7 +81,7 @@ class ValidationTask(WaveTask[Validation], kw_only=True):
                 losses = outcome if isinstance(outcome, tuple) else ()
                 result = ValidationResult(
                     group.cluster_index,
-                    (Witness(self.device_id, self.location, is_member, self.port.index),),
+                    (Witness(self.device_id, self.platform.location, is_member, self.port.index),),
                     scored_count=int(bool(losses)),
                     loss_sums=losses,
                     failed_count=int(isinstance(outcome, JobError)),
