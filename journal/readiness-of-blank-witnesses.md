@@ -16,12 +16,17 @@ While a round is missing, blank devices stay unready. If all voters answer and i
 the holders record that, so that it blocks nobody later. A device that still needs a comparison repeats its request
 with a backoff. The return of a holder, or a revocation, asks for one too.
 
+A first attempt let a comparison that saw all rounds end a blank device's restoration. But a round may be only in a custodian's
+copy, which no digest covers, and the device's newer versions masked it in the totals. A blank witness now always needs a pass, and each
+custodian with copies reports totals.
+
 Sets of version numbers were rejected on paper: each skipped epoch adds a run, so they would grow with the history.
 
 **Cost.** About 10 bytes per cluster in the collect answers on the holders' paths (computed). While all holders of some version
 are absent, every blank or new device is unready, also one that witnessed nothing. The index is rebuilt once.
 
-**Left.** A cluster that a repartition has ended has no head, so only the auditors' totals reveal that its holders are absent.
+**Left.** A cluster that has ended has no head. Each node records its last announced round instead. If no connected
+holder has that record, only the gaps below the highest reachable round are noticed.
 
 **Tests.** `test_readiness_does_not_wait_for_the_round_interval` and
 `test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions` in `tests/rounds/test_witness_succession.py`.

@@ -221,7 +221,12 @@ def test_a_blank_witness_gets_its_versions_when_their_holders_return(profile):
 
 
 @pytest.mark.parametrize("is_holder_late", [False, True])
-def test_another_node_supplies_the_versions_that_all_witnesses_lost(is_holder_late):
+@pytest.mark.parametrize("is_saturated", [False, True])
+def test_another_node_supplies_the_versions_that_all_witnesses_lost(
+    monkeypatch, is_saturated, is_holder_late
+):
+    if is_saturated:
+        monkeypatch.setattr("meshfl.rounds.restoration.MAX_FALSE_POSITIVE_COUNT", 0)
     with create_simulation(LightFleet(32, 16, 1, mean_degree=24)) as simulation:
         run_to_round(simulation, 6)
         saves = list_saves(simulation, 5)

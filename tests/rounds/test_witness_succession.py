@@ -3,7 +3,7 @@
 import pytest
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
-from meshfl.protocol.policy import SetFrozen
+from meshfl.protocol.policy import SetFrozen, SetSettings
 from meshfl.rounds import witness_succession
 from meshfl.simulator.light_fleet import LightFleet
 from tests.rounds.support import (
@@ -120,13 +120,21 @@ def test_readiness_does_not_wait_for_the_round_interval(seed):
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(is_revoked):
+@pytest.mark.parametrize("has_cluster_ended", [False, True])
+def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(
+    has_cluster_ended, is_revoked
+):
     fleet = LightFleet(11, 11, 1, mean_degree=10, round_interval_seconds=900)
     with start_simulation(fleet) as simulation:
         run_to_round(simulation, 3)
         saves = list_saves(simulation, 2)
         blank_node, *holder_nodes = find_nodes(simulation, saves[0].witnesses)
         other_nodes = sorted(set(range(11)) - {blank_node, *holder_nodes})
+        if has_cluster_ended:
+            # The new chain gets other witnesses.
+            cut_off_nodes(simulation, {blank_node, *holder_nodes})
+            simulation.issue_directive(other_nodes[0], SetSettings((("horizon", 8),)))
+            simulation.run_for(60)
         for node in other_nodes:
             restart_node(simulation, node)
             run_until_ready(simulation, node)
@@ -147,3 +155,22 @@ def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(is
         restart_node(simulation, other_nodes[-2], "empty")
         run_until_ready(simulation, other_nodes[-2], timeout_seconds=60)
     assert is_revoked or list_missing_copies(simulation, saves) == []
+
+
+@pytest.mark.xfail(strict=True, reason="no disk has a record of the ended cluster's last round")
+def test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_were_replaced():
+    fleet = LightFleet(11, 11, 1, mean_degree=10, round_interval_seconds=900)
+    with start_simulation(fleet) as simulation:
+        run_to_round(simulation, 3)
+        witness_nodes = find_nodes(simulation, list_saves(simulation, 1)[0].witnesses)
+        other_nodes = sorted(set(range(11)) - set(witness_nodes))
+        cut_off_nodes(simulation, set(witness_nodes))
+        simulation.issue_directive(other_nodes[0], SetSettings((("horizon", 8),)))
+        simulation.run_for(60)
+        for node in other_nodes:
+            restart_node(simulation, node, "empty")
+            simulation.run_for(60)
+        cut_off_nodes(simulation, set(witness_nodes[1:]))
+        restart_node(simulation, witness_nodes[0], "empty")
+        simulation.run_for(1000)
+        assert simulation.get_hosts()[witness_nodes[0]].count_restoring_devices()

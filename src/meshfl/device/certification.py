@@ -22,7 +22,7 @@ class Certifier:
         self._runner = runner
         self._get_head = get_head
         self._certified: dict[str, Version] = {}
-        self._unannounced: dict[Version, tuple[str, ...]] = {}
+        self._unannounced: dict[Version, dict[str, int]] = {}
 
     def is_certified(self, head: Version) -> bool:
         return head.round == 0 or self._certified.get(head.cluster_id) == head
@@ -33,7 +33,11 @@ class Certifier:
             return None
         heads = enumerate(entry.head for entry in self._get_head().record.clusters)
         witnesses, self._unannounced = self._unannounced, {}
-        return SavedHeads(tuple((i, witnesses[head]) for i, head in heads if head in witnesses))
+        saved = {index: witnesses[head] for index, head in heads if head in witnesses}
+        return SavedHeads(
+            tuple((cluster_index, tuple(devices)) for cluster_index, devices in saved.items()),
+            tuple(index for devices in saved.values() for index in devices.values()),
+        )
 
     def certify_heads(
         self,
@@ -68,10 +72,10 @@ class Certifier:
         for cluster_index, head in heads.items():
             witnesses = [witness for index, witness in answer.witnesses if index == cluster_index]
             if has_enough_witnesses(witnesses, locations):
-                device_ids = tuple(sorted({witness.device_id for witness in witnesses}))
-                self._certified[head.cluster_id], self._unannounced[head] = head, device_ids
+                indexes = dict(sorted((witness.device_id, witness.index) for witness in witnesses))
+                self._certified[head.cluster_id], self._unannounced[head] = head, indexes
                 model_hash = head.model_hash.hex()
                 self._port.record(
-                    Save(head.cluster_id, head.version, head.round, model_hash, device_ids)
+                    Save(head.cluster_id, head.version, head.round, model_hash, tuple(indexes))
                 )
         on_finished()

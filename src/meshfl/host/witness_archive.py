@@ -3,7 +3,7 @@
 import heapq
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice, repeat
+from itertools import chain, islice, repeat
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap64
@@ -20,7 +20,12 @@ from meshfl.protocol.archive_messages import (
     WitnessGroup,
 )
 from meshfl.protocol.durable import DurableState
-from meshfl.protocol.round_coverage import RoundCoverage, decode_rounds, encode_coverage
+from meshfl.protocol.round_coverage import (
+    RoundCoverage,
+    build_final_key,
+    decode_rounds,
+    encode_coverage,
+)
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
@@ -51,6 +56,10 @@ class WitnessArchive:
         self._announced_counts: Counter[str] = Counter()
         # By cluster and witness, the newest version in those counts.
         self._announced_versions: dict[tuple[str, str], int] = {}
+        # By current cluster, its newest announced round.
+        self._announced_rounds: dict[str, int] = {}
+        # The device indexes of the witnesses that the next batch may add.
+        self._announced_indexes: dict[str, int] = {}
         # The revocation count at the last poll that finished, and that found enough copies.
         self._polled_count = self._redundant_count = int(store.read_value(POLLED_KEY) or -1)
 
@@ -77,11 +86,11 @@ class WitnessArchive:
         if device_id == self._custodian_id:
             self._custodian_id = None
 
-    def build_coverage(self, device_id: str, cluster_ids: Iterable[str]) -> RoundCoverage | None:
-        if device_id != self._custodian_id:
-            return None
-        rounds = self.index.rounds
-        return encode_coverage({key: rounds[key] for key in cluster_ids if key in rounds})
+    def build_coverage(self, device_id: str) -> RoundCoverage | None:
+        return encode_coverage(self.index.rounds) if device_id == self._custodian_id else None
+
+    def has_copies(self, device_id: str) -> bool:
+        return len(self.list_groups()) > len(self.index.by_device.get(device_id, ()))
 
     def add_lost_rounds(self, lost_rounds: RoundCoverage) -> None:
         for cluster_id, encoded in lost_rounds.items():
@@ -95,6 +104,9 @@ class WitnessArchive:
         for number in islice(numbers, SUCCESSOR_BATCH_SIZE):
             self._add_witnesses(number, group.cluster_id, (), named)
         return len(numbers) > SUCCESSOR_BATCH_SIZE
+
+    def get_witness_indexes(self) -> Mapping[str, int]:
+        return self.index.device_indexes
 
     def set_witness_indexes(self, indexes: Mapping[str, int]) -> None:
         for device_id, index in indexes.items():
@@ -130,12 +142,18 @@ class WitnessArchive:
     def count_announcement(self, state: DurableState) -> None:
         if state.saved is None:
             return
-        witnesses = dict(state.saved.witnesses)
+        witnesses, rounds = dict(state.saved.witnesses), self._announced_rounds
+        self._announced_indexes.update(
+            zip(chain(*witnesses.values()), state.saved.indexes, strict=False)
+        )
+        for cluster_id in sorted(rounds.keys() - state.head.cluster_indexes):
+            self.index.add_rounds(build_final_key(cluster_id), [rounds.pop(cluster_id)])
         for cluster_index, head in enumerate(entry.head for entry in state.head.record.clusters):
             for device_id in witnesses.get(cluster_index, ()):
                 if head.version > self._announced_versions.get((head.cluster_id, device_id), -1):
                     self._announced_versions[head.cluster_id, device_id] = head.version
                     self._announced_counts[device_id] += 1
+                    rounds[head.cluster_id] = max(head.round, rounds.get(head.cluster_id, 0))
 
     def count_expected_versions(self) -> dict[str, int]:
         return self._announced_counts | self.index.count_saved_versions()
@@ -232,12 +250,10 @@ class WitnessArchive:
                 number, cluster_id = archive.parse_version_key(prefix, key)
                 witnesses = archive.decode_witnesses(value)
                 self._add_witnesses(number, cluster_id, witnesses, ())
-                for device_id in witnesses:
-                    if self.index.device_indexes.get(device_id) == NO_DEVICE:
-                        # It was absent in a poll, and a new version depends on it.
-                        self.index.set_device_index(device_id, None)
                 if round_number := archive.read_round(rows.get, number, cluster_id):
                     self.index.add_rounds(cluster_id, [round_number])
+        self.set_witness_indexes(self._announced_indexes)
+        self._announced_indexes = {}
         self._rows_in_flight = self._unwritten_rows.copy()
         batch |= self._rows_in_flight
 

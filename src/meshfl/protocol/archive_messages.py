@@ -68,6 +68,8 @@ class RestoreRequest(WireStruct, frozen=True, tag=42):
     includes_copies: bool = False
     # It also visits the subtrees whose witness filter rules `device_id` out.
     is_exhaustive: bool = True
+    # If not empty, it visits only the subtrees of these holders. From encode_indexes.
+    targets: bytes = b""
 
 
 class VersionQuery(WireStruct, frozen=True, tag=75):
@@ -92,6 +94,8 @@ class WitnessPoll(WireStruct, frozen=True, tag=73):
     successor_ids: tuple[str, ...]
     # For this many hops, the poll also visits subtrees without a holder.
     hop_count: Count
+    # As in RestoreRequest. They include the sender.
+    targets: bytes = b""
 
 
 class PolledDevice(WireStruct, frozen=True):
@@ -171,8 +175,11 @@ class Archive(Protocol):
     def build_digests(self, device_id: str, head_epoch: int) -> list[PairDigest]:
         """Return the total of `device_id`, and both digests for each of its peers."""
 
-    def build_coverage(self, device_id: str, cluster_ids: Iterable[str]) -> RoundCoverage | None:
+    def build_coverage(self, device_id: str) -> RoundCoverage | None:
         """Return the node's held and lost rounds, if `device_id` is its custodian."""
+
+    def has_copies(self, device_id: str) -> bool:
+        """Return whether the node holds a version that does not name `device_id`."""
 
     def add_lost_rounds(self, lost_rounds: RoundCoverage) -> None: ...
 
@@ -180,6 +187,8 @@ class Archive(Protocol):
 
     def name_successors(self, group: WitnessGroup, device_ids: Iterable[str]) -> bool:
         """Add `device_ids` to one batch of the versions of `group`. Return whether any remain."""
+
+    def get_witness_indexes(self) -> Mapping[str, int]: ...
 
     def set_witness_indexes(self, indexes: Mapping[str, int]) -> None:
         """Store device indexes by identifier. NO_DEVICE marks a witness that has its successors."""

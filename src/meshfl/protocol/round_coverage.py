@@ -13,8 +13,10 @@ from meshfl.protocol.index_runs import decode_runs, encode_runs
 from meshfl.protocol.records import Epoch
 
 _ROUND_LIMIT = (1 << 32) - 1
+# No cluster identifier starts with it.
+_FINAL_PREFIX = "/"
 
-# By cluster identifier, a non-empty set of rounds; see meshfl.protocol.index_runs.
+# By cluster identifier or build_final_key, a non-empty set of rounds; see protocol.index_runs.
 RoundCoverage = dict[str, bytes]
 
 
@@ -40,12 +42,23 @@ def merge_coverage(
     return merged
 
 
+def build_final_key(cluster_id: str) -> str:
+    """Return the key of the rounds that nodes saw as the last saved one of an ended cluster."""
+    return _FINAL_PREFIX + cluster_id
+
+
 def find_missing_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> RoundCoverage | None:
     """Return the rounds before `epoch` that `coverage` lacks. Its own may not be saved yet."""
+    held = {key: decode_rounds(encoded) for key, encoded in (coverage or {}).items() if encoded}
+    last_rounds: dict[str, int] = {}
+    for key, rounds in held.items():
+        cluster_id = key.removeprefix(_FINAL_PREFIX)
+        last_rounds[cluster_id] = max(rounds.max(), last_rounds.get(cluster_id, 0))
+    for head in (entry.head for entry in epoch.record.clusters):
+        last_rounds[head.cluster_id] = head.round - (head.version == epoch.number)
     return encode_coverage(
         {
-            head.cluster_id: BitMap(range(1, head.round + (head.version < epoch.number)))
-            - decode_rounds((coverage or {}).get(head.cluster_id, b""))
-            for head in (entry.head for entry in epoch.record.clusters)
+            cluster_id: BitMap(range(1, last_round + 1)) - held.get(cluster_id, FrozenBitMap())
+            for cluster_id, last_round in last_rounds.items()
         }
     )

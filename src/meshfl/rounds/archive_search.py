@@ -16,7 +16,6 @@ from pyroaring import BitMap
 from meshfl.protocol.archive_messages import (
     ArchivedVersion,
     RestoreReply,
-    RestoreRequest,
     SearchRequest,
     VersionQuery,
     WitnessPoll,
@@ -102,11 +101,12 @@ class ArchiveSearch:
             del self._searches[next(iter(self._searches))]
         tree, routes, index = self._tree, self._routes, self._port.index
         expected = routes.list_expected_holders()
+        if not isinstance(request, VersionQuery) and request.targets:
+            expected &= decode_indexes(request.targets)
         reached, targets = expected & BitMap([index]), set(routes.by_child)
-        if isinstance(request, RestoreRequest) and not request.is_exhaustive:
-            for child in routes.list_excluded_children(request.device_id):
-                targets.remove(child)
-                reached |= routes.by_child[child]
+        for child in routes.list_excluded_children(request):
+            targets.remove(child)
+            reached |= routes.by_child[child]
         reply = replace(
             self._responder.answer_request(request),
             has_settled_root=routes.is_settled_root(),

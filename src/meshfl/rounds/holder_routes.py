@@ -9,7 +9,7 @@ import math
 
 from pyroaring import BitMap, FrozenBitMap
 
-from meshfl.protocol.archive_messages import HolderRoute
+from meshfl.protocol.archive_messages import HolderRoute, SearchRequest, VersionQuery, WitnessPoll
 from meshfl.protocol.effects import Port
 from meshfl.protocol.records import decode_indexes, encode_indexes
 from meshfl.protocol.tree_view import TreeView
@@ -67,8 +67,15 @@ class HolderRoutes:
             filters = {c: bits for c, bits in (self._filters or {}).items() if c in self.by_child}
             self._filters = filters | {child: filters.get(child, 0) | witness_filter}
 
-    def list_excluded_children(self, device_id: str) -> list[int]:
-        """Return the children whose holders share no version with `device_id`."""
+    def list_excluded_children(self, request: SearchRequest) -> list[int]:
+        """Return the children whose holders `request` does not concern."""
+        if isinstance(request, VersionQuery):
+            return []
+        if targets := decode_indexes(request.targets):
+            return [child for child, holders in self.by_child.items() if not holders & targets]
+        if isinstance(request, WitnessPoll) or request.is_exhaustive:
+            return []
+        device_id = request.device_id
         filters = (self._filters or {}).items()
         return [c for c, bits in filters if c in self.by_child and not may_contain(bits, device_id)]
 

@@ -29,7 +29,7 @@ from meshfl.protocol.archive_messages import (
 )
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.records import Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.round_coverage import RoundCoverage, find_missing_rounds
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
@@ -101,7 +101,6 @@ class Restorer:
         "_is_new_disk",
         "_is_pass_conclusive",
         "_is_pass_due",
-        "_is_successor",
         "_member",
         "_needs_all_rounds",
         "_omission_epoch",
@@ -112,6 +111,7 @@ class Restorer:
         "_request_count",
         "_request_round",
         "_succession",
+        "_suppliers",
         "_tree",
         "_unsupplied_count",
         "routes",
@@ -146,7 +146,9 @@ class Restorer:
         # The next witness filter decides whether a pass is due.
         self._is_filter_pending = True
         self._pass: RestorePass | None = None
-        self._is_pass_due = self._is_pass_conclusive = self._is_successor = False
+        self._is_pass_due = self._is_pass_conclusive = False
+        # While the device is a successor that lacks its copies: the WitnessPoll.targets.
+        self._suppliers: bytes | None = None
         # The disk is known to lack versions, and the device cannot tell which.
         self._needs_all_rounds = replica.first_unrestored_version == 0 or replica.durable.is_empty
         # The whole node started blank, so an operator is probably waiting for it.
@@ -183,9 +185,12 @@ class Restorer:
             digests = archive.build_digests(device_id, head_epoch)
         if archive.claim_custody(device_id, head_epoch) or digests:
             witness_filter = archive.build_witness_filter(device_id, head_epoch)
-            coverage = archive.build_coverage(device_id, head.cluster_indexes)
         is_root = self._tree.parent == NO_DEVICE
-        if is_root or is_auditor(self._port.index, head_epoch, len(head.roster)):
+        if is_root or witness_filter:
+            coverage = archive.build_coverage(device_id)
+        # No digest covers a copy, so a custodian that accounts for one must name its witnesses.
+        has_copies = coverage is not None and archive.has_copies(device_id)
+        if is_root or has_copies or is_auditor(self._port.index, head_epoch, len(head.roster)):
             for witness_id, version_count in archive.count_expected_versions().items():
                 digests.append(build_total(witness_id, version_count, is_offer=True))
                 # The root's filter must not rule out a blank witness.
@@ -229,7 +234,7 @@ class Restorer:
 
     def _handle_omission(self, head_epoch: int) -> None:
         """No witness has anything to supply. Only the filter shows whether a custodian may have."""
-        if not (self._needs_all_rounds or self._is_successor):
+        if not self._needs_all_rounds and self._suppliers is None:
             self._finish_restoration()
         elif not self._has_unreachable_rounds and self._pass is None:
             self._omission_epoch, self._is_filter_pending = head_epoch, True
@@ -269,12 +274,14 @@ class Restorer:
         if isinstance(request, VersionQuery):
             return archive.query_versions(device_id, request)
         if isinstance(request, RestoreRequest):
-            coverage = archive.build_coverage(device_id, self._replica.head.cluster_indexes)
+            coverage = archive.build_coverage(device_id)
             return replace(archive.read_versions(device_id, request), coverage=coverage)
         if device_id in request.successor_ids:
             self._restart_restoration()
             self._is_pass_due, self._is_filter_pending, self._has_reported = True, False, False
-            self._is_successor = True
+            known = request.targets if self._suppliers is None else self._suppliers
+            union = encode_indexes(decode_indexes(known) | decode_indexes(request.targets))
+            self._suppliers = known and request.targets and union
             self._replica.persist_state()
         device = PolledDevice(
             device_id,
@@ -395,7 +402,8 @@ class Restorer:
             else:
                 self._handle_filter_request(self._port.index, FilterRequest(min_head_epoch))
         if self._pass is not None:
-            self._pass.is_exhaustive |= self._needs_all_rounds or self._is_successor
+            self._pass.is_exhaustive |= self._needs_all_rounds or self._suppliers is not None
+            self._pass.targets = b"" if self._needs_all_rounds else self._suppliers or b""
         self._schedule_request()
 
     def _invalidate_comparison(self) -> None:
@@ -437,7 +445,7 @@ class Restorer:
 
     def _finish_restoration(self) -> None:
         self._is_filter_pending = self._is_pass_due = False
-        self._needs_all_rounds = self._is_successor = False
+        self._needs_all_rounds, self._suppliers = False, None
         self._replica.first_unrestored_version = None
 
     def _persist_progress(self, next_version: int | None, reply: RestoreReply) -> None:

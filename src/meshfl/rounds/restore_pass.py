@@ -60,7 +60,7 @@ class RestorePass:
         self._device_id = device_id
         self.first_version = first_version
         # As in RestoreRequest.
-        self.is_exhaustive = False
+        self.is_exhaustive, self.targets = False, b""
         self._persist_progress = persist_progress
         self._state = _PassState.FETCHING
         self._after_key = (first_version, "")
@@ -104,6 +104,7 @@ class RestorePass:
                 max_count,
                 includes_copies=self._includes_copies,
                 is_exhaustive=self.is_exhaustive,
+                targets=self.targets,
             )
         )
 

@@ -16,7 +16,7 @@ from functools import partial
 
 from meshfl.protocol.archive_messages import RestoreReply, WitnessGroup, WitnessPoll
 from meshfl.protocol.effects import Port
-from meshfl.protocol.records import WITNESS_COUNT
+from meshfl.protocol.records import WITNESS_COUNT, encode_indexes
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.witness_digests import LackingWitnesses, compute_ring_offset, hash_witness
 from meshfl.protocol.workload import Platform
@@ -104,21 +104,31 @@ class WitnessSuccession:
         if not groups:
             self._record_result(is_finished=True)
             return
+        device_ids, known = _list_device_ids(groups), self._archive.get_witness_indexes()
+        indexes = {self._port.index, *(known.get(key, NO_DEVICE) for key in device_ids)}
+        # A first poll on field links visits only the witnesses' paths, if it knows them all.
+        is_targeted = self._port.has_field_links and known.keys() >= set(device_ids)
+        is_targeted &= not self._attempt_count
+        targets = encode_indexes(indexes - {NO_DEVICE}) if is_targeted else b""
         successor_ids = tuple(sorted(self._successor_ids))
-        poll = WitnessPoll(0, _list_device_ids(groups), successor_ids, hop_count=WITNESS_COUNT - 1)
+        poll = WitnessPoll(0, device_ids, successor_ids, WITNESS_COUNT - 1, targets)
         self._schedule_poll(TIMEOUT_HOP_COUNT)
         self._attempt_count += 1
-        self._search.start_search(poll, partial(self._handle_reply, self._step_number, groups))
+        self._search.start_search(
+            poll, partial(self._handle_reply, self._step_number, poll, groups)
+        )
 
     def _handle_reply(
-        self, step_number: int, groups: list[WitnessGroup], reply: RestoreReply
+        self, step_number: int, poll: WitnessPoll, groups: list[WitnessGroup], reply: RestoreReply
     ) -> None:
         if step_number != self._step_number:
             return
         revoked = self._port.get_revoked_devices()
         devices = {d.device_id: d for d in reply.devices if d.index not in revoked}
         self._successor_ids -= devices.keys()
-        is_complete = reply.is_complete or self._attempt_count > MAX_INCOMPLETE_COUNT
+        is_complete = (
+            reply.is_complete and not poll.targets
+        ) or self._attempt_count > MAX_INCOMPLETE_COUNT
         self._needs_quorum = not self._has_quorum()
         # Behind a cut, the nodes that answer are not all that the fleet has.
         is_whole_fleet = is_complete and not self._needs_quorum
@@ -132,16 +142,28 @@ class WitnessSuccession:
                 successors[group] = device_ids
         is_finished = is_safe and not successors and (is_whole_fleet or node_count >= WITNESS_COUNT)
         indexes = dict.fromkeys(sorted(self._suspect_ids) if is_finished else (), NO_DEVICE)
-        self._archive.set_witness_indexes(indexes | {key: d.index for key, d in devices.items()})
+        indexes |= {device_id: device.index for device_id, device in devices.items()}
+        self._archive.set_witness_indexes(indexes)
         if is_safe:
             self._record_result(is_finished=is_finished)
-        if successors and (is_whole_fleet or (is_complete and not is_safe)):
-            self._name_successors(successors)
+        if self._needs_quorum:
+            may_name = is_complete and not is_safe
+        else:
+            # On field links, a missed holder stays expected until the next round.
+            may_name = is_complete or self._port.has_field_links
+        if successors and may_name:
+            self._name_successors(successors, indexes)
+        elif is_safe and self._needs_quorum:
+            # The next comparison starts the polls again.
+            self._step_number += 1
         elif not is_finished:
             self._schedule_poll(RETRY_HOP_COUNT)
 
-    def _name_successors(self, successors: dict[WitnessGroup, list[str]]) -> None:
+    def _name_successors(
+        self, successors: dict[WitnessGroup, list[str]], indexes: dict[str, int]
+    ) -> None:
         if not successors:
+            self._archive.set_witness_indexes(indexes)
             self._attempt_count = 0
             self._send_poll()
             return
@@ -150,7 +172,7 @@ class WitnessSuccession:
         if not self._archive.name_successors(group, device_ids):
             del successors[group]
         self._persist_state()
-        self._schedule_step(self._hop_seconds, partial(self._name_successors, successors))
+        self._schedule_step(self._hop_seconds, partial(self._name_successors, successors, indexes))
 
     def _record_result(self, *, is_finished: bool) -> None:
         assert self._revoked_count is not None

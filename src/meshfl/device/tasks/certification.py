@@ -32,7 +32,7 @@ class CertificationTask(WaveTask[Certification], kw_only=True):
             kept_hashes = durable.witnessed_hashes or ()
             own_index = durable.head.cluster_indexes.get(durable.cluster_id or "")
             witnesses += tuple(
-                (index, Witness(self.device_id, self.location, index == own_index))
+                (index, Witness(self.device_id, self.location, index == own_index, self.port.index))
                 for index, model_hash in self.model_hashes.items()
                 if model_hash in kept_hashes
             )
