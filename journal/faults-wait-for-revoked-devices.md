@@ -2,7 +2,7 @@
 
 **Found by.** A search for the mistake of [the observer's roster](observer-roster.md).
 
-**Symptom.** In `up --faults` on a fleet with over 1% of revoked devices, a rolling restart did not go on to the next
+**Symptom.** In a test of the injector with over 1% of revoked devices, a rolling restart did not go on to the next
 node.
 
 **Cause.** It waited for the recovery of all devices that `init` had placed on the node.
