@@ -5,6 +5,6 @@ clients that stopped reading held all of its slots for good.
 
 **Cause.** Writes had no timeout.
 
-**Fix.** Any connection whose full write buffer does not shrink for 60 s is closed.
+**Fix.** A connection with a full write buffer is closed if its peer acknowledges nothing for 60 s.
 
 **Test.** `test_a_client_that_stops_reading_is_disconnected` in `tests/node/test_api_timeouts.py`.

@@ -55,6 +55,34 @@ def test_a_client_that_stops_reading_is_disconnected(monkeypatch):
     assert isinstance(asyncio.run(get_write_error()), ConnectionError)
 
 
+def test_a_client_that_reads_slowly_is_not_disconnected(monkeypatch):
+    async def list_aborts():
+        checks, aborts = [], []
+        monkeypatch.setattr(
+            asyncio.get_running_loop(), "call_later", lambda _, *call: checks.append(call)
+        )
+        with (
+            socket.create_server(("127.0.0.1", 0)) as listener,
+            socket.create_connection(listener.getsockname()) as client,
+            listener.accept()[0] as accepted,
+        ):
+            transport = SimpleNamespace(
+                get_extra_info=lambda _: accepted,
+                get_write_buffer_size=lambda: 1 << 20,
+                abort=lambda: aborts.append(len(checks)),
+            )
+            connections.WriteTimeout(transport)
+            accepted.sendall(b"x")
+            # The reply carries the acknowledgment.
+            client.sendall(client.recv(1))
+            accepted.recv(1)
+            for check, argument in checks:
+                check(argument)
+        return aborts
+
+    assert asyncio.run(list_aborts()) == [2]
+
+
 def test_a_connection_with_an_unread_request_is_not_replaced(monkeypatch):
     monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 2)
     monkeypatch.setattr(connections, "IDLE_GRACE_SECONDS", 0)

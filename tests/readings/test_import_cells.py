@@ -23,7 +23,10 @@ def test_an_unclosed_quote_names_its_line(tmp_path, monkeypatch, remarks, block_
 
 
 @pytest.mark.parametrize("block_bytes", [31, 50, 1 << 20])
-@pytest.mark.parametrize("remark", ['"a\nb, c\n"', '"a ""b""\r\nc"', '5" pipe', '"a,"', '""'])
+@pytest.mark.parametrize(
+    "remark",
+    ['"a\nb, c\n"', '"a\nUnit 4, Mill Lane, Ely"', '"a ""b""\r\nc"', '5" pipe', '"a,"', '""'],
+)
 def test_closed_quotes_lose_no_row(tmp_path, monkeypatch, remark, block_bytes):
     monkeypatch.setattr(tables, "CSV_BLOCK_BYTES", block_bytes)
     rows = import_csv(tmp_path, build_remarks(dict.fromkeys(range(24), remark)), UTC)

@@ -1,6 +1,7 @@
 """An import infers only from explicit evidence in its whole input, and reports what it skips."""
 
 import zipfile
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -64,6 +65,8 @@ def test_a_symbol_that_may_be_a_name_needs_the_unit(tmp_path, title, header):
         ("Import,Export", ["0,-3"], "--value-column Import --value-column Export", -3),
         ("Generation", ["3"], "--subtract-column Generation", -3),
         ("Generation", ["3"], "--value-column Generation", 3),
+        ("Injection moulding (kW)", ["3"], "--value-column 'Injection moulding (kW)'", 3),
+        ("Channel,kW", ["HT+NT,3", "HT,1", "NT,2"], "--ignore-channel HT+NT", 3),
         ("Value (kW),Unit", ["3,MW"], "--unit MW", 3000),
     ],
 )
@@ -84,11 +87,57 @@ def test_a_channel_that_is_empty_at_either_end_is_a_gap(tmp_path, direction):
     assert import_loads(tmp_path, text) == [2] * 9
 
 
-def test_overlapping_files_with_other_headers_are_not_added(tmp_path):
-    (tmp_path / "net.csv").write_text(build_hours("Meter,Load kW", ["a,3", "a,2"]))
-    text = build_hours("Meter,Import kW,Export kW", ["a,3,0", "a,2,0"])
-    with pytest.raises(InputError, match="may include"):
-        import_loads(tmp_path, text, str(tmp_path / "net.csv"))
+@pytest.mark.parametrize(("header", "zero"), [("Load kW", ""), ("IMPORT kW,EXPORT kW", ",0")])
+@pytest.mark.parametrize(
+    "text",
+    [
+        build_hours("Meter,Import kW,Export kW", ["a,4,1", "a,2,0"]),
+        build_table("Meter,Channel,kW", [(0, "a,Import,4"), (0, "a,Export,1")]),
+    ],
+)
+def test_files_with_other_headers_are_merged(tmp_path, header, zero, text):
+    rows = [f"a,{load}{zero}" for load in (3, 2, 5)]
+    (tmp_path / "other.csv").write_text(build_hours(f"Meter,{header}", rows))
+    assert import_loads(tmp_path, text, str(tmp_path / "other.csv")) == [3, 2, 5]
+
+
+def test_a_file_of_export_is_subtracted_from_one_of_import(tmp_path):
+    (tmp_path / "other.csv").write_text(build_hours("Meter,Export kW", ["a,1"]))
+    text = build_hours("Meter,Import kW", ["a,3"])
+    assert import_loads(tmp_path, text, str(tmp_path / "other.csv")) == [2]
+
+
+@pytest.mark.parametrize(("first_second", "interval"), [(1, 900), (86_400, 3600)])
+def test_a_file_keeps_its_own_interval(tmp_path, first_second, interval):
+    def build_energy(start, step, count):
+        lines = (f"a,{1_708_387_200 + start + step * i},{step / 900}\n" for i in range(count))
+        return "Meter,time,kWh\n" + "".join(lines)
+
+    (tmp_path / "other.csv").write_text(build_energy(first_second, interval, 36_000 // interval))
+    text = build_energy(0, 900, 40)
+    assert set(import_loads(tmp_path, text, str(tmp_path / "other.csv"))) == {4}
+
+
+@pytest.mark.parametrize(
+    ("title", "header", "expected"),
+    [
+        ("Watts\n", "Value", 0.002),
+        ("", "Wh/60min", 0.002),
+        ("", "MW actual", 2000),
+        ("", "Consumption B1 (kW)", 2),
+    ],
+)
+def test_a_lone_column_keeps_its_unit_and_sign(tmp_path, title, header, expected):
+    text = title + build_hours(f"Meter,{header}", ["a,2"] * 2)
+    assert import_loads(tmp_path, text) == [expected] * 2
+
+
+def test_a_workbook_row_of_1900_is_set_aside(tmp_path):
+    workbook = Workbook()
+    for row in (["Time", "kW"], [datetime(2024, 2, 20), 1], [datetime(1900, 1, 1), 2]):
+        workbook.active.append(row)
+    workbook.save(tmp_path / "a.xlsx")
+    assert import_file(tmp_path / "a.xlsx", UTC) == build_rows("a", START, 60, [1])
 
 
 @pytest.mark.parametrize("header", ["kWh", "Cumulative energy (kWh)"])

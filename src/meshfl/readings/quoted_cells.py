@@ -6,6 +6,8 @@ from typing import IO
 
 # A quote in a title line that stays open for this many lines is plain text.
 _MAX_HEADER_CELL_LINES = 10
+# The start of a cell with a date or a time.
+_TIME_PATTERN = re.compile(rb'[" ]*(\d+:\d\d|\d{8}|\d+[-/.]\w+[-/.]\d)')
 
 
 def find_multiline_cells(data: bytes, delimiters: str) -> list[re.Match[bytes]]:
@@ -34,13 +36,22 @@ def find_unclosed_quote(data: bytes, delimiter: str, column_count: int) -> bytes
     """Return the first line of `data` with a quote that turns the following rows into one cell."""
     for cell in find_multiline_cells(data, delimiter):
         first_line, *lines = cell[0].splitlines()
+        line_start = max(data.rfind(byte, 0, cell.start()) for byte in (b"\n", b"\r")) + 1
+        row = data[line_start : cell.start()] + first_line
+        time_columns = _find_time_columns(row, delimiter)
         has_row = any(
-            line.count(delimiter.encode()) == column_count - 1 and re.search(rb"\d", line)
+            line.count(delimiter.encode()) == column_count - 1
+            and time_columns & _find_time_columns(line, delimiter)
             for line in lines
         )
-        if cell["end"] is None or (has_row and column_count > 1):
-            return data[: cell.start() + len(first_line)].splitlines()[-1]
+        if cell["end"] is None or has_row:
+            return row
     return None
+
+
+def _find_time_columns(line: bytes, delimiter: str) -> set[int]:
+    cells = line.split(delimiter.encode())
+    return {index for index, cell in enumerate(cells) if _TIME_PATTERN.match(cell)}
 
 
 def read_header_rows(file: IO[str], delimiters: str, max_length: int) -> Iterator[str]:

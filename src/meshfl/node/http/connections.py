@@ -9,6 +9,7 @@ import math
 import resource
 import socket
 import ssl
+import struct
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -36,6 +37,8 @@ CLOSING_SHARE = 1 / 16
 # A connection is closed if its client reads nothing of a pending response for this long.
 WRITE_TIMEOUT_SECONDS = 60.0
 LOG_INTERVAL_SECONDS = 60.0
+# The field tcpi_bytes_acked of Linux's struct tcp_info.
+_BYTES_ACKED = struct.Struct("120xQ")
 
 logger = logging.getLogger(__name__)
 
@@ -64,22 +67,27 @@ async def accept_connection(listening_socket: socket.socket) -> socket.socket:
 
 
 class WriteTimeout:
-    """Aborts a transport whose full write buffer does not shrink, until `cancel_timer`."""
+    """Aborts a transport whose peer acknowledges no further byte, until `cancel_timer`."""
 
     def __init__(self, transport: asyncio.Transport) -> None:
         self._transport = transport
-        self._check_progress(math.inf)
+        self._check_progress(-1)
 
     def cancel_timer(self) -> None:
         self._timer.cancel()
 
-    def _check_progress(self, previous_bytes: float) -> None:
-        buffered_bytes = self._transport.get_write_buffer_size()
-        if buffered_bytes >= previous_bytes:
+    def _check_progress(self, previous_bytes: int) -> None:
+        # The transport's own buffer shrinks only after a third of the kernel's has drained.
+        acknowledged_bytes = previous_bytes
+        with suppress(OSError):
+            connection = self._transport.get_extra_info("socket")
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.size)
+            (acknowledged_bytes,) = _BYTES_ACKED.unpack(info)
+        if acknowledged_bytes == previous_bytes:
             self._transport.abort()
         else:
             self._timer = asyncio.get_running_loop().call_later(
-                WRITE_TIMEOUT_SECONDS, self._check_progress, buffered_bytes
+                WRITE_TIMEOUT_SECONDS, self._check_progress, acknowledged_bytes
             )
 
 

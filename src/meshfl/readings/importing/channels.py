@@ -1,14 +1,14 @@
 """Nets the channels of one meter: imports minus exports, over any tariff registers."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import reduce
-from itertools import permutations
 
 import numpy as np
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
-from meshfl.readings.importing.records import Channel, Meter, RawReadings
+from meshfl.readings.importing.records import Channel, Meter, RawReadings, SeriesKey
 from meshfl.readings.importing.vocabulary import (
     Direction,
     find_direction,
@@ -22,6 +22,27 @@ _MAX_OVERLAP_SHARE = 0.1
 _MAX_GAP_SHARE = 0.2
 # Despite rounding, a total covers at least this share of a part's energy, interval by interval.
 _MIN_INCLUDED_SHARE = 0.9
+
+
+def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[Channel, list[Meter]]]:
+    """Split the series of one meter into sets of channels, each of which gives its whole load.
+
+    A table with several value columns is complete. So is one without channels, unless the meter's
+    other tables hold only its export.
+    """
+    columns: dict[str, set[str]] = defaultdict(set)
+    for key in parts:
+        columns[key.source].add(key.channel.column)
+    names = {key.channel.name for key in parts} - {""}
+    has_named_import = any(find_direction(name) in (None, Direction.IMPORT) for name in names)
+    groups: dict[frozenset[str], dict[Channel, list[Meter]]] = defaultdict(dict)
+    for key, meter in parts.items():
+        is_complete = len(columns[key.source]) > 1 or (
+            key.channel == Channel() and has_named_import
+        )
+        group = groups[frozenset(columns[key.source] if is_complete else ())]
+        group.setdefault(key.channel, []).append(meter)
+    return list(groups.values())
 
 
 def net_channels(
@@ -87,25 +108,30 @@ def _refuse_signed_export(
 
 def _refuse_total(device_id: str, channels: dict[Channel, Meter], options: ImportOptions) -> None:
     """Refuse to add two `channels` of one direction if one of them may include the other."""
-    for (channel, total), (other, part) in permutations(channels.items(), 2):
-        if channel.name == other.name:
-            names = channel.column, other.column
-            is_confirmed = bool(options.value_columns or options.subtract_columns)
-            advice = "pass --value-column and --subtract-column, or import one file for that time"
-        else:
-            names = channel.name, other.name
-            is_confirmed = channel.name in (*options.add_channels, *options.subtract_channels)
-            advice = (
-                "pass --ignore-channel for one, or --add-channel or --subtract-channel for both"
-            )
-        if is_confirmed or names_single_part(names[0]):
+    for channel, total in channels.items():
+        others = {other: meter for other, meter in channels.items() if other.name != channel.name}
+        if not others or channel.name in (*options.add_channels, *options.subtract_channels):
             continue
-        _, rows, part_rows = np.intersect1d(total.timestamps, part.timestamps, True, True)
-        totals, parts = np.abs(total.loads[rows]), np.abs(part.loads[part_rows])
-        if np.minimum(totals, parts).sum() > _MIN_INCLUDED_SHARE * parts.sum():
-            raise InputError(
-                f"meter {device_id!r} has {names[0]!r}, which may include {names[1]!r}; {advice}"
+        if names_single_part(channel.name):
+            # A name such as "L1+L2+L3" or "3-phase" is shown to be a total by its values alone.
+            parts = _add_meters(others.values())
+            is_total = (
+                len(others) > 1 and _includes_load(total, parts) and _includes_load(parts, total)
             )
+        else:
+            is_total = any(_includes_load(total, part) for part in others.values())
+        if is_total:
+            raise InputError(
+                f"meter {device_id!r} has the channel {channel.name!r}, which may include "
+                f"{sorted({other.name for other in others})[:12]}; pass it as --ignore-channel, "
+                "or as --add-channel or --subtract-channel if it is a separate part"
+            )
+
+
+def _includes_load(total: Meter, part: Meter) -> bool:
+    _, rows, part_rows = np.intersect1d(total.timestamps, part.timestamps, True, True)
+    totals, parts = np.abs(total.loads[rows]), np.abs(part.loads[part_rows])
+    return bool(np.minimum(totals, parts).sum() > _MIN_INCLUDED_SHARE * parts.sum())
 
 
 def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) -> set[str]:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.importing.channels import net_channels
+from meshfl.readings.importing.channels import group_channels, net_channels
 from meshfl.readings.importing.interval_lengths import MeterIntervals, measure_fleet_interval
 from meshfl.readings.importing.intervals import IntervalLocator
 from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel, Unit
@@ -47,9 +47,9 @@ class Cleaner:
             intervals = MeterIntervals(group)
             converted |= {key: self._convert_series(key, group[key], intervals) for key in group}
         # The order of the files decides among duplicates.
-        parts: dict[str, dict[Channel, list[Meter]]] = defaultdict(lambda: defaultdict(list))
+        parts: dict[str, dict[SeriesKey, Meter]] = defaultdict(dict)
         for key in filter(converted.__contains__, self._readings.list_keys()):
-            parts[key.device_id][key.channel].append(converted.pop(key))
+            parts[key.device_id][key] = converted.pop(key)
         self._locator.check_clock()
         meters = {name: self._build_meter(name, parts.pop(name)) for name in sorted(parts)}
         if self._outlying_timestamps:
@@ -168,10 +168,14 @@ class Cleaner:
             return Unit.KW
         raise InputError(f"{key.source}: {problem}; pass --unit with one of {', '.join(Unit)}")
 
-    def _build_meter(self, device_id: str, channels: dict[Channel, list[Meter]]) -> Meter:
+    def _build_meter(self, device_id: str, parts: dict[SeriesKey, Meter]) -> Meter:
+        meters = [self._net_channels(device_id, channels) for channels in group_channels(parts)]
+        return self._merge_duplicates(device_id, _join_meters(meters))
+
+    def _net_channels(self, device_id: str, channels: dict[Channel, list[Meter]]) -> Meter:
         meters = {}
         for channel, parts in channels.items():
-            timestamps, loads = (np.concatenate(arrays) for arrays in zip(*parts, strict=True))
+            timestamps, loads = _join_meters(parts)
             is_outlier = find_outliers(timestamps) | (timestamps < 0)
             if is_outlier.any():
                 self._outlying_timestamps.append(timestamps[is_outlier])
@@ -206,3 +210,7 @@ class Cleaner:
             return Meter(timestamps[starts], np.add.reduceat(loads, starts) / lengths)
         rows = starts + lengths - 1 if policy == DuplicatePolicy.LAST else starts
         return Meter(timestamps[rows], loads[rows])
+
+
+def _join_meters(meters: list[Meter]) -> Meter:
+    return Meter(*map(np.concatenate, zip(*meters, strict=True)))

@@ -8,9 +8,10 @@ import zipfile
 import zlib
 from collections.abc import Iterator
 from datetime import date, datetime, time, timedelta
+from itertools import pairwise
 from pathlib import Path, PurePosixPath
 from tempfile import TemporaryDirectory
-from typing import IO, NamedTuple
+from typing import IO, Any, NamedTuple
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.options import ImportOptions
@@ -118,6 +119,7 @@ def _convert_sheets(export: Export, options: ImportOptions, path: Path) -> Itera
             sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
             # With the empty area, a line number in an error is the sheet's row number.
             rows = sheet.to_python(skip_empty_area=False)
+            _restore_end_of_day(rows)
             first_column = sheet.start[1] if sheet.start else 0
             with path.open("w", encoding="utf-8", newline="") as file:
                 csv.writer(file).writerows(map(_format_cell, row[first_column:]) for row in rows)
@@ -127,16 +129,21 @@ def _convert_sheets(export: Export, options: ImportOptions, path: Path) -> Itera
         raise InputError(f"{export.display_name} is not a readable workbook: {error}") from None
 
 
+def _restore_end_of_day(rows: list[list[Any]]) -> None:
+    """Turn the date that stands for 24:00 into that time, where it follows a time cell."""
+    for previous_row, row in pairwise([[], *rows]):
+        for column, cell in enumerate(row):
+            if type(cell) is date and cell in _END_OF_DAY_DATES:
+                neighbors = *row[:column][-1:], *previous_row[column : column + 1]
+                if any(isinstance(neighbor, time) for neighbor in neighbors):
+                    row[column] = timedelta(days=1)
+
+
 def _format_cell(cell: object) -> str:
     match cell:
         # A spreadsheet keeps 15 digits, so a longer identifier stays recognizable as rounded.
         case float() if cell.is_integer() and abs(cell) < 1e15:
             return str(int(cell))
-        case date() if date(cell.year, cell.month, cell.day) in _END_OF_DAY_DATES:
-            extra = (
-                cell - datetime.combine(cell, time()) if isinstance(cell, datetime) else timedelta()
-            )
-            return _format_cell(timedelta(days=1) + extra)
         # A time is stored as a fraction of a day, so 00:15 can come back as 00:14:59.999.
         case datetime():
             return (cell + timedelta(seconds=0.5)).isoformat(" ", "seconds")

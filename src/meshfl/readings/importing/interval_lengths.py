@@ -26,6 +26,8 @@ _MAX_JITTER_SECONDS = 60
 _MAX_JITTER_SHARE = 0.2
 # Rows that are closer than this may be one reading that was sent twice.
 _MIN_CONFLICT_SECONDS = 300
+# A few rows at a longer distance than this are more likely scattered readings than an interval.
+_MAX_CHANNEL_INTERVAL_SECONDS = 3600
 
 
 class _Runs(NamedTuple):
@@ -40,8 +42,11 @@ class _Timeline:
     """Distinct times in order, and the intervals that their distances show."""
 
     def __init__(self, parts: Iterable[NDArray[np.int64]]) -> None:
-        ordered = np.sort(np.concatenate(list(parts)))
-        self.seconds = ordered[np.diff(ordered, prepend=ordered[:1] - 1) != 0]
+        parts = [_sort_distinct(part, 0) for part in parts]
+        # Two files or channels may stamp one reading a moment apart.
+        finest = min((np.diff(part).min() for part in parts if len(part) > 1), default=0)
+        tolerance = min(_MAX_JITTER_SHARE * finest, _MAX_JITTER_SECONDS - 1)
+        self.seconds = _sort_distinct(np.concatenate(parts), tolerance)
         self.distances = _remove_jitter(np.diff(self.seconds))
         self.runs = _select_interval_runs(self.distances)
 
@@ -108,8 +113,11 @@ class MeterIntervals:
             time = format_wall_time(self._overlap_time)
             raise _build_error(key, f"has a reading at {time}, inside the previous one's interval")
         lengths = self._values.get_intervals(seconds, is_end)
-        if len(self._times_by_source) > 1:
-            # Another file may cover the same time with finer readings.
+        if len(self._series) > 1:
+            # Another file or channel may have finer readings. A tariff can have one row a day.
+            own = _Timeline([seconds[~np.isnan(self._series[key].values)]])
+            if len(own.runs.starts) and own.distances.min() <= _MAX_CHANNEL_INTERVAL_SECONDS:
+                return np.maximum(lengths, int(own.distances.min()))
             own = _Timeline(self._times_by_source[key.source])
             if _are_conclusive(own.runs):
                 return np.maximum(lengths, int(own.distances.min()))
@@ -161,7 +169,9 @@ class MeterIntervals:
         timeline = self._values if has_distance else self._rows
         interval = timeline.usual_interval or fleet_interval
         is_on_grid = interval >= DAY_SECONDS or _is_multiple(timeline.distances, interval).all()
-        is_plausible = is_on_grid and not 0 < fleet_interval < interval
+        is_plausible = (
+            is_on_grid and interval >= _MAX_JITTER_SECONDS and not 0 < fleet_interval < interval
+        )
         if not (interval and (len(timeline.runs.starts) or is_plausible)):
             raise _build_error(key, "has too few rows to show its interval")
         return interval
@@ -179,6 +189,11 @@ def _build_error(key: SeriesKey, problem: str) -> InputError:
         f"{key.source}: meter {key.device_id!r} {problem}; pass --interval-minutes if all meters "
         "have one interval, or delete those rows"
     )
+
+
+def _sort_distinct(seconds: NDArray[np.int64], tolerance: float) -> NDArray[np.int64]:
+    ordered = np.sort(seconds)
+    return np.delete(ordered, np.flatnonzero(np.diff(ordered) <= tolerance) + 1)
 
 
 def _find_runs(distances: NDArray[np.int64]) -> _Runs:

@@ -195,7 +195,9 @@ class TableReader:
             header = self._table.names[index]
             meter = normalize_identifier(header if values.are_meters else device_cell)
             is_subtracted = index in values.subtracted
-            column = header if is_subtracted or (len(indexes) > 1 and not values.are_meters) else ""
+            # A lone column is the same channel in all files, however they spell its header.
+            lone_column = "export" if is_subtracted else ""
+            column = header if len(indexes) > 1 and not values.are_meters else lone_column
             suffix = header.removeprefix(strip_unit_suffix(header))
             quantity = suffix if index in values.homonyms else header
             mention = self._header_units[index]

@@ -29,7 +29,7 @@ def find_remark_unit(text: str) -> UnitMention | None:
     mention = find_quantity_unit(text, False) if find_declared_unit(text) else None
     if mention is None or mention.is_explicit:
         return mention
-    return mention if _is_bracketed(text) or (mention.unit != Unit.W and _is_word(text)) else None
+    return mention if _is_bracketed(text) or (not _is_initial(text) and _is_word(text)) else None
 
 
 def find_quantity_unit(text: str, ends_with_unit: bool = True) -> UnitMention | None:
@@ -46,7 +46,9 @@ def find_quantity_unit(text: str, ends_with_unit: bool = True) -> UnitMention | 
     is_explicit = (
         _is_unmistakable(text, unit)
         or (names_quantity and not re.match(r"-?\d", after))
-        or (is_alone and unit != Unit.W)
+        or (is_alone and not _is_initial(text))
+        # As in "Wh/15min" and "MW actual".
+        or _matches_context(text, r"^\s*", r"\s*/|[ _][a-z]{2}")
         or (ends_with_unit and _is_last_word(text))
     )
     return UnitMention(unit, bool(is_explicit), text)
@@ -103,6 +105,11 @@ def _may_be_name(mention: UnitMention) -> bool:
 def _is_unmistakable(text: str, unit: Unit) -> bool:
     """No name contains "kWh" or "(MW)", but "(W)" can stand for west."""
     return unit in (Unit.KWH, Unit.MWH) or (unit != Unit.W and _is_bracketed(text))
+
+
+def _is_initial(text: str) -> bool:
+    """Return whether the unit in `text` is the single letter W."""
+    return find_unit(text) == Unit.W and not re.search("watt|\u0432\u0442", text.lower())
 
 
 def _matches_context(text: str, before: str, after: str) -> bool:

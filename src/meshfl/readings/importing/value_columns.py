@@ -81,10 +81,13 @@ def take_value_columns(
 def _choose_sign(columns: Columns, index: int) -> ValueColumns:
     """Return the table's only value column, which is negative load if it measures export."""
     name = columns.names[index]
-    direction = find_direction(name) if _names_load(name) else None
-    if direction == Direction.GENERATION:
+    # B1 is the export channel of a NEM12 file, but in a header it names a building or a meter.
+    direction = find_direction(re.sub(r"(?i)(?<![^\W_])b\d(?![^\W_])", "", name))
+    if direction in (Direction.EXPORT, Direction.GENERATION) and not vocabulary.names_only_export(
+        name
+    ):
         raise InputError(
-            f"{columns.table.display_name}: column {name!r} may measure generation; pass it as "
+            f"{columns.table.display_name}: column {name!r} may measure export; pass it as "
             "--subtract-column to import it as negative load, or as --value-column to keep its sign"
         )
     return ValueColumns([index], (index,) if direction == Direction.EXPORT else ())

@@ -138,6 +138,14 @@ def names_only_part(name: str) -> bool:
     )
 
 
+def names_only_export(name: str) -> bool:
+    """Return whether `name` is like "Active export (kWh)", and not like "Export hall load"."""
+    neutral_words = r"\w*energ\w*|power|active|grid|feed|in|to|total|value|[km]?wh?|a|\d+"
+    return find_direction(name) == Direction.EXPORT and all(
+        re.fullmatch(f"{_EXPORT_WORDS}|{neutral_words}", word) for word in split_words(name)
+    )
+
+
 def names_single_part(name: str) -> bool:
     """Return whether `name` is a phase, a tariff or a numbered register, and so not a total."""
     is_tariff_code = re.search(r"(?<![\d.])[12]\.\d+\.[1-9]", name)
