@@ -45,7 +45,7 @@ class Reconfiguration:
                 _logger.error("cannot train under the fleet's new settings: %s", error)
                 self._jobs.workload = cast(Workload, _MissingModel(self._jobs.workload, str(error)))
         platform.settings, platform.aggregation = settings, self._jobs.workload.aggregation
-        has_model = not isinstance(self._jobs.workload, _MissingModel)
+        platform.has_model = has_model = not isinstance(self._jobs.workload, _MissingModel)
         self.min_version = policy.min_version if has_model else float("inf")
 
 

@@ -5,9 +5,10 @@
 - A device that becomes a root has its nearest descendants contact other nodes. Trees thus merge
   next to the failure, and keep their paths elsewhere.
 - A root that is far from the center of its tree hands its role to the center.
+- A root that cannot load the model hands it to a node that can.
 - A root whose disk fails hands it to another machine. On field links, so does one that stops.
 
-Only the last applies on field links, where the others would cost handshakes or bytes in each round.
+Only the last two apply on field links, where the others cost handshakes or bytes in each round.
 """
 
 from msgspec.structs import replace
@@ -45,6 +46,10 @@ class Succession:
         """Make a device outside `failure_domain` the root, if the subtree has one."""
         self._forward_transfer(RootTransfer(failure_domain))
 
+    def transfer_root_to_model(self, failure_domain: int) -> None:
+        """Make a device whose node can load the model the root, if the descent finds one."""
+        self._forward_transfer(RootTransfer(failure_domain, needs_model=True))
+
     def leave_tree(self, failure_domain: int) -> None:
         """Call before a planned stop. Stream links report a stop by themselves."""
         if self._waves.has_field_links:
@@ -62,14 +67,14 @@ class Succession:
         self._search_border(BorderSearch(node_hop_count=1))
 
     def handle_message(
-        self, source: int, message: BorderSearch | RootCentering | RootTransfer
+        self, source: int, message: BorderSearch | RootCentering | RootTransfer, *, has_model: bool
     ) -> None:
         if source != self._waves.position.parent:
             return
         if isinstance(message, RootTransfer):
-            self._handle_transfer(message)
+            self._handle_transfer(message, has_model)
         elif isinstance(message, RootCentering):
-            self._handle_centering(message)
+            self._handle_centering(message, has_model)
         elif not self._port.is_remote(source):
             self._search_border(message)
         elif message.node_hop_count:
@@ -85,8 +90,8 @@ class Succession:
     def _is_outside(self, failure_domain: int) -> bool:
         return has_other_domain(self._waves.own_domains, failure_domain)
 
-    def _handle_transfer(self, transfer: RootTransfer) -> None:
-        if not self._is_outside(transfer.failure_domain):
+    def _handle_transfer(self, transfer: RootTransfer, has_model: bool) -> None:
+        if not (has_model if transfer.needs_model else self._is_outside(transfer.failure_domain)):
             self._forward_transfer(transfer)
         elif transfer.standby_epoch is not None:
             self._tree.standby_epoch = transfer.standby_epoch
@@ -98,13 +103,15 @@ class Succession:
             (subtree.device_count, child)
             for child, subtree in self._waves.children.items()
             if has_other_domain(subtree.subtree_domains, transfer.failure_domain)
+            or (transfer.needs_model and subtree.subtree_domains != self._waves.own_domains)
         ]
         if targets:
             self._port.send(max(targets)[1], transfer)
 
-    def _handle_centering(self, centering: RootCentering) -> None:
+    def _handle_centering(self, centering: RootCentering, has_model: bool) -> None:
         if (
             not self._forward_centering(centering)
+            and has_model
             and centering.hop_count >= MIN_HOP_COUNT
             and self._is_outside(centering.failure_domain)
             and self._port.get_time() - self._waves.entry_time >= MIN_TREE_SECONDS

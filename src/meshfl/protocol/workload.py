@@ -122,3 +122,5 @@ class Platform:
     # By device index: the incarnations that this process runs, and the newest verified ones.
     own_incarnations: Mapping[int, int]
     incarnations: Mapping[int, int]
+    # False while the node cannot load the model that the policy names.
+    has_model: bool = True
