@@ -236,6 +236,15 @@ def test_a_state_that_lost_commits_is_reported_and_votes_as_empty(tmp_path, capl
     assert caplog.text.count("state.sqlite lacks its last") == 1
 
 
+@pytest.mark.xfail(strict=True, reason="the state's counter file is not synced")
+def test_a_state_whose_log_is_truncated_after_a_power_loss_votes_as_empty(tmp_path):
+    directory, _ = write_killed_directory(tmp_path, 8)
+    for name in ("state.sqlite-wal", "state.sqlite-commits"):
+        os.truncate(directory / name, 0)
+    with open_directory(directory, IDENTITY) as stores:
+        assert read_states(stores.state)[0][0].is_empty
+
+
 FAILING_WRITER = """
 import os, pathlib, sys
 from meshfl.node.storage.data_directory import Identity, open_directory
