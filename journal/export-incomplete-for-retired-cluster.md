@@ -5,7 +5,7 @@ change of `horizon`, with the last witnesses of `c1` down, `export --cluster c1`
 
 **Cause.** No epoch names a former cluster's head, so its missing versions leave no gap.
 
-**Fix.** While a node fails or 3 devices are absent, a former cluster's newest version is unknown. The
+**Fix.** Unless all nodes respond, a former cluster's newest version is unknown. The
 export of all newest models omits it with a warning, so that one dead node does not block the current
 models. Any other selection that includes it exits 2.
 

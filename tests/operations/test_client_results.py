@@ -11,6 +11,7 @@ import pytest
 
 from meshfl import api
 from meshfl.client.node import load_tls_context
+from meshfl.client.schema import FleetHealth
 from meshfl.protocol.records import compute_hash
 from meshfl.readings.topology import read_devices, read_links, write_topology
 from tests.operations.mock_nodes import MockNodes
@@ -90,6 +91,23 @@ def test_the_newest_version_of_a_former_cluster_needs_all_witnesses(nodes, tmp_p
     assert [row["cluster_id"] for row in run_json(*command)] == ["c1", "c2"]
     with pytest.raises(api.MeshflError, match="newer versions of c0"):
         run_command(*command, "--cluster", "c0")
+
+
+def test_a_gateway_cannot_vouch_for_former_clusters(nodes):
+    fleet = msgspec.json.decode(nodes.bodies["/0/v1/fleet"])
+    health = FleetHealth(8, 0, {"training": 6}, 0, 0, 0, 0, [], [])
+    update_body(
+        nodes,
+        "/0/v1/fleet",
+        clusters=fleet["clusters"][1:],
+        health=health,
+        has_former_clusters=True,
+    )
+    for former_rounds in ([], [1, 2]):
+        set_versions(nodes, c1=former_rounds, c2=range(1, 8))
+        with pytest.raises(api.MeshflError, match="may have newer versions"):
+            run_command("export", "--url", nodes.urls[0])
+        assert len(run_json("export", "--url", nodes.urls[0], "--cluster", "c2")) == 7
 
 
 @pytest.mark.parametrize(
@@ -176,3 +194,10 @@ def test_a_replaced_ca_certificate_is_loaded_again(create_fleet, tmp_path):
         (tmp_path / "ca.crt").write_text(certificate)
         loaded = load_tls_context(tmp_path / "ca.crt").get_ca_certs(binary_form=True)
         assert loaded == [ssl.PEM_cert_to_DER_cert(certificate)]
+
+
+def test_a_new_horizon_leaves_former_clusters(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.start_all()
+    assert not fleet.get_client(0).get_fleet().has_former_clusters
+    assert api.set_settings(fleet.state, {"horizon": 8}, wait_seconds=120).has_former_clusters

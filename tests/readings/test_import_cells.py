@@ -67,3 +67,9 @@ def test_a_column_that_is_empty_in_the_first_chunk_is_used(tmp_path, monkeypatch
     monkeypatch.setattr(tables, "CSV_BLOCK_BYTES", 30)
     text = "Meter,Time,Import kW,Export kW\na,2024-02-20 00:00,1,\nb,2024-02-20 00:00,1,3\n"
     assert [load for *_, load in import_csv(tmp_path, text, UTC)] == [1, -2]
+
+
+def test_ditto_marks_before_the_last_column_are_refused(tmp_path):
+    text = 'Time,Note,kW\n2024-02-20 00:00,",1\n2024-02-20 01:00,",2\n'
+    with pytest.raises(InputError, match=r"line 2.*quote"):
+        import_csv(tmp_path, text, UTC)

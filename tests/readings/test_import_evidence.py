@@ -303,3 +303,9 @@ def test_skipped_members_columns_and_rows_are_findings(tmp_path):
     findings = output.partition("Data quality")[2].partition("Notes")[0]
     for expected in ("'Licensing Office'", "LICENSE.txt skipped", "'Voltage'", "1 summary rows"):
         assert expected in findings
+
+
+def test_a_flag_that_contradicts_the_numbering_is_refused(tmp_path):
+    text = build_day("2024-10-27", [*[1, 3, 2] * 8, 4])
+    with pytest.raises(InputError, match="contradict --clock-intervals"):
+        import_csv(tmp_path, text, f"{ZURICH} --clock-intervals")

@@ -170,6 +170,8 @@ class FleetInfo(Struct, frozen=True):
     change_conflict: str | None = None
     # The part of `roster_size` that is revoked, and that the next epoch removes.
     revoked_voter_count: int = 0
+    # An earlier epoch had a cluster that `clusters` lacks.
+    has_former_clusters: bool = False
 
 
 class DeviceGroup(Struct, frozen=True):

@@ -96,23 +96,19 @@ class VersionCatalog:
                 warnings.append(f"the search over the mesh failed; {error}")
         gaps = self._describe_gaps(selection, found)
         if selection.version is None and not is_whole_fleet:
-            health = self._fleet.health
             if not self._has_current_device():
                 gaps.append(
                     "no responding node takes part in rounds, so others may have newer versions"
                 )
-            elif warnings or health is None or health.absent_count >= WITNESS_COUNT:
-                # No epoch names the head of a former cluster, so its missing versions leave no gap.
-                former_ids = self._select_former_clusters(selection, found)
-                if former_ids:
-                    problem = (
-                        f"absent devices may have newer versions of {format_names(former_ids)}"
-                    )
-                    if selection.newest_only and selection.cluster_id is None:
-                        warnings.append(f"former clusters are omitted: {problem}")
-                        found = [saved for saved in found if saved.cluster_id not in former_ids]
-                    else:
-                        gaps.append(problem)
+            # No epoch names the head of a former cluster, so its missing versions leave no gap.
+            former_ids = self._select_former_clusters(selection, found)
+            names = format_names(former_ids) or "former clusters"
+            problem = f"nodes that failed or were not queried may have newer versions of {names}"
+            if selection.newest_only and selection.cluster_id is None:
+                warnings += [f"former clusters are omitted: {problem}"] if former_ids else []
+                found = [saved for saved in found if saved.cluster_id not in former_ids]
+            elif former_ids or (selection.cluster_id is None and self._fleet.has_former_clusters):
+                gaps.append(f"{problem}, so query all nodes or select a present --cluster")
         saved_versions = selection.select_versions(saved for saved in found if saved.witnesses)
         return VersionListing(saved_versions, gaps, warnings)
 

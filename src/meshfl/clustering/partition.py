@@ -26,6 +26,8 @@ PARTITION_FORMAT_VERSION = 2
 # One landmark per supernode of a survey, and as many for the absent clusters that are carried over.
 MAX_LANDMARK_COUNT = 2 * parameters.MAX_SUPERNODES
 
+FIRST_PREFIX = "c"
+
 
 class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     format_version: Annotated[int, Meta(ge=PARTITION_FORMAT_VERSION, le=PARTITION_FORMAT_VERSION)]
@@ -96,7 +98,7 @@ def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
     if len(survey.sample) + survey.others.counts.sum() < MIN_MEMBER_COUNT:
         return None
     if not previous:
-        return _encode_partition(*choose_landmarks(survey), "c", 1, {})
+        return _encode_partition(*choose_landmarks(survey), FIRST_PREFIX, 1, {})
     old, record = decode_partition(previous), decode_record(previous)
     nodes, grouping = choose_landmarks(survey, old.group_supernodes)
     scores = old.score_landmarks(nodes.centroids)
@@ -149,6 +151,12 @@ def _inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int
         if overlaps[position].any():
             numbers.setdefault(int(overlaps[position].argmax()), old_numbers[position])
     return numbers
+
+
+def has_former_clusters(partition: bytes) -> bool:
+    """Return whether a predecessor of `partition` had a cluster identifier that it lacks."""
+    record = decode_record(partition)
+    return record.prefix != FIRST_PREFIX or record.next_number - 1 > len(record.cluster_numbers)
 
 
 def _encode_partition(

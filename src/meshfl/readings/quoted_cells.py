@@ -6,6 +6,7 @@ from typing import IO
 
 # A quote in a title line that stays open for this many lines is plain text.
 _MAX_HEADER_CELL_LINES = 10
+_LINE_END_PATTERN = re.compile(rb"[\r\n]|\Z")
 # The start of a cell with a date or a time.
 _TIME_PATTERN = re.compile(rb'[" ]*(\d+:\d\d|\d{8}|\d+[-/.]\w+[-/.]\d)')
 
@@ -35,7 +36,8 @@ def measure_whole_rows(data: bytes, delimiter: str) -> int:
 def find_unclosed_quote(data: bytes, delimiter: str, column_count: int) -> bytes | None:
     """Return the first line of `data` with a quote that turns the following rows into one cell."""
     for cell in find_multiline_cells(data, delimiter):
-        first_line, *lines = cell[0].splitlines()
+        line_end = next(_LINE_END_PATTERN.finditer(data, cell.end())).start()
+        first_line, *lines = data[cell.start() : line_end].splitlines()
         line_start = max(data.rfind(byte, 0, cell.start()) for byte in (b"\n", b"\r")) + 1
         row = data[line_start : cell.start()] + first_line
         time_columns = _find_time_columns(row, delimiter)

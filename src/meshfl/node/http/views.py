@@ -12,7 +12,7 @@ from pyroaring import BitMap
 
 from meshfl.client import schema
 from meshfl.clustering.member_entries import count_serving_members
-from meshfl.clustering.partition import decode_partition
+from meshfl.clustering.partition import decode_partition, has_former_clusters
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES
@@ -155,4 +155,5 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         change_conflict=node.describe_change_conflict(),
         changed_settings=dict(policy.settings),
         revoked_voter_count=len(BitMap(node.changes.revoked_devices) & epoch.roster),
+        has_former_clusters=bool(epoch.partition) and has_former_clusters(epoch.partition),
     )

@@ -105,8 +105,15 @@ class ClockChangeDays:
 
     def _is_elapsed(self, key: SeriesKey, series: RawSeries, day: _Day) -> bool:
         others = self._conclusions[key.source, day.number]
+        own = self._conclude_from_loads(series, day)
+        if {own, self._counts_elapsed_time} == {True, False}:
+            raise InputError(
+                f"{key.source}: on {np.datetime64(day.number, 'D')}, the cells of meter "
+                f"{key.device_id!r} contradict --{'clock' if own else 'elapsed'}-intervals; omit "
+                "that flag, or put the values of that day in the order of time"
+            )
         for conclusion in (
-            self._conclude_from_loads(series, day),
+            own,
             self._counts_elapsed_time,
             min(others) if len(others) == 1 else None,
             self._conclude_from_cells(key, series, day),
