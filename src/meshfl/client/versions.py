@@ -14,7 +14,7 @@ from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import count_voters, format_names
 from meshfl.protocol.archive_messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
-from meshfl.protocol.records import WITNESS_COUNT, Version
+from meshfl.protocol.records import Version
 from meshfl.protocol.status import CURRENT_STATES, describe_freeze
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
