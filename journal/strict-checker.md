@@ -17,7 +17,8 @@ The review proposed to fail any count above the recount plus the silent unlabele
 a proposer cannot tell whose sum was lost, so it cannot always meet it in a cluster that trains.
 
 The first form of `overcount` raised a false alarm at seed 80, where 10 devices chose a new cluster before they had committed
-the parent epoch durably. The proposer now records who chose.
+the parent epoch durably. The proposer now records who chose. The rule also found that a duplicated sum raised a count above the
+devices in the member table (`tests/simulator/test_unreliable_delivery.py`). The table now limits every count.
 
 Histories of earlier releases lack the voters, and keep the rule on the tree's size.
 

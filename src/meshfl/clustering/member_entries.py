@@ -34,12 +34,12 @@ def plan_members(
     for index, entry in enumerate(head.record.clusters):
         answered_count = attendance.answered_counts.get(index, 0)
         known_count = len(_get_set(groups, index) | waiting[index])
-        upper_bound = min(member_counts[index], known_count + len(_get_set(groups, UNKNOWN)))
+        upper_bound = known_count + len(_get_set(groups, UNKNOWN))
         # Devices that leave the roster may have answered. They count for the majority only.
         removed_count = len(removed & (_get_set(old_groups, index) | listed[index]))
         unlabeled_count = len(removed & _get_set(old_groups, UNKNOWN) if old_groups else removed)
         remaining_count = answered_count - removed_count - unlabeled_count
-        member_count = max(known_count, remaining_count, upper_bound)
+        member_count = min(upper_bound, max(known_count, remaining_count, member_counts[index]))
         previous_count = max(entry.member_count, member_count + removed_count)
         asking = (_get_set(attendance.joiners, index) & roster) - all_joiners
         all_joiners |= asking
