@@ -38,6 +38,8 @@ def select_cause(status: DeviceStatus, stale_causes: Collection[str]) -> Cause:
 class HostHealth:
     def __init__(self, get_status: Callable[[int], DeviceStatus | None]) -> None:
         self.newest_report: HealthReport | None = None
+        # The round interval of the newest collect wave; None before the first.
+        self.proposer_interval_seconds: float | None = None
         # Takes a device's index and status. A driver with a wall clock also checks the readings.
         self.find_stale_causes: Callable[[int, DeviceStatus], Collection[str]] = lambda _, status: (
             ("model",) if status.stale_reason else ()

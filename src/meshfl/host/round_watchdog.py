@@ -40,7 +40,7 @@ class RoundWatchdog:
         self._reason = ""
 
     def check_epoch(self, epoch_number: int, interval_seconds: float, now: float) -> None:
-        """`epoch_number` is the host's newest, and `interval_seconds` its round interval."""
+        """`epoch_number` is the host's newest, and `interval_seconds` the fleet's interval."""
         if self._newest is None or epoch_number != self._newest[0]:
             self._add_epoch(epoch_number, interval_seconds, now)
         elif now < self.deadline:

@@ -78,7 +78,7 @@ async def build_summary(node: Node, with_devices: bool = False) -> schema.NodeSu
         change_conflict=node.describe_change_conflict(),
         disk_problem=describe_disk_problem(node),
         uptime_seconds=time.monotonic() - node.driver.start_time,
-        round_interval_seconds=host.settings.round_interval_seconds,
+        round_interval_seconds=host.round_interval_seconds,
         nonvoter_count=len(BitMap(host.specs) - roster) if roster else 0,
     )
 
