@@ -36,7 +36,8 @@ def build_sum_reply(device_count):
 def test_a_flush_that_arrives_with_its_request_leaves_time_for_the_answer(is_work_finished):
     port, waves = create_waves()
     header = Mock(wave_id=WAVE_ID, sequence=1, hop_microseconds=65_000)
-    waves.open_wave(Mock(header=header), Mock(take_final_answers=lambda: (None,)))
+    content = Mock(take_final_answers=lambda: (None,), get_write_wait_seconds=lambda: 0)
+    waves.open_wave(Mock(header=header), content)
     waves.flush_wave(Flush(WAVE_ID))
     assert waves.is_open
     if is_work_finished:

@@ -41,6 +41,22 @@ def test_one_bad_disk_slows_no_round_by_half(conditions, cause, is_on_proposer):
     check_promises(simulation)
 
 
+@pytest.mark.parametrize("write_seconds", [10, 60])
+def test_a_flush_waits_for_disks_that_are_within_the_write_timeout(write_seconds):
+    with start_simulation(LightFleet(24, 3, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(890)
+        for node, host in simulation.get_hosts().items():
+            if not host.get_proposers():
+                conditions = NodeConditions(write_delay_seconds=write_seconds)
+                simulation.apply_action(SetConditions(node, conditions))
+        for _ in range(800):
+            simulation.run_for(1)
+            statuses = simulation.get_statuses().values()
+            assert {status.reason for status in statuses} == {None}
+        assert {status.serving.round for status in statuses} == {4}
+    check_promises(simulation)
+
+
 def test_rounds_wait_for_slow_disks_that_the_quorum_needs():
     with start_simulation(FLEET) as simulation:
         simulation.run_for(4)

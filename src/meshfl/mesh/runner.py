@@ -1,8 +1,9 @@
 """Runs one wave at a time from the root: its header, its timeout and its end.
 
 A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and
-leaves each device one repair time for its own answer. On stream links, a probe takes the same way
-earlier. Each awaited device confirms its state, and relays forward votes.
+leaves each device one repair time for its own answer; writes have their own timeout. On stream
+links, a probe takes the same way earlier. Each awaited device confirms its state, and relays
+forward votes.
 """
 
 import math

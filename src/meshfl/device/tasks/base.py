@@ -100,6 +100,12 @@ class WaveTask(Struct, Generic[RequestT], kw_only=True, eq=False):
     def may_repeat(self, answer: Answer) -> bool:
         return False
 
+    def get_write_wait_seconds(self) -> float:
+        """The write timeout decides whether a disk is slow. A write can queue behind one other."""
+        if self.replica.is_durable or self.port.is_storage_failing():
+            return 0.0
+        return 2 * self.replica.options.write_timeout_milliseconds / 1000
+
     def take_answer(self) -> Answer:
         (answer,) = self.take_final_answers()
         return answer
