@@ -80,8 +80,8 @@ def test_each_outage_contacts_each_cut_link_two_to_three_times_per_round_interva
             assert 2 * 8 <= min(counts) <= max(counts) <= 3 * 10
 
 
-def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
-    present = BitMap(index for index in range(1500, 2000) if index % 4)
+def list_unsearched_indexes(present):
+    """Return the indexes that each census before a long pause omits, without a quorum."""
     port, runner = Mock(has_field_links=True, get_time=lambda: 0.0), Mock()
     waves, plans = Waves(port, hop_seconds=0.065), []
     pacer = Pacer(port, Mock(is_successor=False), waves, runner, 900, plans.append, Mock())
@@ -93,9 +93,17 @@ def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
         pacer.start_next_wave()
         waves.sequence += 1
         pacer.add_tally(tally)
-    unlisted = [
+    return [
         BitMap(index for index in range(2000) if not is_absent(plan.absent_bounds, index))
         for plan in plans
         if plan.pause_seconds > 200
     ]
-    assert unlisted == [present] * 3
+
+
+def test_a_census_before_a_long_pause_lists_every_gap_of_a_fragmented_tree():
+    present = BitMap(index for index in range(1500, 2000) if index % 4)
+    assert list_unsearched_indexes(present) == [present] * 3
+
+
+def test_a_tree_with_too_many_gaps_for_a_census_searches_all_indexes():
+    assert list_unsearched_indexes(BitMap(range(0, 2000, 4))) == [BitMap()] * 3

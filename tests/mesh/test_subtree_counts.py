@@ -1,7 +1,5 @@
 from itertools import pairwise
 
-import pytest
-
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, plan_fleet, run_to_round, set_running
 

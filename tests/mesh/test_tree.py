@@ -161,11 +161,17 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         parents = simulation.plan.placement.uplinks[:, 0]
         leaves = sorted(set(range(900)) - set(parents))
         sent_bytes = list_sent_bytes(simulation)[root]
-        for index in leaves[:: len(leaves) // 20]:
+        restarted = leaves[:: len(leaves) // 20]
+        for index in restarted:
             set_running(simulation, index, False)
             set_running(simulation, index, True)
             simulation.run_for(15)
-        assert list_sent_bytes(simulation)[root] - sent_bytes < 20 * 150
+        [spec] = [
+            host.specs[root] for host in simulation.get_hosts().values() if root in host.specs
+        ]
+        # A restarted device contacts its own neighbors, whose part of a handshake takes 1.2 kB.
+        handshake_bytes = 1200 * len(set(spec.neighbors).intersection(restarted))
+        assert list_sent_bytes(simulation)[root] - sent_bytes - handshake_bytes < 20 * 150
 
 
 def measure_shortest_proposal():

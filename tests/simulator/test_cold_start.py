@@ -52,7 +52,7 @@ def test_first_partition_counts_a_node_that_starts_late(delay_seconds):
 def test_subtree_whose_uplinks_never_start_joins_without_an_election(monkeypatch, has_search):
     if not has_search:
         # As in a first survey that takes several seconds.
-        monkeypatch.setattr("meshfl.mesh.pacing.choose_absent_ranges", lambda *_: ())
+        monkeypatch.setattr("meshfl.mesh.pacing.choose_absent_ranges", lambda *_, **__: ())
     with start_simulation(LightFleet(600, 12, group_count=2)) as simulation:
         placement = simulation.plan.placement
         nodes, uplinks = placement.device_nodes, placement.uplinks

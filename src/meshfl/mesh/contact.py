@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from meshfl.mesh.backoff import Backoff
-from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS, MAX_POLL_SECONDS, PROBE_SECONDS
+from meshfl.mesh.monitor import MAX_POLL_SECONDS, PROBE_SECONDS
 from meshfl.mesh.neighbors import CANDIDATE_BATCH_SIZE, Neighbors
 from meshfl.protocol.effects import Port
 
@@ -147,8 +147,5 @@ class NeighborContact:
     def _contact_neighbor(self, neighbor: int) -> None:
         if neighbor in self._neighbors.links:
             self._send_beacon(neighbor)
-            return
-        self._port.probe_link(neighbor)
-        if self._absent_bounds and self._compute_pass_seconds() > FIELD_REPAIR_SECONDS:
-            # The link layer does not retry this probe, and the next pass can be minutes away.
-            self._port.call_later(PROBE_SECONDS, partial(self._port.probe_link, neighbor))
+        else:
+            self._port.probe_link(neighbor)

@@ -1,0 +1,19 @@
+# A rolling restart on field links lost the quorum
+
+**Found by.** An independent test of the operator's tools, with the script `rolling_restart_loses_quorum_on_dtls`.
+Only 9 of 24 voters were left, and the script exited 0.
+
+**Cause.** [The children of each restarted relay](child-of-restarted-relay.md) left the rounds, but stayed ready.
+The script checked only `/readyz`.
+
+**Fix.** A stopping device sends its children a `Departure`, and a root hands its role on. Otherwise the round that
+the first node of a batch requests would miss the subtrees of the others. Before each batch, the script also waits
+until every node has a quorum and the newest epoch.
+
+The fleet's `absent_count` is not used. It describes the last round, in which the batch itself may have been down,
+and the next one can be 15 minutes away.
+
+**Cost.** One more request per node and batch.
+
+**Test.** `test_no_planned_stop_makes_another_device_miss_an_early_round` in `tests/mesh/test_contact.py`, and
+`test_nothing_restarts_while_a_ready_node_is_absent_from_the_rounds` in `tests/operations/test_rolling_restart.py`.
