@@ -18,9 +18,14 @@ witness. A successor enters the version's `named` list, so the existing comparis
 copy. After a revocation, the node is unready until each version is on two nodes of running witnesses.
 
 **Failed attempt.** At first every holder polled all its witnesses at each revocation. On a simulated radio mesh of 120 devices under
-churn, that raised the mean traffic from 14.5 to 20.9 kB a round. Certifications now carry the witnesses' indexes, so most revocations cause no poll.
+churn, that raised the mean traffic from 14.5 to 20.9 kB a round. Certifications and announcements now carry the witnesses' indexes, so most revocations
+cause no poll, and on field links a first poll visits only the witnesses' paths.
 
-**Cost.** A poll visits all holders. A witness that is only down during a poll of its versions gets a successor too. `/readyz` is 503 for the
+**Bug found** by 164 simulated schedules of revocations and disk replacements, which lost no version: in 2, a node stayed unready for good. Its
+former custodian had finished a poll that predated a revocation, and overwrote the newer result.
+
+**Cost.** On simulated radio meshes of 120 and 200 devices under churn, a storm and a cut, polls, successors and early rounds added
+0.1, 0.3, 3.2 and 11.1 kB to a device's 20 to 30 kB per round, in four seeds. A witness that is only down during a poll of its versions gets a successor too. `/readyz` is 503 for the
 time of a poll after a revocation.
 
 **Tests.** `tests/rounds/test_witness_succession.py`.

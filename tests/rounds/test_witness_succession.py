@@ -1,11 +1,19 @@
 """A saved version stays on enough nodes, and readiness tells when the next disk may be replaced."""
 
+from unittest.mock import Mock
+
 import pytest
+from pyroaring import BitMap
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.host.archive import encode_version
+from meshfl.host.witness_archive import WitnessArchive
+from meshfl.protocol.archive_messages import ArchivedVersion, PolledDevice, RestoreReply
 from meshfl.protocol.policy import SetFrozen, SetSettings
+from meshfl.protocol.records import Version, compute_hash
 from meshfl.rounds import witness_succession
 from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.store import MemoryStore
 from tests.rounds.support import (
     find_nodes,
     list_held_versions,
@@ -94,6 +102,28 @@ def test_a_witness_that_was_down_during_the_revocations_names_successors():
         simulation.run_for(1e-3)
         replace_disks(simulation, [kept_node, *set(range(9)) - {kept_node, *revoked_nodes}])
     assert list_lost_versions(simulation, saves) == set()
+
+
+def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():
+    version = ArchivedVersion(Version("c1", 1, 1, compute_hash(b"m")), tuple("abc"), 0.5, b"m")
+    archive, revoked, search = (
+        WitnessArchive(MemoryStore(encode_version(version))),
+        BitMap(),
+        Mock(),
+    )
+    archive.claim_custody("a", 1)
+    port = Mock(index=0, has_field_links=False, get_revoked_devices=lambda: revoked)
+    for index in (8, 9):
+        revoked.add(index)
+        platform = Mock(archive=archive, hop_seconds=0.002)
+        witness_succession.WitnessSuccession(
+            port, platform, search, lambda: True, Mock()
+        ).check_revocations()
+    assert archive.may_lack_copies(2)
+    devices = tuple(PolledDevice(name, i, i, True, False) for i, name in enumerate("abc"))
+    for call in search.start_search.call_args_list[::-1]:
+        call.args[1](RestoreReply(0, (), has_settled_root=True, devices=devices))
+    assert not archive.may_lack_copies(2)
 
 
 def test_versions_outlive_witnesses_that_are_destroyed_one_by_one():

@@ -124,6 +124,10 @@ class WitnessSuccession:
         if step_number != self._step_number:
             return
         revoked = self._port.get_revoked_devices()
+        if len(revoked) != self._revoked_count:
+            # A former custodian is not told of revocations, and must not record an outdated result.
+            self._start_polls()
+            return
         devices = {d.device_id: d for d in reply.devices if d.index not in revoked}
         self._successor_ids -= devices.keys()
         is_complete = (
