@@ -14,3 +14,5 @@ remains where the lists show a fork by copies: that gap is the resolution, or th
 [unreported-forks.md](unreported-forks.md).
 
 **Test.** `test_a_fork_by_old_disks_is_located_after_many_proposers_or_restarts` in `tests/consensus/test_forks.py`.
+The script also waits for `/readyz` after each node, which now stays 503 while the other witnesses are halted. With that
+wait only after the last node, it passed 8 of 8 runs.
