@@ -4,12 +4,15 @@ from collections import Counter
 
 import pytest
 
+from meshfl.consensus.majority import lacks_majority
 from meshfl.protocol.health import CAUSES, COUNT_NAMES
+from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
 from tests.mesh.support import list_roots, run_to_round
 from tests.support.simulated_fleet import (
     cut_off_nodes,
     find_smallest_cluster,
+    get_newest_epoch,
     set_running,
     start_simulation,
 )
@@ -65,3 +68,30 @@ def test_a_pause_that_continues_is_reported():
         states = count_states(simulation)
         assert states["paused"] >= 2
         assert get_health(simulation) == ({**states, "stale": states["paused"]}, {"paused"})
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_the_round_that_begins_a_pause_reports_it(profile):
+    with start_simulation(FLEET, profile) as simulation:
+        run_to_round(simulation, 3)
+        _, members = find_smallest_cluster(simulation)
+        stopped = sorted(set(members) - set(list_roots(simulation)))[2:]
+        set_running(simulation, stopped, False)
+        assert simulation.run_until(
+            lambda: any(map(lacks_majority, get_newest_epoch(simulation).record.clusters)), 2000
+        )
+        paused_count = len(members) - len(stopped)
+        expected = {"training": 120 - len(members), "paused": paused_count, "stale": paused_count}
+        assert get_health(simulation) == (expected, {"paused"})
+
+
+def test_the_epoch_that_freezes_a_cluster_reports_its_pause_without_a_fault():
+    with start_simulation(FLEET) as simulation:
+        run_to_round(simulation, 3)
+        cluster_id, members = find_smallest_cluster(simulation)
+        simulation.issue_directive(0, SetFrozen(True, cluster_id))
+        assert simulation.run_until(
+            lambda: get_newest_epoch(simulation).record.policy.is_cluster_frozen(cluster_id), 60
+        )
+        expected = {"training": 120 - len(members), "paused": len(members), "stale": len(members)}
+        assert get_health(simulation) == (expected, {"none"})

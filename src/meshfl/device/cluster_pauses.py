@@ -49,7 +49,7 @@ def resolve_health(
         state = STATES[state_index]
         is_frozen = False
         if proposed.partition != head.partition or cluster_index >= len(head.record.clusters):
-            state = "recovering"
+            state = "training" if state == "training" else "recovering"
         else:
             version = proposed.record.clusters[cluster_index].head
             is_frozen = proposed.record.policy.is_cluster_frozen(version.cluster_id)
@@ -57,8 +57,10 @@ def resolve_health(
             if describe_cluster_pause(proposed, version.cluster_id, stall_reason):
                 state = "paused"
             elif version.version == proposed.number:
-                worst = filter(DeviceProblem.is_reportable, group.health.worst)
-                return replace(group.health, worst=tuple(worst))
+                state = "training"
+        if state == "training":
+            worst = filter(DeviceProblem.is_reportable, group.health.worst)
+            return replace(group.health, worst=tuple(worst))
         cause: Cause = "waiting" if state != "paused" else "none" if is_frozen else "paused"
         return override_state(group.health, state, cause)
 

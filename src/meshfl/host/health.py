@@ -80,9 +80,12 @@ class HostHealth:
             lag_rounds = max(entry.head.round - serving.round, 0)
         pending, cluster_index = None, status.deciding_cluster_index
         # A paused device that lags does not receive its cluster's versions, whatever the record.
-        is_pending = status.state == "recovering" or (status.state == "paused" and not lag_rounds)
+        is_pending = status.state in ("training", "recovering") or (
+            status.state == "paused" and not lag_rounds
+        )
         if is_pending and cluster_index is not None:
-            pending, lag_rounds = (cluster_index, STATES.index(status.state)), 0
+            pending = cluster_index, STATES.index(status.state)
+            lag_rounds = lag_rounds if status.state == "training" else 0
             status = replace(status, state="training", reason=None, stale_reason=None)
         stale_causes = self.find_stale_causes(spec.index, status)
         is_stale = bool(stale_causes)

@@ -1,0 +1,17 @@
+# A pause reached the fleet's health one round late
+
+**Found by** a review of the manual's limits (N15). There is no script.
+
+**Symptom.** For 15 minutes after a cluster lost its majority or was frozen, its members reported `paused`, but the fleet's
+health counted them as training and not stale.
+
+**Cause.** The root corrected the states from its proposal only for devices that were already paused or recovering.
+Training devices were merged without their cluster, to save bytes.
+
+**Fix.** They are merged by cluster too. A further round after each new pause was not built: it costs four waves, and a
+cluster at the edge of its majority would cause it again and again.
+
+**Cost.** 3,247 instead of 3,230 bytes per device and round (simulated: 200 one-device nodes in 3 clusters on
+`wisun-150`, light workload, 4 rounds). A relay sends one summary per cluster of its subtree.
+
+**Test.** `tests/rounds/test_published_health.py`.
