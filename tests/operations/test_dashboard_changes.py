@@ -78,20 +78,23 @@ def test_revoked_cluster_leaves_a_page_without_the_state_directory(browser, crea
 
 
 def test_member_counts_add_up_through_a_repartition(browser, tmp_path, start_command):
-    generate_fleet(tmp_path / "fleet", 600, scenario="drift-new-kind")
-    options = "--train-fraction", 0.25, "--replay", 288, "--round-interval", 2.5
-    up = start_command("up", "fleet", "--state", "state", *options)
-    up.wait_for_output("round 1 served")
+    generate_fleet(tmp_path / "fleet", 2000, scenario="drift-new-kind")
+    arguments = "up", "fleet", "--state", "state", "--train-fraction", 0.25
+    first_run = start_command(*arguments, "--round-interval", 900)
+    first_run.wait_for_output("round 1 served")
     with open_dashboard(browser, "--state", tmp_path / "state"):
-        samples = []
+        samples = [wait_until(lambda: browser.execute_script(MEMBER_COUNTS_SCRIPT))]
+        first_run.process.terminate()
+        first_run.wait_for_exit()
+        # The interval exceeds that of the page's polls.
+        start_command(*arguments, "--round-interval", 2.5, "--replay", 288)
 
-        def has_trained_new_cluster():
+        def has_new_cluster():
             samples.append(browser.execute_script(MEMBER_COUNTS_SCRIPT))
-            has_rounds = "round 2 served" in up.read_output().partition("new chains")[2]
-            return has_rounds and samples[-1] != samples[0]
+            return len(samples[-1]) > len(samples[0])
 
-        wait_until(has_trained_new_cluster)
-    assert set(map(sum, samples)) == {600}
+        wait_until(has_new_cluster)
+    assert set(map(sum, samples)) == {2000}
 
 
 def test_device_behind_a_cut_is_not_called_up_to_date(browser, create_fleet):
