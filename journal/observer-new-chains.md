@@ -10,7 +10,9 @@ a change of the horizon or the model. Reading the code showed the same after a r
 **Fix.** The count begins again when a decided epoch puts over 1% of the roster, the share that a round need not wait
 for, into new clusters. Earlier versions then count as no round.
 
-**Rejected.** Adding an offset to new chains. A resumed run cannot know it, and `--rounds R` would no longer mean that
+**Rejected.** Checking only the epoch that creates a cluster. With 2,000 drifting devices, a cluster began under 1% and
+grew by moves, and the report's p99 was 12.7 s against a median of 2 s.
+Adding an offset to new chains. A resumed run cannot know it, and `--rounds R` would no longer mean that
 devices serve round R.
 
 **Cost.** A report's `rounds` can repeat a number.

@@ -217,6 +217,18 @@ def test_rounds_follow_new_chains(run, moved_count, expected):
     assert [completed.round for completed in run.observer.rounds] == [1, 2, 3, *expected]
 
 
+def test_rounds_follow_a_new_chain_once_its_cluster_has_grown(run):
+    for round_number in range(1, 6):
+        train_round(run, round_number)
+        run.save_round(round_number)
+    for number, count in enumerate((2, 2, 50, 50), 1):
+        decide_epoch(run, 6 + number, {"c1": (200 - count, 5 + number), "c2": (count, number)})
+        run.add_event(ALL[count:], history.Serve("c1", 6 + number, 5 + number, "m"))
+        run.add_event(ALL[:count], history.Serve("c2", 6 + number, number, "m"))
+    assert [completed.round for completed in run.observer.rounds[5:]] == [6, 7, 3, 4]
+    assert not run.observer.has_finished_round(1)
+
+
 def test_traffic_of_frozen_epochs_is_not_charged_to_earlier_rounds(run):
     train_round(run, 1)
     for epoch in range(3, 7):

@@ -23,11 +23,14 @@ class DecidedEpochs:
         self.frozen_numbers: set[int] = set()
         # No round is due before the last change of the interval, or while a cluster is frozen.
         self.min_due_seconds = 0.0
+        self._new_ids: set[str] = set()
 
     def add_epoch(self, proposal: Propose, seconds: float) -> None:
         previous, self.newest = self.newest, proposal
         self.roster_size = sum(end - start for start, end in proposal.roster)
         self.heads = tuple(h for h in proposal.heads if h.member_count or h.max_member_count)
+        if known_ids := {head.cluster_id for head in previous.heads}:
+            self._new_ids |= {head.cluster_id for head in proposal.heads} - known_ids
         if proposal.epoch > previous.epoch:
             self.skipped_count += proposal.gap_length
         is_changed = previous.round_interval_seconds not in (None, proposal.round_interval_seconds)
@@ -37,11 +40,22 @@ class DecidedEpochs:
         elif is_changed or self.min_due_seconds == math.inf:
             self.min_due_seconds = seconds
 
-    def count_new_chain_members(self, proposal: Propose) -> int:
-        """Count the members of the clusters that `proposal` adds to the newest epoch's."""
-        known_ids = {head.cluster_id for head in self.newest.heads}
-        new_heads = (head for head in proposal.heads if head.cluster_id not in known_ids)
-        return sum(head.member_count for head in new_heads) if known_ids else 0
+    def take_new_chains(self, ignored_percent: int) -> list[str]:
+        """Return each cluster that an epoch has added, once.
+
+        The smallest ones are held back while they have at most `ignored_percent` of the roster.
+        """
+        counts = {
+            head.cluster_id: max(head.member_count, head.max_member_count)
+            for head in self.newest.heads
+            if head.cluster_id in self._new_ids
+        }
+        taken_ids = []
+        while 100 * sum(counts.values()) > ignored_percent * self.roster_size:
+            taken_ids.append(max(counts, key=counts.__getitem__))
+            del counts[taken_ids[-1]]
+        self._new_ids = set(counts)
+        return taken_ids
 
     def override_settings(self, settings: FleetSettings) -> FleetSettings:
         return Policy(settings=self.newest.settings).override_settings(settings)

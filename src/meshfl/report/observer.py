@@ -179,9 +179,10 @@ class RunObserver:
 
     def has_finished_round(self, round_number: int) -> bool:
         """Return whether `round_number` or a later round is both completed and saved."""
+        index = len(self.rounds) + round_number - self.completed_round - 1
         return self.completed_round >= round_number and any(
             self.get_saved_seconds(completed) is not None
-            for completed in self.rounds[round_number - self.completed_round - 1 :]
+            for completed in self.rounds[max(index, self.first_round_index) :]
         )
 
     def list_unfinished_rounds(self, default_interval_seconds: float) -> list[float]:
@@ -318,11 +319,10 @@ class RunObserver:
             return
         if event.epoch > self.epoch:
             self.restarts.round_count += any(h.version == event.epoch for h in proposal.heads)
-        new_chain_member_count = self.epochs.count_new_chain_members(proposal)
         self.epochs.add_epoch(proposal, seconds)
         self.epoch_seconds = seconds
         self._update_members(event)
-        if 100 * new_chain_member_count > (100 - COMPLETION_PERCENT) * self.epochs.roster_size:
+        if self.epochs.take_new_chains(100 - COMPLETION_PERCENT):
             self._reset_completed_round(seconds)
         if entry.node != self.proposer_node:
             self.annotations.append((seconds, f"{entry.node}: hosts the elected proposer"))
@@ -347,7 +347,7 @@ class RunObserver:
     def _reset_completed_round(self, seconds: float) -> None:
         """Follow the new chains of a repartition, a new horizon or model, or a recovery."""
         if self.completed_round:
-            self.annotations.append((seconds, "new chains: rounds count from 1 again"))
+            self.annotations.append((seconds, "new chains: the round count follows them"))
         self._recovery_deadlines = {
             deadline - self.completed_round: devices
             for deadline, devices in self._recovery_deadlines.items()
@@ -421,10 +421,11 @@ class RunObserver:
         while self._is_next_round_complete():
             self.completed_round += 1
             _, self.ahead_count = self._count_devices()
-            is_from_earlier_run = (
-                self._is_resumed and not self.rounds and self._is_next_round_complete()
+            # Chains may have had rounds before this run, or before they reset the count.
+            is_catching_up = len(self.rounds) == self.first_round_index and (
+                self._is_resumed or self.first_round_index > 0
             )
-            if not is_from_earlier_run:
+            if not (is_catching_up and self._is_next_round_complete()):
                 self.rounds.append(self._build_completed_round())
             for devices in self._recovery_deadlines.pop(self.completed_round, ()):
                 self._update_devices(devices, cleared=_RECOVERING)
