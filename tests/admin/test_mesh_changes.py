@@ -41,6 +41,19 @@ def test_change_that_cuts_a_device_off_needs_force(state, command):
     assert run_command("device", "revoke", "b", "--state", state).exit_code == 0
 
 
+def test_single_enrollment_normalizes_identifiers(state):
+    def enroll_device(device_id, neighbors):
+        run_command("device", "enroll", device_id, "--neighbors", neighbors, "--state", state)
+
+    enroll_device(" Ce\u0301\u00a01\u200e", "a\u200b, b")
+    enroll_device("next", "C\u00e9  1")
+    assert {"C\u00e9 1-a", "C\u00e9 1-b", "C\u00e9 1-next"} <= set(list_links(state))
+    for device_id in ("leaf ", "\ufeffleaf", "Ce\u0301 1", "\u200b"):
+        with pytest.raises(InputError, match="empty or in use"):
+            enroll_device(device_id, "a")
+    assert len(read_registry(state).changes) == 2
+
+
 def test_file_from_a_spreadsheet_is_enrolled_completely_or_not_at_all(state, tmp_path):
     path = tmp_path / "new.CSV"
     text = (

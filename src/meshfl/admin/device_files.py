@@ -1,4 +1,4 @@
-"""Reads the files of `meshfl device enroll --from` and `revoke --from`."""
+"""Reads the files of `meshfl device enroll --from` and `revoke --from`, and single enrollments."""
 
 import re
 from collections.abc import Container, Iterable, Iterator
@@ -63,6 +63,13 @@ def open_new_devices(path: Path, existing_ids: Iterable[str | None]) -> Iterator
             raise InputError(f"{location}: the rows of {device_id!r} differ in node or address")
     with _locate_field_errors(rows):
         yield list(devices.values())
+
+
+def resolve_new_device(device: NewDevice, existing_ids: Iterable[str | None]) -> NewDevice:
+    """Return `device` with its identifiers split and spelled as those of a row of a file."""
+    row = _Row("", device.device_id, list(device.neighbor_ids), "", "")
+    [row] = _resolve_identifiers([row], existing_ids)
+    return device._replace(device_id=row.device_id, neighbor_ids=row.neighbors)
 
 
 def _read_rows(path: Path, required_names: list[str], optional_names: list[str]) -> list[_Row]:

@@ -59,7 +59,7 @@ def run_enroll(
     urls: UrlOption = None,
 ) -> None:
     """Add devices in one signed change. Their neighbors need no new configuration."""
-    from meshfl.admin.device_files import open_new_devices, split_identifiers
+    from meshfl.admin.device_files import open_new_devices, resolve_new_device
     from meshfl.admin.life_cycle import NewDevice, enroll_devices
     from meshfl.admin.mesh_graph import find_unattached_devices
     from meshfl.client.status import format_names
@@ -81,11 +81,11 @@ def run_enroll(
                     err=True,
                 )
             return
-        device = NewDevice(
-            device_id or "", split_identifiers(neighbors or (), known_ids), node, address
+        device = resolve_new_device(
+            NewDevice(device_id or "", neighbors or (), node, address), known_ids
         )
         [entry] = enroll_devices(operator, [device], api_port)
-        print(f"Enrolled {device_id} on {entry.name} ({entry.api_url}).")
+        print(f"Enrolled {device.device_id} on {entry.name} ({entry.api_url}).")
         if node is None:
             print(f"Start it with: meshfl node {shlex.quote(entry.config)}")
 
