@@ -16,6 +16,7 @@ from meshfl.node.addresses import open_listener, parse_address
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import read_config, read_provisioning
 from meshfl.node.credentials import Credentials
+from meshfl.node.transport import base
 from meshfl.node.transport.connection import FRAMING_VERSION, HEADER, FrameKind, encode_frame
 from meshfl.node.transport.stream import Greeting, StreamTransport
 from meshfl.protocol.frames import MAX_FRAME_BYTES, WIRE_FORMAT_VERSION
@@ -247,5 +248,22 @@ def test_revoked_certificate_and_wrong_address_are_refused(create_fleet, caplog)
         second = Endpoint(fleet, 1, peers={"node-2": str(first.address)})
         await await_condition(lambda: "node-0 answered at the address of node-2" in caplog.text)
         assert not first.peers and not second.peers
+
+    uvloop.run(run_scenario())
+
+
+def test_warnings_resume_after_a_flood_of_distinct_refusals(create_fleet, caplog, monkeypatch):
+    fleet = create_fleet(4, 2)
+
+    async def run_scenario():
+        transport = Endpoint(fleet, 0).transport
+        for index in [*range(3 * base.MAX_WARNING_COUNT)] * 2:
+            transport.record_refusal(f"peer {index}")
+        assert caplog.text.count("refused a connection") == base.MAX_WARNING_COUNT
+        monkeypatch.setattr(base, "WARNING_INTERVAL_SECONDS", 0)
+        for _ in range(3):
+            transport.record_refusal("an expired certificate")
+        assert caplog.text.count("an expired certificate") == 1
+        await asyncio.sleep(0)
 
     uvloop.run(run_scenario())

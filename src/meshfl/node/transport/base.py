@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import socket
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Container
 from typing import Any, Protocol
@@ -18,7 +19,9 @@ from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.suspension import PeerSuspension
 
+# Bounds the log under a flood: at most this many distinct warnings per interval.
 MAX_WARNING_COUNT = 100
+WARNING_INTERVAL_SECONDS = 600.0
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +63,7 @@ class Transport(ABC):
         self._config, self._credentials = config, credentials
         self._changes, self._listener = changes, listener
         self._logged_warnings: set[str] = set()
+        self._warning_reset_time = time.monotonic()
         self._unreachable_names: set[str] = set()
         self._send_blocked: Collection[str] = ()
         self._receive_blocked: Collection[str] = ()
@@ -106,9 +110,14 @@ class Transport(ABC):
             return False
 
     def _warn_once(self, warning: str) -> None:
-        if warning not in self._logged_warnings and len(self._logged_warnings) < MAX_WARNING_COUNT:
-            self._logged_warnings.add(warning)
-            logger.warning("%s", warning)
+        if warning in self._logged_warnings:
+            return
+        if len(self._logged_warnings) >= MAX_WARNING_COUNT:
+            if (now := time.monotonic()) < self._warning_reset_time + WARNING_INTERVAL_SECONDS:
+                return
+            self._logged_warnings, self._warning_reset_time = set(), now
+        self._logged_warnings.add(warning)
+        logger.warning("%s", warning)
 
     def _record_dial_failure(self, name: str, address: str, error: OSError) -> None:
         """Log the first failure since `name` was last reached."""
