@@ -1,12 +1,18 @@
 """The operator's directives on a simulated fleet."""
 
+import pytest
+
 from meshfl.faults.actions import SetCuts
-from meshfl.protocol.policy import SetFrozen, SetSettings
+from meshfl.protocol.policy import Rollback, SetFrozen, SetSettings
+from meshfl.rounds.version_lookup import VersionLookup
 from meshfl.simulator.light_fleet import LightFleet
+from tests.mesh.support import list_roots, run_to_round
 from tests.support.simulated_fleet import (
     check_promises,
     cut_off_nodes,
+    find_smallest_cluster,
     get_newest_epoch,
+    set_running,
     start_simulation,
 )
 
@@ -60,4 +66,86 @@ def test_a_stored_interval_above_the_limit_can_be_undone():
         number = get_newest_epoch(simulation).number
         simulation.run_for(10)
         assert get_newest_epoch(simulation).number >= number + 9
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("cluster_id", [None, "c1"])
+@pytest.mark.parametrize("is_same_epoch", [True, False])
+def test_a_freeze_after_a_new_horizon_keeps_a_model_of_that_horizon(
+    profile, cluster_id, is_same_epoch
+):
+    with start_simulation(LightFleet(60, 5, 2, round_interval_seconds=900), profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        simulation.issue_directive(4, SetSettings((("horizon", 8),)))
+        if not is_same_epoch:
+            wait_for_policy(simulation)
+        policy = apply_directive(simulation, SetFrozen(True, cluster_id))
+        frozen_epoch = get_newest_epoch(simulation)
+        first_id, second_id = sorted(frozen_epoch.cluster_indexes)
+        assert first_id.startswith("m") and policy.is_cluster_frozen(first_id)
+        assert policy.is_cluster_frozen(second_id) == (cluster_id is None)
+        simulation.run_for(2000)
+        model_hash = get_newest_epoch(simulation).get_head(first_id).model_hash
+        assert model_hash and model_hash == frozen_epoch.get_head(first_id).model_hash
+    check_promises(simulation)
+
+
+def test_a_cluster_that_cannot_train_does_not_block_a_freeze():
+    with start_simulation(LightFleet(120, 5, 3, round_interval_seconds=900)) as simulation:
+        run_to_round(simulation, 3)
+        _, members = find_smallest_cluster(simulation)
+        set_running(simulation, sorted(set(members) - set(list_roots(simulation))), False)
+        simulation.issue_directive(4, SetSettings((("horizon", 8),)))
+        assert apply_directive(simulation, SetFrozen(True)).is_frozen
+        entries = get_newest_epoch(simulation).record.clusters
+        assert sum(bool(entry.head.model_hash) for entry in entries) == 2
+    check_promises(simulation)
+
+
+def start_unanswered_rollback(simulation, monkeypatch):
+    """Return the target version, and the pending replies of two searches with their handlers."""
+    simulation.run_for(5)
+    target, replies = get_newest_epoch(simulation).get_head("c1"), []
+    find_versions = VersionLookup.find_versions
+
+    def delay_reply(lookup, query, head, on_found):
+        find_versions(lookup, query, head, lambda versions: replies.append((on_found, versions)))
+
+    simulation.run_for(5)
+    with monkeypatch.context() as patch:
+        patch.setattr(VersionLookup, "find_versions", delay_reply)
+        apply_directive(simulation, Rollback("c1", target.version))
+        assert simulation.run_until(lambda: len(replies) >= 2, 60)
+    return target, replies[:2]
+
+
+def wait_for_rollback(simulation):
+    def get_state():
+        return get_newest_epoch(simulation).record.policy.get_rollback("c1").state
+
+    assert simulation.run_until(lambda: get_state() != "pending", 60)
+    return get_state(), get_newest_epoch(simulation).get_head("c1").model_hash
+
+
+def test_a_late_empty_reply_does_not_fail_a_retried_rollback(monkeypatch):
+    with start_simulation(FLEET) as simulation:
+        target, replies = start_unanswered_rollback(simulation, monkeypatch)
+        for on_found, _ in replies:
+            on_found(())
+            assert wait_for_rollback(simulation)[0] == "failed"
+        apply_directive(simulation, Rollback("c1", target.version))
+        assert wait_for_rollback(simulation) == ("committed", target.model_hash)
+    check_promises(simulation)
+
+
+def test_a_late_empty_reply_does_not_replace_a_found_model(monkeypatch):
+    with start_simulation(FLEET) as simulation:
+        target, [(on_first, _), (on_second, versions)] = start_unanswered_rollback(
+            simulation, monkeypatch
+        )
+        on_second(versions)
+        on_first(())
+        assert wait_for_rollback(simulation) == ("committed", target.model_hash)
     check_promises(simulation)

@@ -18,6 +18,7 @@ from meshfl.client.fleet import FleetClient
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
+from meshfl.protocol.directive_targets import resolve_cluster_id, resolve_directive
 from meshfl.protocol.policy import (
     DEFAULT_POLICY,
     Directive,
@@ -100,7 +101,7 @@ def set_frozen(
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     if fleet and cluster_id is not None:
         # A gateway that lagged may have named a cluster that no longer exists.
-        _find_cluster(fleet, cluster_id)
+        _find_cluster(fleet, resolve_cluster_id(cluster_id, (c.cluster_id for c in fleet.clusters)))
     return fleet
 
 
@@ -122,7 +123,9 @@ def roll_back_cluster(
     if rollback and rollback.state == "failed":
         raise MeshflError(
             f"no reachable device has saved version {version} of {cluster_id}, so its model is "
-            "unchanged; check the number with `meshfl export`, or reconnect its witnesses and retry"
+            "unchanged; check the number with `meshfl export`, or reconnect its witnesses and "
+            "retry; a rollback cannot reach a version from before `meshfl recover` or a change of "
+            "horizon or model, which has another cluster identifier"
         )
     return fleet
 
@@ -166,7 +169,8 @@ def _build_policy(registry: "Registry") -> Policy:
     for sequence, linked in registry.build_change_log().directives.items():
         # The clusters are not known here. In a frozen fleet, take the resumed ones to be all.
         cluster_ids = policy.freeze_exceptions
-        policy = policy.apply_directive(sequence, linked, settings, cluster_ids, 0)
+        renamed = resolve_directive(linked, cluster_ids)
+        policy = policy.apply_directive(sequence, renamed, settings, cluster_ids, 0)
     return policy
 
 
