@@ -116,10 +116,19 @@ def test_a_model_that_the_nodes_cannot_import_is_reported_and_can_be_undone(
     control_fleet(fleet, "set", "model=linear", "horizon=2")
     wait_for_forecasts(fleet, lambda forecast: len(forecast.load_kw) == 2)
     fleet.wait_for_new_version(0, 1, 2)
+    node = fleet.get_client(0)
+    wait_until(lambda: len(node.list_versions(newest_only=True)) == 2)
+    newest = node.list_versions(newest_only=True)
+    for limit, expected in {0: [], 1: newest[1:], 2: newest, 3: newest}.items():
+        listed = node.list_versions(limit=limit, max_version=newest[1].version, newest_only=True)
+        assert [saved.version for saved in listed] == [saved.version for saved in expected]
     fleet.check_histories()
 
     recover_fleet(fleet.state)
     fleet.start_all()
     wait_for_forecasts(fleet, lambda f: len(f.load_kw) == 2 and f.serving.cluster_id[0] == "g")
+    [cluster] = node.get_fleet().clusters
+    with pytest.raises(api.MeshflError, match="from before `meshfl recover`"):
+        api.roll_back_cluster(fleet.state, cluster.cluster_id, newest[1].version)
     with pytest.raises(api.InputError, match="horizon=2"):
         api.run_fleet(fleet.directory / "fleet", fleet.state, horizon=4)

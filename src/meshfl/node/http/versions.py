@@ -74,7 +74,8 @@ class VersionHandlers:
                 )
                 for saved in page
             ]
-            return build_json(sorted(newest, key=lambda saved: saved.version))
+            newest.sort(key=lambda saved: (saved.version, saved.cluster_id))
+            return build_json(newest[max(len(newest) - query.limit, 0) :])
         body = self._encode_pages(iterate_version_pages(store, gate, query))
         return web.Response(body=body, content_type="application/json")
 
