@@ -10,6 +10,7 @@ started, and a corrected history changed nothing until a restart.
 
 **Fix.** `readings/change_tracker.py` compares the window before and after each change.
 
-**Cost.** Each post compares two windows per device.
+**Cost.** Each post compares two windows per device: applying a reading takes 38 to 66 µs instead of 5
+(CPU time, three alternating runs of 384 devices).
 
 **Test.** `test_each_day_of_added_or_corrected_steps_is_reported` in `tests/readings/test_buffer.py`.

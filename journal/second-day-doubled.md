@@ -10,7 +10,9 @@ learned the whole load as an offset.
 
 **Fix.** In training, the previous day stands in where no other has a reading. The bias is now at most 3%.
 
-**Cost.** None.
+**Cost.** With this and the other fixes for short histories, the buildings' interval covers 70.9% of their loads
+on days 3 to 10, against 71.8%. Widening it by 1 + 1/days gave 76.6%, and 80.7% on the households, but 87% to 92% on
+generated feeders that are within 6 points of 80% without it. That was not kept.
 
 **Test.** `test_both_days_of_a_two_day_horizon_are_right_from_two_days_of_readings` in
 `tests/learning/test_short_history.py`.

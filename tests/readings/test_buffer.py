@@ -205,3 +205,11 @@ def test_only_the_poll_reads_the_file_of_an_enrolled_device(fleet_path):
     buffer.replace_histories(buffer.read_changed_files())
     assert_array_equal(get_window(buffer, 1)[1], range(385))
     assert buffer.take_changed_devices() == [1]
+
+
+def test_a_long_gap_after_sparse_readings_restores_a_released_history(fleet_path):
+    buffer, timestamps = open_buffer(fleet_path, "ab"), END + DAY * np.array([15, 30, 45, 60, 95])
+    for timestamp in timestamps:
+        buffer.add_readings(0, [timestamp], [1])
+    buffer.add_readings(1, timestamps, np.ones(5))
+    assert [buffer.get_window(device).count_readings() for device in (0, 1)] == [385, 385]
