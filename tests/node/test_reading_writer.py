@@ -318,6 +318,37 @@ async def test_each_post_after_a_clock_correction_is_the_origin(tmp_path, monkey
             assert get_newest_timestamp(node) == timestamp
 
 
+@pytest.mark.parametrize("is_continuous", [False, True])
+@run_async
+async def test_a_clock_can_be_corrected_repeatedly(tmp_path, monkeypatch, is_continuous):
+    for now, lead_hours in [(START + 900, 9), (START + 1800, 6), (START + 2700, 20)]:
+        future = now + 3600 * lead_hours
+        monkeypatch.setattr("time.time", lambda future=future: future)
+        async with ReadingNode(tmp_path / "store") as node:
+            timestamps = range(START, future + 1, 900) if is_continuous else [START, future]
+            await node.post_readings(1, timestamps, np.ones(len(timestamps)))
+            assert get_newest_timestamp(node) == future
+            monkeypatch.setattr("time.time", lambda now=now: now)
+            assert get_newest_timestamp(node) == (future if is_continuous else now - 900)
+            await node.post_readings(1, [now], [2])
+            assert get_newest_timestamp(node) == now
+        async with ReadingNode(tmp_path / "store") as node:
+            assert get_newest_timestamp(node) == now
+
+
+@run_async
+async def test_a_concurrent_backfill_after_a_correction_hides_no_reading(tmp_path, monkeypatch):
+    monkeypatch.setattr("time.time", lambda: START + DAY)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, [START + DAY], [1])
+        monkeypatch.setattr("time.time", lambda: START - 300)
+        await node.post_readings(1, [START - 900], [1])
+        await asyncio.gather(*(node.post_readings(1, [t], [1]) for t in (START, START - DAY)))
+        assert get_newest_timestamp(node) == START
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node) == START
+
+
 def build_released_row(device, timestamps, loads):
     value = np.column_stack([timestamps, loads]).astype("<f8").tobytes()
     suffix = struct.pack(">IQ16s", device, int(min(timestamps)), hashlib.sha256(value).digest())

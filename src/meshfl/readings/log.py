@@ -80,6 +80,8 @@ class ReadingLog:
         self.clock_bound = 0 if store else math.inf
         # By slot.
         self._clock_corrections: dict[int, ClockCorrection] = {}
+        # By slot, `newest_us` of the last correction that was built. It may not be durable yet.
+        self._submitted_newest_us: dict[int, int] = {}
         self.add_clock_rows(dict(store.scan_prefix(_CLOCK_KEY)) if store else {})
         # The journal rows whose entries were added and which are not deleted yet.
         self.journal_sequences = range(0)
@@ -101,9 +103,14 @@ class ReadingLog:
         correction = self._clock_corrections.get(self._get_slot(device))
         return correction if correction and correction.clock_bound == self.clock_bound else None
 
-    def build_correction_row(self, device: int, newest_us: int) -> dict[bytes, bytes]:
-        key = _CLOCK_KEY + self._get_slot(device).to_bytes(4)
-        return {key: _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)}
+    def build_correction_row(self, device: int, newest_us: int, kept_stop_us: int) -> dict[bytes, bytes]:
+        """The row keeps a later `newest_us` of an earlier row, if it precedes `kept_stop_us`."""
+        slot, correction = self._get_slot(device), self.get_clock_correction(device)
+        earlier = self._submitted_newest_us.get(slot, 0), correction.newest_us if correction else 0
+        newest_us = max([newest_us, *(value for value in earlier if value < kept_stop_us)])
+        self._submitted_newest_us[slot] = newest_us
+        value = _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)
+        return {_CLOCK_KEY + slot.to_bytes(4): value}
 
     def add_clock_rows(self, rows: dict[bytes, bytes]) -> None:
         """Apply the durable results of build_clock_row and build_correction_row."""

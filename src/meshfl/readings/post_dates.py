@@ -40,22 +40,25 @@ def find_logged_range(
 ) -> range:
     """Return the usable range at `now`, or at the time of the last post if the clock is wrong."""
     usable = compute_usable_range(history_end, now)
+    now_us = int(now * MICROSECONDS_PER_SECOND)
     if correction := log.get_clock_correction(device):
+        is_set_back = correction.newest_us >= usable.stop
         # The tolerance for a sender's clock would admit readings from before the correction.
-        last_us = max(int(now * MICROSECONDS_PER_SECOND), correction.newest_us)
-        return range(usable.start, last_us + 1)
-    if now >= log.clock_bound - CLOCK_BOUND_SECONDS:
-        return usable
+        accepted = range(usable.start, max(now_us, correction.newest_us) + 1)
+    else:
+        is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
+        accepted = compute_usable_range(history_end, log.clock_bound) if is_set_back else usable
+    if not is_set_back:
+        return accepted
 
     def has_reading(start_us: int, stop_us: int) -> bool:
         return next(log.read_backward(device, start_us, stop_us), None) is not None
 
     gap_us = (MAX_CLOCK_SKEW_SECONDS + step_seconds) * MICROSECONDS_PER_SECOND
-    now_us = int(now * MICROSECONDS_PER_SECOND)
     has_past = MIN_PLAUSIBLE_TIMESTAMP <= history_end <= now or has_reading(usable.start, now_us)
     if has_past and not has_reading(now_us + 1, now_us + gap_us):
         return usable
-    return compute_usable_range(history_end, log.clock_bound)
+    return accepted
 
 
 def build_clock_rows(
@@ -65,26 +68,26 @@ def build_clock_rows(
     if now > log.clock_bound:
         return build_clock_row(now)
     rows: dict[bytes, bytes] = {}
-    is_set_back = MIN_PLAUSIBLE_TIMESTAMP <= now < log.clock_bound - CLOCK_BOUND_SECONDS
+    is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
+    current = range(
+        int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
+        int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1,
+    )
     for device, records in split_entries(entries[~np.isnan(entries["load_kw"])]):
-        readings, correction = (
-            np.frombuffer(records, READING_TYPE),
-            log.get_clock_correction(device),
-        )
-        if correction or (is_set_back and _follows_clock(log, device, readings, step_seconds, now)):
-            newest_us = readings["timestamp_us"].max(
-                initial=correction.newest_us if correction else 0
-            )
-            rows |= log.build_correction_row(device, int(newest_us))
+        if not ((correction := log.get_clock_correction(device)) or is_set_back):
+            continue
+        readings = np.frombuffer(records, READING_TYPE)
+        newest_us = int(readings["timestamp_us"].max())
+        if now >= MIN_PLAUSIBLE_TIMESTAMP and _follows_clock(log, device, readings, current):
+            rows |= log.build_correction_row(device, newest_us, current.stop)
+        elif correction:
+            rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US)
     return rows
 
 
-def _follows_clock(
-    log: ReadingLog, device: int, readings: Readings, step_seconds: int, now: float
-) -> bool:
+def _follows_clock(log: ReadingLog, device: int, readings: Readings, current: range) -> bool:
     """Return whether a device with future readings posts a current one, other than as a retry."""
-    start_us = int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND)
-    stop_us = int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1
+    start_us, stop_us = current.start, current.stop
     if next(log.read_backward(device, stop_us, MAX_TIMESTAMP_US), None) is None:
         return False
     is_current = (readings["timestamp_us"] >= start_us) & (readings["timestamp_us"] < stop_us)
