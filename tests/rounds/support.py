@@ -82,9 +82,9 @@ def run_rounds(simulation, round_count):
     run_to_round(simulation, max(get_rounds(simulation).values()) + round_count)
 
 
-def list_held_versions(simulation):
-    """Return the versions on the last disks of a finished simulation."""
-    stores = (MemoryStore(outcome.disk_images[-1].rows) for outcome in simulation.outcomes.values())
+def list_held_versions(simulation, nodes):
+    """Return the versions on the last disks of `nodes` in a finished simulation."""
+    stores = (MemoryStore(simulation.outcomes[node].disk_images[-1].rows) for node in nodes)
     return {
         (stored.version.cluster_id, stored.version.version)
         for store in stores

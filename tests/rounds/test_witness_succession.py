@@ -38,8 +38,10 @@ def replace_disks(simulation, nodes, timeout_seconds=3000):
             run_until_ready(simulation, other, timeout_seconds)
 
 
-def list_lost_versions(simulation, saves):
-    return {(save.cluster_id, save.version) for save in saves} - list_held_versions(simulation)
+def list_lost_versions(simulation, saves, nodes):
+    return {(save.cluster_id, save.version) for save in saves} - list_held_versions(
+        simulation, nodes
+    )
 
 
 def revoke_devices(simulation, device_ids):
@@ -85,8 +87,12 @@ def test_versions_survive_disk_replacements_after_their_witnesses_were_revoked(
         revoke_devices(simulation, witnesses[kept_count:])
         nodes = [node for node, host in simulation.get_hosts().items() if host.specs]
         kept_nodes = find_nodes(simulation, witnesses[:kept_count])
-        replace_disks(simulation, sorted(nodes, key=lambda node: node not in kept_nodes))
-    assert list_lost_versions(simulation, saves) == set()
+        # Nodes of several devices hold copies, which must be gone before the last witness's disk.
+        has_copies = fleet.device_count > fleet.node_count
+        replace_disks(
+            simulation, sorted(nodes, key=kept_nodes.__contains__, reverse=not has_copies)
+        )
+    assert list_lost_versions(simulation, saves, nodes) == set()
     check_promises(simulation)
 
 
@@ -100,8 +106,9 @@ def test_a_witness_that_was_down_during_the_revocations_names_successors():
         run_rounds(simulation, 2)
         simulation.apply_action(StartNode(kept_node))
         simulation.run_for(1e-3)
-        replace_disks(simulation, [kept_node, *set(range(9)) - {kept_node, *revoked_nodes}])
-    assert list_lost_versions(simulation, saves) == set()
+        nodes = [kept_node, *set(range(9)) - {kept_node, *revoked_nodes}]
+        replace_disks(simulation, nodes)
+    assert list_lost_versions(simulation, saves, nodes) == set()
 
 
 def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():
@@ -134,9 +141,8 @@ def test_versions_outlive_witnesses_that_are_destroyed_one_by_one():
         for node in destroyed_nodes:
             simulation.apply_action(StopNode(node, "power_loss"))
             simulation.run_for(60 * (witness_succession.ABSENT_COMPARISON_COUNT + 3))
-    for node in destroyed_nodes:
-        del simulation.outcomes[node]
-    assert list_lost_versions(simulation, saves) == set()
+    nodes = set(range(9)) - set(destroyed_nodes)
+    assert list_lost_versions(simulation, saves, nodes) == set()
 
 
 @pytest.mark.parametrize("seed", range(3))
