@@ -103,7 +103,9 @@ class ReadingLog:
         correction = self._clock_corrections.get(self._get_slot(device))
         return correction if correction and correction.clock_bound == self.clock_bound else None
 
-    def build_correction_row(self, device: int, newest_us: int, kept_stop_us: int) -> dict[bytes, bytes]:
+    def build_correction_row(
+        self, device: int, newest_us: int, kept_stop_us: int
+    ) -> dict[bytes, bytes]:
         """The row keeps a later `newest_us` of an earlier row, if it precedes `kept_stop_us`."""
         slot, correction = self._get_slot(device), self.get_clock_correction(device)
         earlier = self._submitted_newest_us.get(slot, 0), correction.newest_us if correction else 0
