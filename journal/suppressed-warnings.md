@@ -1,6 +1,6 @@
 # A node stopped logging refused connections
 
-**Found by** a review of the code. There is no script.
+**Found by** a review of the code, and reproduced on a real node with 128 loopback addresses. There is no script.
 
 **Symptom.** After 100 distinct warnings of its transport, a node logged no other until its restart, not even for a peer's
 expired certificate.

@@ -66,6 +66,9 @@ class Budget:
         try:
             async with asyncio.timeout(self._timeout_seconds), self._lock:
                 while amount > self._available:
+                    if not self._timeout_seconds:
+                        # The timer would fire only after the loop has read more of each body.
+                        raise TimeoutError
                     self._released.clear()
                     await self._released.wait()
                 self._available -= amount

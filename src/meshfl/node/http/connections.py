@@ -28,6 +28,9 @@ BODY_GRACE_SECONDS = 3.0
 REQUEST_GRACE_SECONDS = 60.0
 # Discarding the bodies of refused requests at this rate takes about a fifth of a core.
 DISCARDED_BYTES_PER_SECOND = 500e6
+# Handlers start only after all ready connections were read. This bounds the large bodies that one
+# iteration of the event loop buffers for them, and exceeds what they would admit.
+MAX_UNADMITTED_BYTES = 32 << 20
 RETRY_SECONDS = 0.01
 # One iteration of the event loop uses up at most this much of a grace period, so that an overload
 # does not make a request look idle before its handler has run.
@@ -98,6 +101,7 @@ class ConnectionLimiter:
         self._connections: dict[web.RequestHandler, ApiConnection] = {}
         self._closing_tasks: set[asyncio.Task[None]] = set()
         self._lag_seconds = 0.0
+        self._unadmitted_bytes = 0
         self._log_time = self._discard_time = -math.inf
 
     async def accept_connections(
@@ -145,6 +149,16 @@ class ConnectionLimiter:
         """Extend the grace period at the first bytes of a request."""
         if (connection := self._connections.get(handler)) and connection.is_idle:
             self._set_grace(handler, BODY_GRACE_SECONDS)
+
+    def reserve_unadmitted_bytes(self, byte_count: int) -> bool:
+        """Return whether this iteration may buffer `byte_count` more bytes ahead of any handler."""
+        if not self._unadmitted_bytes:
+            asyncio.get_running_loop().call_soon(self._reset_unadmitted_bytes)
+        self._unadmitted_bytes += byte_count
+        return self._unadmitted_bytes <= MAX_UNADMITTED_BYTES
+
+    def _reset_unadmitted_bytes(self) -> None:
+        self._unadmitted_bytes = 0
 
     def throttle_discarding(self, transport: asyncio.Transport, byte_count: int) -> None:
         """Pause `transport` after it discarded `byte_count` bytes. All share one rate."""
