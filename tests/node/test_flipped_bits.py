@@ -164,3 +164,18 @@ def test_a_flipped_bit_in_a_log_outdates_at_most_the_row_that_holds_it(tmp_path,
         kept_rows = read_and_write_store(directory)
         assert kept_rows.items() <= versions
         assert len(dict(kept_rows.items() ^ rows.items())) <= max_changed_count, (offset, bit)
+
+
+@pytest.mark.parametrize(
+    "block",
+    [b"\xff" * 4096, b"\x0f" * 4096, random.Random(5).randbytes(4096)],
+    ids=["ff", "0f", "rng"],
+)
+def test_a_destroyed_header_of_a_table_leaf_costs_no_row(tmp_path, sample, block):
+    files, rows, page_offsets = sample
+    for offset in page_offsets["table leaf"]:
+        content = bytearray(files[READINGS_FILE])
+        byte_count = min(512, int.from_bytes(content[offset + 5 : offset + 7]))
+        content[offset : offset + byte_count] = block[:byte_count]
+        directory = restore_files(tmp_path / "damaged", files | {READINGS_FILE: content})
+        assert read_and_write_store(directory) == rows

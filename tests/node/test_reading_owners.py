@@ -11,12 +11,15 @@ from meshfl.client.node import NodeError
 from meshfl.client.schema import Reading
 from meshfl.errors import StorageError
 from meshfl.node.forecasting import Forecasting
-from meshfl.node.storage.reading_owners import COPY_COUNT, OWNERS_PREFIX
+from meshfl.node.storage.data_directory import open_store
+from meshfl.node.storage.pages import PAGE_BYTES
+from meshfl.node.storage.reading_owners import COPY_COUNT, OWNERS_PREFIX, read_slots
 from meshfl.node.storage.store import SqliteStore
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.readings.posted import build_entries
 from tests.node.test_reading_writer import CountingStore, run_async
+from tests.node.test_write_ahead_log import IDENTITY
 from tests.operations.test_change_conflicts import copy_state, list_device_ids, run_device_command
 from tests.readings.files import START
 from tests.support.waiting import wait_until
@@ -143,3 +146,18 @@ def test_a_discarded_enrollment_keeps_its_readings(create_fleet):
         client.get_forecast("cottage")
     run_device_command(fleet.state, "enroll", "factory", *options)
     assert client.get_forecast("factory").origin == origin
+
+
+@pytest.mark.parametrize("device_count", [1, 170, 330, 400, 1000])
+@run_async
+async def test_owners_survive_any_destroyed_page_and_regain_their_copies(tmp_path, device_count):
+    devices = {index: f"meter-{index}" for index in range(device_count)}
+    async with open_node(tmp_path, devices) as node:
+        expected_rows = node.store.scan_prefix(OWNERS_PREFIX)
+    content = (path := tmp_path / "store").read_bytes()
+    for offset in range(0, len(content), PAGE_BYTES):
+        path.write_bytes(content[:offset] + bytes(PAGE_BYTES) + content[offset + PAGE_BYTES :])
+        with open_store(path, IDENTITY) as store:
+            assert read_slots(store) == {device_id: index for index, device_id in devices.items()}
+        async with open_node(tmp_path, devices) as node:
+            assert node.store.scan_prefix(OWNERS_PREFIX) == expected_rows

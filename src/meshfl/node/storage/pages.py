@@ -47,6 +47,14 @@ def is_row_intact(key: object, checksum: object, value: object) -> bool:
     )
 
 
+def compute_padding_bytes(value_bytes: int) -> int:
+    """Return the padding with which a row fills over half of its leaf, so that no two share one.
+
+    This holds for keys of up to 1,024 bytes. Only whole overflow pages are taken out of the cell.
+    """
+    return (PAGE_BYTES // 2 - value_bytes) % (PAGE_BYTES - 4)
+
+
 class PageImage:
     """The pages of a database `file`, of which `log_pages` replaces some, by page number."""
 
@@ -82,8 +90,12 @@ class PageImage:
 
     def search_rows(self, page: bytes, keys: Container[bytes]) -> Iterator[Row]:
         """Yield the intact rows with `keys`, whatever the page's type and cell pointers say."""
-        # The space before the cell content area can hold outdated rows.
-        for match in _ROW_HEADER_PATTERN.finditer(page, int.from_bytes(page[5:7])):
+        content_offset = int.from_bytes(page[5:7])
+        matches = list(_ROW_HEADER_PATTERN.finditer(page, content_offset))
+        # The space before the cell content area can hold outdated rows, so it comes last.
+        if not _is_content_offset_valid(page, content_offset):
+            matches += reversed(list(_ROW_HEADER_PATTERN.finditer(page)))
+        for match in matches:
             with suppress(*_PARSE_ERRORS):
                 serial_types, key_offset = _read_record_header(page, match.start())
                 key = page[key_offset:][: _get_field_size(serial_types[0])]
@@ -165,6 +177,13 @@ def _list_cell_offsets(page: bytes) -> tuple[int, ...]:
     header_bytes = 12 if page[0] in (INDEX_INTERIOR, TABLE_INTERIOR) else 8
     cell_count = min(int.from_bytes(page[3:5]), (PAGE_BYTES - header_bytes) // 2)
     return struct.unpack_from(f">{cell_count}H", page, header_bytes)
+
+
+def _is_content_offset_valid(page: bytes, content_offset: int) -> bool:
+    """Return whether the cell pointers confirm that no cell precedes `content_offset`."""
+    if offsets := _list_cell_offsets(page):
+        return content_offset <= min(offsets) and max(offsets) < PAGE_BYTES
+    return content_offset == PAGE_BYTES
 
 
 def _read_varint(page: bytes, offset: int) -> tuple[int, int]:
