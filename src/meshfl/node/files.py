@@ -4,7 +4,7 @@ import fcntl
 import os
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from meshfl.errors import InputError
@@ -18,6 +18,14 @@ PRIVATE_DIRECTORY_MODE = 0o700
 def read_file_size(path: Path) -> int:
     """Return 0 if `path` does not exist."""
     return path.stat().st_size if path.exists() else 0
+
+
+def copy_owner(source_path: Path, path: Path) -> None:
+    """As root, give `path` the owner of `source_path`, as SQLite does with a database's log."""
+    if os.geteuid() == 0:
+        with suppress(OSError):
+            status = source_path.stat()
+            os.chown(path, status.st_uid, status.st_gid, follow_symlinks=False)
 
 
 def sync_path(path: Path) -> None:

@@ -12,7 +12,7 @@ from contextlib import suppress
 from io import BytesIO
 from pathlib import Path
 
-from meshfl.node.files import PRIVATE_FILE_MODE, sync_directory, sync_path
+from meshfl.node.files import PRIVATE_FILE_MODE, copy_owner, sync_directory, sync_path
 from meshfl.node.storage.pages import PageImage
 
 COMMIT_COUNT_KEY = b"node/commit-count"
@@ -42,7 +42,7 @@ def find_commit_count(page: bytes) -> int:
 class CommitCounter:
     def __init__(self, database_path: Path, stored_row: bytes | None) -> None:
         """`stored_row` is the value of COMMIT_COUNT_KEY in the database."""
-        self._path = get_counter_path(database_path)
+        self._database_path, self._path = database_path, get_counter_path(database_path)
         self._descriptor: int | None = None
         stored_count = int.from_bytes(stored_row or b"")
         self.commit_count = max(read_counter_file(database_path), stored_count)
@@ -58,6 +58,7 @@ class CommitCounter:
         with suppress(OSError):
             if self._descriptor is None:
                 self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE)
+                copy_owner(self._database_path, self._path)
             os.pwrite(self._descriptor, _FILE_FORMAT.pack(count, zlib.crc32(count)), 0)
             if sync_file:
                 sync_path(self._path)

@@ -21,7 +21,7 @@ _LOST_FRAME = Frame(0, 0, b"", bytes(PAGE_BYTES), is_intact=False)
 class DamagedLog(NamedTuple):
     # Of the first frame that SQLite does not read; -1 for the log's header.
     frame_index: int
-    # What remains of the completed commits, in order. Empty if the database file is newer.
+    # What remains of the completed commits, in order. Empty if the database file holds them.
     frames: list[Frame]
 
 
@@ -35,7 +35,8 @@ def find_log_damage(database_path: Path) -> DamagedLog | None:
     database_count, logged_count = _read_database_count(database_path), max(counts)
     if not (file_count or database_count or logged_count):
         return _find_uncounted_damage(log, frame_index)
-    readable_count = max(counts[: log.list_commit_ends()[-1]], default=0) or database_count
+    # The commits that create a store, and those of an earlier release, have the count 0.
+    readable_count = max(counts[: log.list_commit_ends()[-1]], default=database_count)
     # A commit gets its number only after its predecessor has been completed.
     completed_count = max(file_count, database_count, logged_count - 1)
     if readable_count >= completed_count:
@@ -49,10 +50,39 @@ def find_log_damage(database_path: Path) -> DamagedLog | None:
     # If the counter file lags, the last commit in the log may have been acknowledged too.
     last_count = file_count if file_count == completed_count else logged_count
     frames = _list_current_frames(log, salt)
+    if database_count == completed_count:
+        end = _find_commit_end(frames, counts, database_count)
+        if _is_checkpointed(database_path, frames[:end] if end else [*frames, _LOST_FRAME]):
+            return DamagedLog(frame_index, [])
+    return DamagedLog(frame_index, frames[: _find_commit_end(frames, counts, last_count)])
+
+
+def _find_commit_end(frames: list[Frame], counts: list[int], commit_count: int) -> int | None:
+    """Return the frame count after the first intact commit frame from commit `commit_count` on."""
     for end, (frame, count) in enumerate(zip(frames, accumulate(counts, max), strict=False), 1):
-        if frame.is_intact and frame.page_count and count >= last_count:
-            return DamagedLog(frame_index, frames[:end])
-    return DamagedLog(frame_index, frames)
+        if frame.is_intact and frame.page_count and count >= commit_count:
+            return end
+    return None
+
+
+def _is_checkpointed(database_path: Path, frames: list[Frame]) -> bool:
+    """Return whether each page in the database file is as new as its last intact frame.
+
+    The commit count does not show that, since a checkpoint can end after any page. A page that
+    differs is newer only if a later, damaged frame may be its source.
+    """
+    last_indexes = {f.page_number: index for index, f in enumerate(frames) if f.is_intact}
+    with database_path.open("rb") as file:
+        for page_number, index in last_indexes.items():
+            file.seek((page_number - 1) * PAGE_BYTES)
+            if len(page := file.read(PAGE_BYTES)) < PAGE_BYTES:
+                return False
+            if page != frames[index].page and not any(
+                frame is _LOST_FRAME or frame.page_number == page_number or frame.page == page
+                for frame in frames[index + 1 :]
+            ):
+                return False
+    return True
 
 
 def _find_uncounted_damage(log: Log, frame_index: int) -> DamagedLog | None:

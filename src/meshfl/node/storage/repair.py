@@ -13,7 +13,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from meshfl.errors import CorruptStoreError
-from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_path
+from meshfl.node.files import PRIVATE_DIRECTORY_MODE, copy_owner, sync_directory, sync_path
 from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.log_damage import find_log_damage
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
@@ -72,6 +72,8 @@ def replace_store(
         cleanup.callback(shutil.rmtree, staging_directory, ignore_errors=True)
         staging_directory.mkdir(PRIVATE_DIRECTORY_MODE)
         write_store(new_path, keys, read_value)
+        for created_path in (new_path, staging_directory):
+            copy_owner(path if path.exists() else path.parent, created_path)
         sync_path(new_path)
         _link_files([path, *path.parent.glob(f"{path.name}-*")], staging_directory)
         sync_directory(path.parent)

@@ -13,7 +13,14 @@ from typing import Self
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.host.store import WriteBatch
-from meshfl.node.files import PRIVATE_FILE_MODE, read_file_size, sync_directory, sync_path
+from meshfl.node.files import (
+    PRIVATE_FILE_MODE,
+    copy_owner,
+    read_file_size,
+    sync_directory,
+    sync_path,
+)
+from meshfl.node.storage.checkpointer import Checkpointer
 from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter, find_commit_count
 from meshfl.node.storage.pages import compute_checksum, is_row_intact
 from meshfl.node.storage.statements import (
@@ -79,7 +86,7 @@ class SqliteStore:
         self._has_schema = False
         # While this is true, writes only append to the log, so that the files can be copied.
         self.are_checkpoints_paused = False
-        self._checkpoints_each_commit = False
+        self._checkpointer: Checkpointer | None = None
         self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
         self._deferred_rows: dict[bytes, bytes | None] = {}
         self._commit_counter: CommitCounter | None = None
@@ -91,6 +98,7 @@ class SqliteStore:
         # SQLite would let all users read it. The log gets the mode of the database.
         with suppress(OSError):
             path.touch(PRIVATE_FILE_MODE, exist_ok=False)
+            copy_owner(path.parent, path)
         try:
             with self._translate_errors():
                 self._writer = self._connect()
@@ -104,7 +112,7 @@ class SqliteStore:
                     self._initialize_file()
                 if sync_writes:
                     sync_directory(path.parent)
-                self._reader = self._connect()
+                self._default_reader = self._connect()
         except StorageError:
             self.close()
             raise
@@ -118,8 +126,16 @@ class SqliteStore:
     def close(self) -> None:
         if self._commit_counter:
             self._commit_counter.close()
+        checkpointer, self._checkpointer = self._checkpointer, None
+        if checkpointer and checkpointer.has_sync_failed:
+            # The last connection to close deletes the log, unless it is read-only.
+            with suppress(sqlite3.DatabaseError):
+                self._connect("ro").execute(SELECT_SCHEMA).fetchall()
+                self._connections.reverse()
         while self._connections:
             self._connections.pop().close()
+        if checkpointer:
+            checkpointer.close()
 
     def read_value(self, key: bytes) -> bytes | None:
         value = dict(self._select_rows("WHERE key = ?", key)).get(key)
@@ -160,6 +176,7 @@ class SqliteStore:
     def write_batch(self, batch: WriteBatch) -> None:
         if not self._has_schema:
             self._initialize_file()
+        self._retry_failed_sync()
         batch = {**self._deferred_rows, **batch}
         if self._commit_counter:
             batch |= self._commit_counter.build_next_row()
@@ -169,9 +186,15 @@ class SqliteStore:
             except sqlite3.OperationalError as error:
                 if error.sqlite_errorcode not in INCOMPLETE_WRITE_CODES:
                     self._remove_failed_commit()
+                elif self._checkpointer and self._checkpointer.log_reader.in_transaction:
+                    # A log that cannot grow may have space for the commit after a restart.
+                    self._checkpointer.allow_log_restart()
+                    return self.write_batch(batch)
                 raise
         self._deferred_rows.clear()
-        is_checkpoint_missing = self._checkpoints_each_commit and not self._run_checkpoint()
+        is_checkpoint_missing = self._checkpointer is not None and (
+            self.are_checkpoints_paused or not self._checkpointer.run_checkpoint()
+        )
         if self._commit_counter:
             self._commit_counter.record_commit(sync_file=is_checkpoint_missing)
 
@@ -190,10 +213,10 @@ class SqliteStore:
         """Let a write return only once it is in the database file, so that its log is expendable.
 
         While checkpoints are paused or fail, the commit counter is synced instead. A log that has
-        grown is truncated to `max_log_bytes`.
+        reached `max_log_bytes` is restarted, and truncated to that size.
         """
-        self._checkpoints_each_commit = True
-        with self._translate_errors():
+        with translate_os_errors(self.path), self._translate_errors():
+            self._checkpointer = Checkpointer(self.path, self._connect, max_log_bytes)
             self._writer.execute(f"PRAGMA journal_size_limit={max_log_bytes}").fetchall()
 
     def reclaim_space(self) -> None:
@@ -202,6 +225,9 @@ class SqliteStore:
             query = "SELECT * FROM pragma_freelist_count, pragma_page_count"
             [(free_page_count, page_count)] = self._writer.execute(query)
             if 2 * free_page_count > page_count:
+                self._retry_failed_sync()
+                if self._checkpointer:
+                    self._checkpointer.allow_log_restart()
                 self._writer.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
 
     def verify_content(self) -> None:
@@ -234,6 +260,12 @@ class SqliteStore:
                     break
         return row_id
 
+    @property
+    def _reader(self) -> sqlite3.Connection:
+        if self._checkpointer and self._checkpointer.has_sync_failed:
+            return self._checkpointer.log_reader
+        return self._default_reader
+
     def _run_integrity_check(self) -> bool:
         self._writer.execute("BEGIN")
         try:
@@ -245,7 +277,7 @@ class SqliteStore:
             self._writer.rollback()
 
     def _commit_batch(self, batch: WriteBatch) -> None:
-        is_automatic = not (self.are_checkpoints_paused or self._checkpoints_each_commit)
+        is_automatic = not (self.are_checkpoints_paused or self._checkpointer)
         page_count = DEFAULT_CHECKPOINT_PAGE_COUNT if is_automatic else 0
         with self._writer:
             if page_count != self._applied_page_count:
@@ -269,13 +301,10 @@ class SqliteStore:
         except OSError as error:
             raise UncertainWriteError(f"cannot use {self.path}: {error.strerror}") from None
 
-    def _run_checkpoint(self) -> bool:
-        """Return whether all commits are durable in the database file."""
-        with suppress(sqlite3.DatabaseError):
-            if not self.are_checkpoints_paused:
-                [(is_busy, *_)] = self._writer.execute("PRAGMA wal_checkpoint(RESTART)")
-                return not is_busy
-        return False
+    def _retry_failed_sync(self) -> None:
+        if self._checkpointer:
+            with translate_os_errors(self.path):
+                self._checkpointer.retry_failed_sync()
 
     def _verify_neighbors(self, key: bytes) -> None:
         """A search for `key` is right if the two index entries between which it ends are."""
@@ -301,10 +330,10 @@ class SqliteStore:
                 self._writer.executescript(SCHEMA)
         self._has_schema = True
 
-    def _connect(self) -> sqlite3.Connection:
+    def _connect(self, mode: str = "rwc") -> sqlite3.Connection:
         # This VFS admits one process, and keeps the log's index in memory. The default one needs
         # disk space for the index before it can read.
-        uri = f"{self.path.absolute().as_uri()}?vfs=unix-excl"
+        uri = f"{self.path.absolute().as_uri()}?vfs=unix-excl&mode={mode}"
         connection = sqlite3.connect(
             uri, uri=True, isolation_level=None, check_same_thread=False, cached_statements=32
         )

@@ -1,0 +1,71 @@
+"""Makes each commit durable in the database file too, with one further fsync.
+
+SQLite needs three: its checkpoint syncs the log again and then the database, and the next commit
+restarts the log and syncs the new header. So checkpoints run on a connection that never syncs, and
+a read transaction defers the restart until the log is long.
+"""
+
+import os
+import sqlite3
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from meshfl.node.storage.pages import PAGE_BYTES
+from meshfl.node.storage.write_ahead_log import FRAME_BYTES, read_log
+
+
+class Checkpointer:
+    def __init__(
+        self, path: Path, connect: Callable[[], sqlite3.Connection], max_log_bytes: int
+    ) -> None:
+        """The caller closes the connections from `connect`, and only then this object."""
+        self._path, self._max_log_bytes = path, max_log_bytes
+        self._connection = connect()
+        self._connection.execute("PRAGMA synchronous=OFF")
+        # Its transaction starts before a checkpoint, so it reads those pages from the log.
+        self.log_reader = connect()
+        # Closing any descriptor of the file would release SQLite's POSIX locks.
+        self._descriptor = os.open(path, os.O_WRONLY)
+        self._unsynced_frame_count = 0
+        # SQLite then takes the log for redundant, although it holds the only durable copy.
+        self.has_sync_failed = False
+
+    def run_checkpoint(self) -> bool:
+        """Return whether all commits are durable in the database file. The log must be synced."""
+        with suppress(sqlite3.DatabaseError, OSError):
+            self.allow_log_restart()
+            self.log_reader.executescript("BEGIN; SELECT 1 FROM sqlite_master")
+            [result] = self._connection.execute("PRAGMA wal_checkpoint(FULL)")
+            is_busy, frame_count, self._unsynced_frame_count = result
+            self._sync_database()
+            if frame_count * FRAME_BYTES >= self._max_log_bytes:
+                self.allow_log_restart()
+            return not is_busy
+        return False
+
+    def retry_failed_sync(self) -> None:
+        """Call this before each write, which could restart the log. Raise OSError to forbid it."""
+        if not self.has_sync_failed:
+            return
+        # After a failed fsync, the kernel takes the pages for clean, or drops them.
+        frames = read_log(self._path).frames[: self._unsynced_frame_count]
+        with open(self._descriptor, "wb", closefd=False) as file:
+            for page_number, page in {frame.page_number: frame.page for frame in frames}.items():
+                file.seek((page_number - 1) * PAGE_BYTES)
+                file.write(page)
+        self._sync_database()
+
+    def allow_log_restart(self) -> None:
+        self.log_reader.rollback()
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def _sync_database(self) -> None:
+        try:
+            os.fdatasync(self._descriptor)
+        except OSError:
+            self.has_sync_failed = True
+            raise
+        self.has_sync_failed = False

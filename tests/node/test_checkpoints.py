@@ -1,0 +1,147 @@
+"""Each commit of readings is durable in both the log and the database file."""
+
+import errno
+import os
+import random
+import subprocess
+import sys
+from collections import Counter
+
+import pytest
+
+from meshfl.node.storage.data_directory import READINGS_FILE, READINGS_LOG_BYTES, open_directory
+from meshfl.node.storage.store import UnavailableStoreError
+from tests.node.test_store_crashes import (
+    SECTOR_BYTES,
+    apply_batch,
+    draw_batch,
+    limit_free_space,
+    read_files,
+    record_crashes,
+    restore_files,
+)
+from tests.node.test_write_ahead_log import (
+    COUNT_NAME,
+    IDENTITY,
+    LOG_NAME,
+    flip_bit,
+    list_frame_offsets,
+    read_rows,
+)
+from tests.support.sqlite_writes import intercept_writes
+from tests.support.tracing import require_strace
+
+WRITER = """
+import os, pathlib, sys
+from meshfl.node.storage.data_directory import Identity, open_directory
+with open_directory(pathlib.Path(sys.argv[1]), Identity("fleet", "node-0")) as stores:
+    for number in range(61):
+        stores.readings.write_batch({b"row/%d" % number: b"value"})
+        os.write(1, b"returned")
+    os._exit(0)
+"""
+
+
+def test_a_commit_syncs_the_log_and_then_the_database_once(tmp_path):
+    require_strace()
+    command = ["strace", "-y", "-e", "trace=write,pwrite64,fsync,fdatasync", sys.executable]
+    trace = subprocess.run(
+        [*command, "-c", WRITER, tmp_path], capture_output=True, text=True, check=True
+    ).stderr
+    sync_counts = Counter()
+    for commit in trace.split('"returned"')[1:-1]:
+        calls = [line for line in commit.splitlines() if READINGS_FILE in line]
+        log_calls = [call for call in calls if f"{LOG_NAME}>" in call]
+        database_calls = [call for call in calls if f"{READINGS_FILE}>" in call]
+        assert [call for call in calls if COUNT_NAME not in call] == log_calls + database_calls
+        assert "sync(" in log_calls[-1] and "sync(" in database_calls[-1]
+        sync_counts[commit.count("sync(")] += 1
+    # The third is that of the header of a restarted log.
+    assert sync_counts.keys() == {2, 3}
+    assert sync_counts[2] >= 54
+    assert (tmp_path / LOG_NAME).stat().st_size < 2 * READINGS_LOG_BYTES
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_damage_to_a_checkpointed_log_changes_no_row(tmp_path, has_backup):
+    generator, rows = random.Random(0), {}
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        for number in range(5):
+            stores.readings.are_checkpoints_paused = has_backup and number < 4
+            stores.readings.write_batch(batch := draw_batch(generator))
+            rows = apply_batch(rows, batch)
+        files = read_files(tmp_path / "live")
+    for start in list_frame_offsets(files[LOG_NAME]):
+        for offset in (start + 3, start + 9, start + generator.randrange(4000), start + 4100):
+            content = bytearray(files[LOG_NAME])
+            if generator.random() < 0.5:
+                content[offset] ^= 1
+            else:
+                sector_offset = offset - offset % SECTOR_BYTES
+                content[sector_offset : sector_offset + SECTOR_BYTES] = bytes(SECTOR_BYTES)
+            damaged = {LOG_NAME: content, COUNT_NAME: generator.choice([b"", files[COUNT_NAME]])}
+            assert read_rows(restore_files(tmp_path / "crashed", files | damaged)) == rows, offset
+
+
+def test_a_damaged_log_is_salvaged_after_an_interrupted_checkpoint(tmp_path):
+    rows = {b"row/%d" % number: bytes(3000) for number in range(6)}
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        stores.readings.write_batch(rows)
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        stores.readings.are_checkpoints_paused = True
+        for key in rows:
+            rows[key] = b"\1" * 3000
+            stores.readings.write_batch({key: rows[key]})
+        stores.readings.are_checkpoints_paused = False
+        with record_crashes(tmp_path / "live") as crashes:
+            stores.readings.write_batch({})
+    for files in crashes:
+        directory = restore_files(tmp_path / "crashed", files)
+        # No row is at this offset of a page.
+        flip_bit(directory / LOG_NAME, list_frame_offsets(files[LOG_NAME])[-3] + 200)
+        assert read_rows(directory) == rows
+
+
+@pytest.mark.parametrize("does_disk_recover", [False, True])
+def test_a_failed_sync_of_the_database_loses_nothing(tmp_path, monkeypatch, does_disk_recover):
+    def discard_unsynced_pages(descriptor):
+        os.pwrite(descriptor, synced_content, 0)
+        os.ftruncate(descriptor, len(synced_content))
+        raise OSError(errno.EIO, "simulated failure")
+
+    rows = {b"row/0": random.Random(1).randbytes(2 * READINGS_LOG_BYTES)}
+    with open_directory(tmp_path, IDENTITY) as stores:
+        synced_content = stores.readings.path.read_bytes()
+        monkeypatch.setattr(os, "fdatasync", discard_unsynced_pages)
+        stores.readings.write_batch(rows)
+        with pytest.raises(UnavailableStoreError, match="simulated failure"):
+            stores.readings.write_batch({b"row/refused": b"value"})
+        assert dict(stores.readings.scan_prefix(b"row/")) == rows
+        monkeypatch.undo()
+        if does_disk_recover:
+            stores.readings.write_batch({b"other": b"value"})
+            (tmp_path / LOG_NAME).unlink()
+    assert read_rows(tmp_path) == rows
+    assert not any(tmp_path.glob("corrupt-*"))
+
+
+def test_a_log_that_cannot_grow_is_restarted(tmp_path):
+    with open_directory(tmp_path, IDENTITY) as stores, limit_free_space(tmp_path, 0):
+        for number in range(20):
+            stores.readings.write_batch({b"row/0": b"%d" % number})
+    assert read_rows(tmp_path) == {b"row/0": b"19"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log holds such a commit")
+@pytest.mark.parametrize("condition", ["backup", "full disk"])
+def test_a_commit_without_a_checkpoint_survives_a_truncated_log(tmp_path, condition):
+    def refuse_database_write(descriptor, _):
+        if condition == "full disk" and os.path.samefile(descriptor, stores.readings.path):
+            raise OSError(errno.ENOSPC, "full")
+
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        stores.readings.are_checkpoints_paused = condition == "backup"
+        with intercept_writes(refuse_database_write):
+            stores.readings.write_batch(rows := {b"row/0": b"value"})
+        files = read_files(tmp_path / "live")
+    assert read_rows(restore_files(tmp_path / "crashed", files | {LOG_NAME: b""})) == rows
