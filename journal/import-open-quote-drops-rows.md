@@ -9,4 +9,7 @@ meters were missing, with "no findings".
 line with the table's number of cells. Otherwise the error names the line. This also covers a fleet's
 own CSV files.
 
+A first version searched every block with a regular expression, which made quoted files 13 times
+slower to read. A block whose quotes are paired within their lines now skips that search.
+
 **Test.** `test_an_unclosed_quote_names_its_line` in `tests/readings/test_import_cells.py`.

@@ -4,6 +4,8 @@ import re
 from collections.abc import Iterator
 from typing import IO
 
+import numpy as np
+
 # A quote in a title line that stays open for this many lines is plain text.
 _MAX_HEADER_CELL_LINES = 10
 _LINE_END_PATTERN = re.compile(rb"[\r\n]|\Z")
@@ -18,10 +20,20 @@ def find_multiline_cells(data: bytes, delimiters: str) -> list[re.Match[bytes]]:
     """
     boundary = re.escape(delimiters).encode() + rb"\r\n"
     start = rb'"(?<![^%b]")' % boundary
-    if not re.search(start + rb'[^"\r\n]*(?:""[^"\r\n]*)*[\r\n]', data):
+    if b'"' not in data or _are_quotes_paired_in_lines(data, delimiters):
         return []
     pattern = rb'%b[^"]*(?:""[^"]*)*(?P<quote>"(?P<end>(?= *(?:[%b]|\Z)))?)?' % (start, boundary)
     return [cell for cell in re.finditer(pattern, data) if b"\n" in cell[0] or b"\r" in cell[0]]
+
+
+def _are_quotes_paired_in_lines(data: bytes, delimiters: str) -> bool:
+    """Return whether each line has an even number of quotes, none of them in an unquoted cell."""
+    codes = np.frombuffer(b"\n" + data, np.uint8)
+    quotes = np.flatnonzero(codes == ord('"'))
+    line_breaks = np.flatnonzero((codes == ord("\n")) | (codes == ord("\r")))
+    may_precede_quote = np.isin(np.arange(256), list(f'{delimiters}"\r\n'.encode()))
+    is_inside_quotes = quotes.searchsorted(line_breaks) & 1
+    return bool(may_precede_quote[codes[quotes[::2] - 1]].all() and not is_inside_quotes.any())
 
 
 def measure_whole_rows(data: bytes, delimiter: str) -> int:
