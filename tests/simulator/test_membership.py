@@ -1,11 +1,13 @@
 """The roster and the member counts fall only against evidence."""
 
 import pytest
+from pyroaring import BitMap
 
 from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.clustering.member_counts import MemberCounter
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
+from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.minorities import MinorityCheck
@@ -168,7 +170,9 @@ def seed_counts_that_follow_silence(monkeypatch):
         return [attendance.answered_counts[index] for index in range(len(head.record.clusters))]
 
     monkeypatch.setattr(MemberCounter, "count_members", count_answers)
-    monkeypatch.setattr("meshfl.clustering.member_entries.group_by_label", lambda table: {})
+    # A table without labels neither raises nor limits those counts.
+    unlabeled = {UNKNOWN: BitMap(range(1000))}
+    monkeypatch.setattr("meshfl.clustering.member_entries.group_by_label", lambda table: unlabeled)
 
 
 def test_the_minority_check_follows_absent_members_through_a_rename(monkeypatch):
