@@ -111,6 +111,7 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
         generations = _read_generations(state)
         readings = stack.enter_context(open_store(readings_path, identity, generations))
         readings.checkpoint_each_commit(READINGS_LOG_BYTES)
+        readings.start_counting_chunks()
         if read_identity(readings) and not read_identity(state):
             logger.error(
                 "%s was damaged, emptied or deleted; the node rejoins without votes, "

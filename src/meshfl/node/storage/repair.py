@@ -75,7 +75,11 @@ def replace_store(
         for created_path in (new_path, staging_directory):
             copy_owner(path if path.exists() else path.parent, created_path)
         sync_path(new_path)
-        _link_files([path, *path.parent.glob(f"{path.name}-*")], staging_directory)
+        # The new store keeps writing the counter file, so a link would not preserve it.
+        counter_path = get_counter_path(path)
+        with suppress(FileNotFoundError):
+            sync_path(shutil.copyfile(counter_path, staging_directory / counter_path.name))
+        _link_files({path, *path.parent.glob(f"{path.name}-*")} - {counter_path}, staging_directory)
         sync_directory(path.parent)
         new_path.replace(salvaged_path)
         cleanup.pop_all()

@@ -21,6 +21,7 @@ from meshfl.node.files import (
     sync_path,
 )
 from meshfl.node.storage.checkpointer import Checkpointer
+from meshfl.node.storage.chunk_counts import ChunkCounts
 from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter, find_commit_count
 from meshfl.node.storage.pages import compute_checksum, is_row_intact
 from meshfl.node.storage.statements import (
@@ -87,6 +88,7 @@ class SqliteStore:
         # While this is true, writes only append to the log, so that the files can be copied.
         self.are_checkpoints_paused = False
         self._checkpointer: Checkpointer | None = None
+        self._chunk_counts: ChunkCounts | None = None
         self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
         self._deferred_rows: dict[bytes, bytes | None] = {}
         self._commit_counter: CommitCounter | None = None
@@ -158,16 +160,20 @@ class SqliteStore:
         if not self._has_schema:
             return []
         self._verify_neighbors(stop if descending else start)
-        query, rows = SCAN_DESCENDING if descending else SCAN_ASCENDING, []
-        parameters = {"start": start, "stop": stop, "suffix": key_suffix, "row_count": row_count}
-        with self._translate_errors(), closing(self._reader.execute(query, parameters)) as cursor:
-            for is_entry_intact, key, checksum, value in cursor:
-                self._check_index(is_entry_intact and isinstance(key, bytes))
-                if not start <= key < stop:
-                    break
-                self._check_row(key, checksum, value)
-                rows.append((key, value))
-        return rows
+        query = SCAN_DESCENDING if descending else SCAN_ASCENDING
+        previous_rows = None
+        while (rows := self._run_scan(query, start, stop, row_count, key_suffix)) != previous_rows:
+            if not self._chunk_counts or key_suffix or not row_count:
+                return rows
+            bounds = start, stop
+            if len(rows) == row_count:
+                bounds = (rows[-1][0], stop) if descending else (start, rows[-1][0] + b"\0")
+            with self._translate_errors():
+                if self._chunk_counts.is_range_complete(self._reader, *bounds, len(rows)):
+                    return rows
+            # If a concurrent commit added the missing chunk, the next scan differs.
+            previous_rows = rows
+        raise CorruptStoreError(f"{self.path} has an index that lacks entries")
 
     def scan_backward(self, start: bytes, stop: bytes, row_count: int) -> list[tuple[bytes, bytes]]:
         """Implements readings.log.RowReader."""
@@ -197,6 +203,18 @@ class SqliteStore:
         )
         if self._commit_counter:
             self._commit_counter.record_commit(sync_file=is_checkpoint_missing)
+        if self._chunk_counts:
+            # The commit is durable, so it must not be reported as failed.
+            with suppress(sqlite3.DatabaseError):
+                self._chunk_counts.record_keys(self._writer, batch)
+
+    def start_counting_chunks(self) -> None:
+        """Let a scan raise CorruptStoreError if the index has lost a chunk of its slots."""
+        with self._translate_errors():
+            connection = self._reader
+            if not self._has_schema:
+                connection = _connect_empty_store(threading.get_ident())
+            self._chunk_counts = ChunkCounts(connection)
 
     def start_counting_commits(self) -> int:
         """Return how many counted commits the store has lost. Counting adds a page to a commit."""
@@ -265,6 +283,20 @@ class SqliteStore:
         if self._checkpointer and self._checkpointer.has_sync_failed:
             return self._checkpointer.log_reader
         return self._default_reader
+
+    def _run_scan(
+        self, query: str, start: bytes, stop: bytes, row_count: int, key_suffix: bytes
+    ) -> list[tuple[bytes, bytes]]:
+        rows = []
+        parameters = {"start": start, "stop": stop, "suffix": key_suffix, "row_count": row_count}
+        with self._translate_errors(), closing(self._reader.execute(query, parameters)) as cursor:
+            for is_entry_intact, key, checksum, value in cursor:
+                self._check_index(is_entry_intact and isinstance(key, bytes))
+                if not start <= key < stop:
+                    break
+                self._check_row(key, checksum, value)
+                rows.append((key, value))
+        return rows
 
     def _run_integrity_check(self) -> bool:
         self._writer.execute("BEGIN")
