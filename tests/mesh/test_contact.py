@@ -98,12 +98,31 @@ def test_a_subtree_whose_relay_stays_dead_follows_early_rounds():
             assert max(rounds) - min(rounds) <= 3
 
 
+def test_the_child_of_a_stopping_relay_finds_a_path_through_its_own_child():
+    links = [*combinations(range(12), 2), *pairwise([*range(11, 17), 0])]
+    with create_simulation(links) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        [relay] = [
+            index
+            for index, host in get_device_hosts(simulation).items()
+            if len(host.specs[index].neighbors) == 2
+            and get_device(simulation, index).waves.measure_subtree()[0] == 3
+        ]
+        simulation.apply_action(StopNode(get_node(simulation, relay), "shutdown"))
+        simulation.run_for(5)
+        [root] = list_roots(simulation)
+        parents = [get_device(simulation, i).waves.position.parent for i in range(17) if i != relay]
+        assert relay not in parents
+        run_early_round(simulation)
+        assert (list_served_rounds(simulation), list_roots(simulation)) == ({4}, [root])
+
+
 def test_no_planned_stop_makes_another_device_miss_an_early_round():
     with create_simulation(GRID_LINKS) as simulation:
         run_to_round(simulation, 3)
         simulation.run_for(30)
-        [root] = list_roots(simulation)
-        for index in (*get_device(simulation, root).waves.children, root):
+        for index in range(24):
             simulation.apply_action(StopNode(get_node(simulation, index), "shutdown"))
             simulation.run_for(15)
             run_early_round(simulation)
@@ -111,6 +130,22 @@ def test_no_planned_stop_makes_another_device_miss_an_early_round():
             simulation.apply_action(StartNode(get_node(simulation, index)))
             simulation.run_for(30)
             run_early_round(simulation)
+
+
+@pytest.mark.parametrize("downtime_seconds", [4, 30])
+def test_the_successor_of_a_stopping_root_gathers_its_other_subtrees(downtime_seconds):
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        [root] = list_roots(simulation)
+        simulation.apply_action(StopNode(get_node(simulation, root), "shutdown"))
+        for step in range(600):
+            if step == 10 * downtime_seconds:
+                simulation.apply_action(StartNode(get_node(simulation, root)))
+            simulation.run_for(0.1)
+            reasons = {status.reason or "" for status in simulation.get_statuses().values()}
+            assert not any("no quorum" in reason for reason in reasons)
+        assert len(list_served_rounds(simulation)) == 1
 
 
 @pytest.mark.parametrize("round_seconds", [10, 900])

@@ -6,8 +6,9 @@ request up its own path. If that reaches a device below the requester's level, t
 path lower theirs to fit in between, which no child needs to know. If it reaches the requester, the
 neighbor was a descendant.
 
-On stream links, an orphan whose neighbors are all descendants asks them for a *detour*. Each asks
-its own neighbors for a path below the orphan's level, takes the first, and offers it to the orphan.
+On stream links, or if its parent is stopping, a device whose neighbors are all descendants asks
+them for a *detour*. Each asks its own neighbors for a path below that device's level, takes the
+first, and offers it to the device.
 
 An orphan defers only requests from lower levels than its own, so orphans never wait for each other
 in a cycle.
