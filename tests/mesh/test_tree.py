@@ -153,7 +153,14 @@ def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
     assert {start for bounds in choices for start in bounds[::2]} == {*range(1, 200, 2), 1001}
 
 
-def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each():
+@pytest.mark.parametrize(
+    "bytes_per_neighbor",
+    [
+        1200,
+        pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="contact needs handshakes")),
+    ],
+)
+def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(bytes_per_neighbor):
     with Simulation(plan_fleet(900)) as simulation:
         run_to_round(simulation, 3)
         simulation.run_for(30)
@@ -170,7 +177,7 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
             host.specs[root] for host in simulation.get_hosts().values() if root in host.specs
         ]
         # A restarted device contacts its own neighbors, whose part of a handshake takes 1.2 kB.
-        handshake_bytes = 1200 * len(set(spec.neighbors).intersection(restarted))
+        handshake_bytes = bytes_per_neighbor * len(set(spec.neighbors).intersection(restarted))
         assert list_sent_bytes(simulation)[root] - sent_bytes - handshake_bytes < 20 * 150
 
 

@@ -1,5 +1,7 @@
 """Small cases of benchmarks.radio_field, with the real models."""
 
+from functools import cache
+
 import pytest
 
 from benchmarks.radio_field.cases import Case
@@ -10,18 +12,26 @@ CASES = [
     Case("feeders", 120, 2, ("boot", "churn", "unplanned"), intervals=6),
     Case("streets", 120, 3, ("boot", "churn", "storm", "cut")),
 ]
+run_case_once = cache(run_case)
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.mesh)
-def test_the_promises_hold_on_imperfect_links(case, request):
-    result = run_case(case)
+def test_the_promises_hold_on_imperfect_links(case):
+    result = run_case_once(case)
     assert result["checker_error"] is None
     assert result["max_lag_rounds"] <= 3
     assert result["saved_share"] >= 0.95
     assert result["served_share"] >= 0.99
     assert result["time_to_model_seconds"] <= 600
-    if "storm" in case.conditions:
-        reason = "searches and restoration exceed the byte budget in a storm and a cut"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
-    # Signed changes are also announced on the sessions that restarted devices open.
-    assert result["mean_kilobytes"] <= (30 if "signed" in case.conditions else 20)
+
+
+OVER_BUDGET = pytest.mark.xfail(strict=True, reason="see journal/neighbor-contact.md")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [case if case.mesh == "feeders" else pytest.param(case, marks=OVER_BUDGET) for case in CASES],
+    ids=lambda case: case.mesh,
+)
+def test_a_device_sends_at_most_20_kilobytes_per_round(case):
+    assert run_case_once(case)["mean_kilobytes"] <= 20
