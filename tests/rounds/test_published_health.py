@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from meshfl.consensus.majority import lacks_majority
-from meshfl.protocol.health import CAUSES, COUNT_NAMES
+from meshfl.protocol.health import CAUSES, COUNT_NAMES, Health, HealthGroup, merge_health_groups
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
 from tests.mesh.support import list_roots, run_to_round
@@ -95,3 +95,11 @@ def test_the_epoch_that_freezes_a_cluster_reports_its_pause_without_a_fault():
         )
         expected = {"training": 120 - len(members), "paused": len(members), "stale": len(members)}
         assert get_health(simulation) == (expected, {"none"})
+
+
+def test_merged_groups_carry_the_busiest_relays_of_all_clusters_once():
+    counts = (1,) * len(COUNT_NAMES)
+    groups = [HealthGroup(Health(counts, (), ((i, f"d{i}"),)), (i % 4, 0)) for i in range(12)]
+    merged = merge_health_groups(merge_health_groups(groups[:10]) + tuple(groups[10:]))
+    assert [group.health.counts[0] for group in merged] == [3] * 4
+    assert [name for group in merged for _, name in group.health.relays] == ["d11", "d10", "d9"]

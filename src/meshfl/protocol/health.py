@@ -78,9 +78,15 @@ def merge_health(parts: Sequence[Health]) -> Health:
 def merge_health_groups(groups: Sequence[HealthGroup]) -> tuple[HealthGroup, ...]:
     if len(groups) < 2:
         return tuple(groups)
-    return tuple(
-        HealthGroup(merge_health([g.health for g in groups if g.pending == pending]), pending)
+    totals = {
+        pending: merge_health([group.health for group in groups if group.pending == pending])
         for pending in dict.fromkeys(group.pending for group in groups)
+    }
+    # No record changes the busiest relays, so the first group carries those of all.
+    relays = merge_health(list(totals.values())).relays
+    return tuple(
+        HealthGroup(replace(health, relays=() if index else relays), pending)
+        for index, (pending, health) in enumerate(totals.items())
     )
 
 
