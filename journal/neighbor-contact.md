@@ -27,3 +27,8 @@ each condition. The device has 20 neighbors.
 | 40 devices whose other 60 are down, per device and 15 minutes | 28 kB | 34 kB |
 
 A restarted device also keeps a session with each neighbor, on which later signed changes are announced.
+
+With this rule and the restoration of witnesses, two cases of `tests/simulator/test_field_conditions.py` exceed their
+budget of 20 kB: `regional` with signed changes sends 29 kB, and `streets` with a storm and a cut 32 kB. In
+`tests/mesh/test_tree.py`, a neighbor's handshake takes the root to 3,073 bytes against 3,000. All three are strict
+expected failures.

@@ -12,7 +12,8 @@ until every node has a quorum and the newest epoch.
 
 With only that, one run in three still had fragments without a quorum. A root's successor gave up its term after a
 first census of its own subtree, so the other subtrees preferred the tree of the stopped root. It now keeps the
-term for 15 s while it searches. And a child whose only other neighbors are its descendants asks them for a detour.
+term, and starts no round, for up to 15 s while it searches.
+And a child whose only other neighbors are its descendants asks them for a detour.
 
 The fleet's `absent_count` is not used. It describes the last round, in which the batch itself may have been down,
 and the next one can be 15 minutes away.

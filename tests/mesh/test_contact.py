@@ -5,6 +5,7 @@ from itertools import combinations, pairwise
 import pytest
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.protocol.history import WaveEnd
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (
     list_roots,
@@ -146,6 +147,23 @@ def test_the_successor_of_a_stopping_root_gathers_its_other_subtrees(downtime_se
             reasons = {status.reason or "" for status in simulation.get_statuses().values()}
             assert not any("no quorum" in reason for reason in reasons)
         assert len(list_served_rounds(simulation)) == 1
+
+
+def test_a_successor_whose_own_subtree_is_a_quorum_searches_before_its_first_round():
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        # Each successor leaves the tree less balanced.
+        for _ in range(5):
+            simulation.run_for(60)
+            expected_round = max(list_served_rounds(simulation)) + 1
+            [root] = list_roots(simulation)
+            entry_count = len(simulation.entries)
+            simulation.apply_action(StopNode(get_node(simulation, root), "shutdown"))
+            wait_until_served(simulation, expected_round, 60)
+            events = [entry.event for entry in simulation.entries[entry_count:]]
+            waves = [e for e in events if isinstance(e, WaveEnd) and e.kind == "collect"]
+            assert waves[0].reply_count == 23
+            simulation.apply_action(StartNode(get_node(simulation, root)))
 
 
 @pytest.mark.parametrize("round_seconds", [10, 900])

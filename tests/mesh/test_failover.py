@@ -28,13 +28,21 @@ def count_decisions(simulation):
 
 
 @pytest.mark.parametrize(("kind", "nodes"), [("freeze", [3, 20]), ("cut", range(12))])
-def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(kind, nodes):
+@pytest.mark.parametrize("start_time", [1.5, None])
+def test_the_tree_returns_to_its_plan_and_a_resumed_root_steps_down(
+    kind, nodes, start_time, request
+):
+    if (kind, start_time) == ("freeze", 1.5):
+        reason = "the new root is 7 hops from the center, and centering starts at 8"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
     options = SimulationOptions(profile=LINK_PROFILES["datacenter"])
     with Simulation(plan_light_fleet(LightFleet(900, 30), options)) as simulation:
         run = SimulatedRun(simulation, is_verbose=False)
-        # The fault starts 1 ms after the first round that follows the warm-up is decided.
-        simulation.run_until(lambda: count_decisions(simulation) == 5, 2)
-        run.run_until(start_time := simulation.time + 0.001)
+        if start_time is None:
+            # The fault starts 1 ms after the first round that follows the warm-up is decided.
+            simulation.run_until(lambda: count_decisions(simulation) == 5, 2)
+            start_time = simulation.time + 0.001
+        run.run_until(start_time)
         planned_hop_count = measure_tree(simulation)[1]
         result = run.run_fault(schedule.Fault(kind, start_time, 5.0, frozenset(nodes)))
         assert result["after_start"]["cluster_count"] == result["after_end"]["cluster_count"] == 2
