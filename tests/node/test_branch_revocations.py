@@ -118,3 +118,18 @@ def test_revocations_reach_every_branch_over_lossy_links(order, is_resolved):
                 exchanges[target].chain.add_change(signed_change)
     assert not sent
     assert all(exchange.chain.revoked_devices == {1, 2, *indexes} for exchange in exchanges)
+
+
+def test_a_lagging_chain_never_revokes_the_key_of_the_kept_replacement():
+    kept = *[DeviceReset(0, 1)] * 100, build_replacement(10), RESOLUTION
+    logs = build_log(), build_log([build_replacement(20)], kept)
+    exchanges = [ChangeExchange(log, MAX_DATAGRAM_BYTES) for log in logs]
+    for node, exchange in enumerate(exchanges):
+        exchange.add_peer(1 - node)
+    for now in range(100):
+        for target, message in exchanges[now % 2].take_messages(now):
+            for signed_change in exchanges[target].receive_message(now % 2, message):
+                logs[target].add_change(signed_change)
+            assert not logs[0].is_key_revoked("node-1", 10)
+    assert logs[0].head_hash == logs[1].head_hash
+    assert logs[0].branch_digest == logs[1].branch_digest != 0

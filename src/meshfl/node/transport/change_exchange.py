@@ -8,6 +8,7 @@ A *peer* is one session with one boot of a node. Its messages may be lost, repea
    thus step back to the first change that differs, and both sides know of the conflict.
 3. A side that is behind, or has a lower term, requests one chunk at a time from one peer.
 4. A side whose branch revocations differ from the claimed ones requests those in the same way.
+   It downloads that peer's changes first, since they may exempt a key from such a revocation.
 
 Each peer has at most one claim and two requests outstanding, and every message gets at most one
 reply. Nothing is sent once all claims are acknowledged and no peer is ahead.
@@ -277,6 +278,7 @@ class ChangeExchange(Generic[PeerKey]):
             claim.branch_digest == self.chain.branch_digest
             or claim.branch_revocation_count <= peer.revocation_count
             or peer.visible_count is not None
+            or self._plan_first_request(peer) is not None
         ):
             timer.deadline = math.inf
         elif not now < timer.deadline < math.inf:
