@@ -11,7 +11,7 @@ dialed.
 **Fix.** The detector never refuses the key with the higher serial number. The download then finishes, and the
 revocation stops the old node.
 
-**Cost.** A stray copy goes unreported if it alone has a certificate that release 0.3 or earlier renewed.
+**Cost.** None, since the detector also [compares the public keys](renewed-copy-not-refused.md).
 
 **Test.** `test_the_node_of_a_replacement_is_not_refused_for_the_dialed_old_one` in
 `tests/node/test_field_transport.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import random
+import shutil
 
 import pytest
 import uvloop
@@ -509,5 +510,24 @@ def test_a_dialed_node_is_refused_once_its_name_resolves_to_a_copy(fleet, monkey
         await await_condition(lambda: any(detector.is_refused for detector in detectors))
         assert [detector.is_refused for detector in detectors] == [True, False]
         await neighbor.deliver_frame(copy, b"moved")
+
+    uvloop.run(run_scenario())
+
+
+@with_both_carriers
+def test_a_copy_with_a_certificate_that_release_0_3_renewed_is_refused(fleet, carrier):
+    directory = shutil.copytree(fleet.get_directory(1), fleet.directory / "copy")
+    with open_operator_state(fleet.state) as state:
+        record = replace(state.registry.nodes[1], serial=state.registry.allocate_serial())
+        (directory / "node.crt").write_bytes(issue_certificate(state.authority, record))
+
+    async def run_scenario():
+        neighbor, original = Endpoint(fleet, 0, carrier), Endpoint(fleet, 1, carrier)
+        await neighbor.deliver_frame(original, b"original")
+        address = f"127.0.0.1:{allocate_ports(1)[0]}"
+        copy = Endpoint(fleet, 1, carrier, directory=directory, mesh_listen=address)
+        copy.transport.send_frame("node-0", b"copy")
+        await await_condition(lambda: copy.transport.duplicates.is_refused)
+        assert not original.transport.duplicates.is_refused
 
     uvloop.run(run_scenario())

@@ -31,6 +31,7 @@ class NodeCertificate:
     # Indexes that `init` placed on the node. Signed changes add and remove others.
     devices: range
     expiry_unix_seconds: float
+    der_bytes: bytes
 
     @property
     def key_serial(self) -> int:
@@ -40,6 +41,14 @@ class NodeCertificate:
     @property
     def is_expired(self) -> bool:
         return time.time() > self.expiry_unix_seconds
+
+    def has_newer_key(self, other: "NodeCertificate") -> bool:
+        """Return False for a renewal of the key of `other`, even if it raised `key_serial`."""
+        # Imported here because most nodes never see a duplicate.
+        from cryptography.x509 import load_der_x509_certificate
+
+        keys = [load_der_x509_certificate(item.der_bytes).public_key() for item in (self, other)]
+        return self.key_serial > other.key_serial and keys[0] != keys[1]
 
     def describe_expiry(self) -> str | None:
         """Return a warning, from EXPIRY_WARNING_SECONDS before the expiry."""
@@ -66,13 +75,15 @@ def parse_device_grant(alternative_names: Iterable[str]) -> range:
     raise ProtocolError("the certificate grants no devices")
 
 
-def parse_certificate(fields: dict[str, Any]) -> NodeCertificate:
-    """Interpret the result of `SSLObject.getpeercert()`."""
+def parse_certificate(connection: ssl.SSLObject) -> NodeCertificate:
+    """Return the peer's certificate after the handshake of `connection`."""
+    fields: dict[str, Any] = connection.getpeercert() or {}
     return NodeCertificate(
         name=dict(fields["subject"][0])["commonName"],
         serial=int(fields["serialNumber"], 16),
         devices=parse_device_grant(value for _, value in fields.get("subjectAltName", ())),
         expiry_unix_seconds=ssl.cert_time_to_seconds(fields["notAfter"]),
+        der_bytes=connection.getpeercert(binary_form=True) or b"",
     )
 
 
@@ -184,4 +195,4 @@ class Credentials:
                 side.do_handshake()
             except ssl.SSLWantReadError:
                 continue
-        return parse_certificate(client.getpeercert() or {})
+        return parse_certificate(client)

@@ -91,7 +91,7 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self.is_open = True
         try:
-            self.certificate = parse_certificate(transport.get_extra_info("peercert"))
+            self.certificate = parse_certificate(transport.get_extra_info("ssl_object"))
             self._listener.admit_connection(self)
         except ProtocolError as error:
             self.refuse_peer(str(error))

@@ -146,7 +146,7 @@ class DuplicateDetector(Generic[SessionT]):
             for session, host in comparison.hosts.items()
         }
         other, preferred = sorted(comparison.sessions, key=ranks.__getitem__)
-        if other.certificate.key_serial > preferred.certificate.key_serial:
+        if other.certificate.has_newer_key(preferred.certificate):
             return
         self._report_duplicate(f"duplicate: {name} runs twice; stop the second copy")
         responses = comparison.responses

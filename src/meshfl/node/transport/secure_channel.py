@@ -7,6 +7,7 @@ from typing import Any
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding
 from OpenSSL import SSL
 
 from meshfl.errors import InputError, ProtocolError
@@ -92,6 +93,7 @@ class SecureChannel:
             serial=certificate.serial_number,
             devices=parse_device_grant(names.get_values_for_type(x509.UniformResourceIdentifier)),
             expiry_unix_seconds=certificate.not_valid_after_utc.timestamp(),
+            der_bytes=certificate.public_bytes(Encoding.DER),
         )
 
     def take_output(self) -> bytes:
