@@ -140,3 +140,40 @@ def test_a_repeated_recovery_makes_no_voters_of_unused_directories(create_fleet)
     fleet.kill_nodes(*range(4))
     for _ in range(2):
         assert run_json("recover", "--state", fleet.state)["rejoining_nodes"] == ["node-4"]
+
+
+@pytest.mark.parametrize("is_recovered_twice", [False, True])
+def test_publish_adopts_no_earlier_generation_without_their_list(create_fleet, is_recovered_twice):
+    fleet = create_fleet(12, 3)
+    for attempt in range(1 + is_recovered_twice):
+        if attempt:
+            run_json("recover", "--state", fleet.state)
+        fleet.start_all()
+        fleet.kill_nodes(0, 1, 2)
+    lost_directory = shutil.move(fleet.get_directory(2), fleet.state / "lost")
+    fleet_id = run_json("recover", "--state", fleet.state)["fleet_id"]
+    (fleet.state / "generations.json").unlink()
+    with open_operator_state(fleet.state) as state:
+        # As in a registry of release 0.3.
+        state.registry.generations = []
+        state.save_registry()
+    fleet.start_node(2, config=lost_directory / "node.toml")
+    wait_until(lambda: fleet.get_client(2).get_fleet().epoch > 0)
+    if is_recovered_twice:
+        with pytest.raises(InputError, match="may be older or newer"):
+            run_device_command(fleet.state, "publish")
+    else:
+        assert "no running node was reached" in run_device_command(fleet.state, "renew")
+    fleet.start_node(0)
+    wait_until(lambda: fleet.get_client(0).get_fleet().epoch > 0)
+    run_device_command(fleet.state, "publish")
+    assert {settings.fleet_id for settings in enroll_and_replace(fleet)} == {fleet_id}
+    assert [fleet.get_client(node).get_changes().change_count for node in (0, 2)] == [2, 0]
+
+
+def test_an_identifier_that_is_not_utf8_is_refused(create_fleet):
+    state = create_fleet(3, 1).state
+    contents, neighbor_id = read_files(state), read_registry(state).device_ids[0]
+    with pytest.raises(InputError, match="not valid UTF-8"):
+        run_device_command(state, "enroll", "p\udcf4le", "--neighbors", neighbor_id)
+    assert read_files(state).items() >= contents.items() and not (state / "node-1").exists()

@@ -38,6 +38,10 @@ class Authority:
     def encode_certificate(self) -> bytes:
         return self.certificate.public_bytes(Encoding.PEM)
 
+    def is_created_for(self, fleet_id: str) -> bool:
+        """Return whether `fleet_id` is that of the fleet's first generation."""
+        return self.certificate.subject == _build_subject(_format_authority_name(fleet_id))
+
     def sign_payload(self, payload: bytes) -> bytes:
         return self.key.sign(payload, ec.ECDSA(hashes.SHA256()))
 
@@ -91,7 +95,7 @@ def encode_public_key(key: ec.EllipticCurvePrivateKey) -> bytes:
 
 def create_authority(fleet_id: str) -> Authority:
     key = generate_key()
-    name = f"meshfl authority {fleet_id}"[:64]
+    name = _format_authority_name(fleet_id)
     certificate = (
         _start_certificate(name, key.public_key(), AUTHORITY_VALIDITY_DAYS)
         .issuer_name(_build_subject(name))
@@ -110,6 +114,10 @@ def decode_authority(key_pem: bytes, certificate_pem: bytes) -> Authority:
     if isinstance(key, ec.EllipticCurvePrivateKey) and key.public_key() == certificate.public_key():
         return Authority(key, certificate)
     raise InputError("ca.key does not match ca.crt; restore both from this fleet's backup")
+
+
+def _format_authority_name(fleet_id: str) -> str:
+    return f"meshfl authority {fleet_id}"[:64]
 
 
 def _build_subject(common_name: str) -> x509.Name:

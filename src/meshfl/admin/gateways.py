@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from enum import Enum, auto
 from http import HTTPStatus
 from itertools import accumulate
 
@@ -63,16 +64,28 @@ class Gateway:
                 return
 
 
-def wait_for_revocations(gateways: Sequence[Gateway]) -> bool:
-    """Return whether a gateway's newest roster loses all revoked devices within the timeout."""
+class RevocationStatus(Enum):
+    COMMITTED = auto()
+    PENDING = auto()
+    # No epoch followed, and the newest known one may predate the devices' admission.
+    NOT_IN_ROSTER = auto()
+
+
+def wait_for_revocations(gateways: Sequence[Gateway]) -> RevocationStatus:
+    """Wait for an epoch without revoked voters that is newer than each gateway's `head`."""
     deadline = time.monotonic() + COMMIT_TIMEOUT_SECONDS
+    previous_epoch = max((gateway.head.epoch for gateway in gateways), default=0)
+    status = RevocationStatus.PENDING
     while gateways and time.monotonic() < deadline:
         for gateway in gateways:
             with suppress(NodeError):
-                if gateway.client.get_changes(1, limit=0).revoked_voter_count == 0:
-                    return True
+                page = gateway.client.get_changes(1, limit=0)
+                if page.revoked_voter_count == 0 and page.epoch > previous_epoch:
+                    return RevocationStatus.COMMITTED
+                if page.revoked_voter_count == 0 and page.epoch == previous_epoch:
+                    status = RevocationStatus.NOT_IN_ROSTER
         time.sleep(POLL_SECONDS)
-    return False
+    return status
 
 
 def find_gateways(state: OperatorState, urls: Sequence[str] = ()) -> list[Gateway]:

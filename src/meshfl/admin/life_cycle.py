@@ -302,6 +302,13 @@ def _build_specs(
     if first_index + len(devices) > MAX_DEVICE_COUNT:
         raise InputError(f"the fleet has used all {MAX_DEVICE_COUNT} device indexes")
     for index, (device_id, *_) in enumerate(devices, first_index):
+        try:
+            device_id.encode()
+        except UnicodeEncodeError:
+            raise InputError(
+                f"the device identifier {device_id!r} is not valid UTF-8; check the encoding of "
+                "the terminal or script"
+            ) from None
         if not device_id or fleet.devices.setdefault(device_id, index) != index:
             raise FieldError(
                 f"the device identifier {device_id!r} is empty or in use; "

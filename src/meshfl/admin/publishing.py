@@ -12,25 +12,24 @@ from http import HTTPStatus
 from pathlib import Path
 from typing import Literal
 
-from msgspec import msgpack
-
 from meshfl.admin.gateways import GATEWAY_COUNT, Gateway, find_gateways
 from meshfl.admin.generations import (
+    GENERATIONS_FILE,
     adopt_generation,
     get_fleet_id,
     read_configs,
     read_generations,
     write_fleet_id,
 )
-from meshfl.admin.life_cycle import issue_change, repeat_branch_revocations
+from meshfl.admin.life_cycle import repeat_branch_revocations
 from meshfl.admin.registry import Generation, OperatorState, open_operator_state
 from meshfl.admin.replay import adopt_changes, discard_changes
+from meshfl.admin.resolution import issue_resolution
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.node import NodeError
 from meshfl.errors import InputError, MeshflError, ProtocolError
 from meshfl.node.branch_revocations import decode_branch_revocation, list_branch_revocations
-from meshfl.node.changes import PolicyChange, list_chain_hashes, open_change
-from meshfl.protocol.policy import ResolveConflict
+from meshfl.node.changes import list_chain_hashes, open_change
 
 KeptSide = Literal["local", "fleet"]
 
@@ -90,8 +89,7 @@ def synchronize_changes(
         adopted_count = catch_up_registry(state, gateways, ignores_conflicts=bool(kept_side))
         if kept_side:
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
-            known = tuple(map(msgpack.encode, state.registry.branch_revocations.values()))
-            issue_change(state, lambda n: PolicyChange(n, ResolveConflict(), known), max(terms) + 1)
+            issue_resolution(state, max(terms) + 1)
             for directory in filter(Path.exists, discarded_directories):
                 directory.rename(directory.with_name(f"discarded-{max(terms)}-{directory.name}"))
         if adopted_count:
@@ -170,18 +168,35 @@ def _select_generation(
     state: OperatorState, gateways: list[Gateway], *, may_adopt: bool = False
 ) -> list[Gateway]:
     """Return the gateways of the newest generation, which another copy may have started."""
-    generations = read_generations(state)
+    generations, is_first = read_generations(state), state.authority.is_created_for
+
+    def lacks_first_epoch() -> bool:
+        """Up to release 0.3, only GENERATIONS_FILE recorded the first_epoch of a recovery."""
+        return generations[-1].first_epoch <= 0 and not is_first(generations[-1].fleet_id)
+
     for gateway in gateways:
-        if any(known.fleet_id == gateway.head.fleet_id for known in generations):
+        if gateway.head.fleet_id == generations[-1].fleet_id and lacks_first_epoch():
+            epoch = max(gateway.client.get_fleet().epoch, 0)
+            generations[-1] = Generation(gateway.head.fleet_id, epoch)
+    for gateway in gateways:
+        fleet_id = gateway.head.fleet_id
+        if is_first(fleet_id) or any(known.fleet_id == fleet_id for known in generations):
             continue
         if (epoch := gateway.client.get_fleet().epoch) <= generations[-1].first_epoch:
             continue
+        if lacks_first_epoch():
+            raise InputError(
+                f"{gateway.client.url} has the unknown fleet_id {fleet_id}, which may be older or "
+                f"newer than {generations[-1].fleet_id}, so nothing was changed; pass a node of "
+                f"the latter with --url URL, or copy {GENERATIONS_FILE} from the state directory "
+                "that ran the last `meshfl recover`"
+            )
         if not may_adopt:
             raise InputError(
                 "this copy of the state directory predates a `meshfl recover`, so nothing was "
                 "changed; catch up with `meshfl device publish`"
             )
-        adopt_generation(state, Generation(gateway.head.fleet_id, epoch))
+        adopt_generation(state, Generation(fleet_id, epoch))
     fleet_id = generations[-1].fleet_id
     gateways = [gateway for gateway in gateways if gateway.head.fleet_id == fleet_id]
     if fleet_id != get_fleet_id(state) and not gateways:

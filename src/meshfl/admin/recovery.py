@@ -8,7 +8,7 @@ Every run starts a new generation, in this order:
 1. Lock and read all data directories, and adopt the signed changes that the registry lacks.
 2. Append the generation to GENERATIONS_FILE.
 3. Take each store off a superseded chain. Convert it in one transaction, which also gives it all
-   signed changes.
+   signed changes and branch revocations.
 4. Write the new `fleet_id` to the configurations.
 
 A run accepts stores and configurations of any listed generation, so an interrupted run is
@@ -38,6 +38,7 @@ from meshfl.admin.generations import (
     write_fleet_id,
     write_generations,
 )
+from meshfl.admin.life_cycle import list_nodes_with_revoked_keys
 from meshfl.admin.recovered_models import format_cluster_prefix, select_source
 from meshfl.admin.recovered_policy import recover_policy
 from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
@@ -87,6 +88,8 @@ class RecoveryResult(Struct, frozen=True):
     # Nodes whose data directories were converted, and which join once they reach a voter.
     rejoining_nodes: list[str]
     lost_nodes: list[str]
+    # Nodes with devices, whose key a conflicting or discarded change has revoked.
+    revoked_nodes: list[str] = []
 
 
 def recover_fleet(
@@ -139,12 +142,12 @@ def recover_fleet(
             for survivor in sorted(survivors, key=lambda survivor: survivor.node not in voters):
                 devices = voters.get(survivor.node, [])
                 discard_forked_chain(survivor, generations)
-                convert_directory(
-                    survivor, fleet_ids, operator.registry.changes, devices, epoch, models
-                )
+                convert_directory(survivor, fleet_ids, operator.registry, devices, epoch, models)
                 report_progress(f"Converted {survivor.node}")
             write_fleet_id(operator, configs, generation.fleet_id)
     surviving_names = {survivor.node for survivor in survivors}
+    revoked_names = list_nodes_with_revoked_keys(operator.registry)
+    names = [name for name in names if name not in revoked_names]
     return RecoveryResult(
         fleet_id=generation.fleet_id,
         epoch=epoch.number,
@@ -153,6 +156,7 @@ def recover_fleet(
         voting_nodes=[name for name in names if name in voters],
         rejoining_nodes=[name for name in names if name in surviving_names and name not in voters],
         lost_nodes=[name for name in names if name not in surviving_names],
+        revoked_nodes=revoked_names,
     )
 
 
@@ -175,7 +179,7 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
         configs = read_configs(operator, {survivor.node for survivor in survivors})
         for survivor in survivors:
             discard_forked_chain(survivor, generations)
-            convert_directory(survivor, fleet_ids, operator.registry.changes)
+            convert_directory(survivor, fleet_ids, operator.registry)
         write_configs(configs, fleet_ids[-1])
     return [survivor.node for survivor in survivors]
 
@@ -204,12 +208,15 @@ def select_voters(operator: OperatorState, survivors: Sequence[Survivor]) -> dic
     candidates = [survivor for survivor in survivors if survivor.is_explicit] or [
         survivor for survivor in survivors if survivor.is_used
     ]
-    specs = list_devices(operator, candidates)
+    revoked_names = set(list_nodes_with_revoked_keys(operator.registry))
+    specs = list_devices(operator, [s for s in candidates if s.node not in revoked_names])
     roster = find_largest_component(
         {spec.index: spec.neighbors for node_specs in specs.values() for spec in node_specs}
     )
     if not roster:
-        raise InputError("all devices of the surviving nodes are revoked; pass another --data-dir")
+        raise InputError(
+            "the devices or keys of all surviving nodes are revoked; pass another --data-dir"
+        )
     return {
         node: devices
         for node, node_specs in specs.items()

@@ -25,6 +25,7 @@ from meshfl.node.changes import (
     CertificateRevocation,
     DeviceRevocation,
     Enrollment,
+    PolicyChange,
     SingleChange,
     open_change,
     skip_verification,
@@ -110,6 +111,8 @@ def _apply_change(
         case DeviceRevocation(index=index):
             registry.device_ids[index] = None
             adjust_device_count(hosts[index], -1)
+        case PolicyChange():
+            registry.last_serial = max(registry.last_serial, change.incarnation)
         case CertificateRevocation():
             registry.last_serial = max(registry.last_serial, change.minimum_serial)
             if change.has_successor:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec import json, msgpack
 
-from meshfl.admin.registry import OperatorState
+from meshfl.admin.registry import OperatorState, Registry
 from meshfl.admin.replay import adopt_changes
 from meshfl.errors import InputError, StorageError
 from meshfl.host import archive
@@ -236,7 +236,7 @@ def list_devices(
 def convert_directory(
     survivor: Survivor,
     fleet_ids: Sequence[str],
-    signed_changes: Sequence[bytes],
+    registry: Registry,
     voters: Sequence[int] = (),
     epoch: Epoch = NO_EPOCH,
     models: Sequence[bytes] = (),
@@ -245,7 +245,7 @@ def convert_directory(
 
     A readings store that stayed on the device is converted by the node, from GENERATIONS_KEY.
     """
-    identity = Identity(fleet_ids[-1], survivor.node)
+    identity, signed_changes = Identity(fleet_ids[-1], survivor.node), registry.changes
     for file_name in dict.fromkeys([STATE_FILE, *survivor.identities]):
         previous = survivor.identities.get(file_name)
         if previous == identity:
@@ -257,6 +257,7 @@ def convert_directory(
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             if file_name == STATE_FILE:
                 batch |= build_replacement_batch(store, signed_changes)
+                batch |= build_revocation_rows(registry.branch_revocations.values())
                 if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
                     discarded = list_discarded_revocations(stored, signed_changes)
                     batch |= build_revocation_rows(discarded)

@@ -130,7 +130,7 @@ def run_revoke(
 ) -> None:
     """Exclude devices for good. A node's certificate is revoked with its last device."""
     from meshfl.admin.device_files import open_device_ids
-    from meshfl.admin.gateways import wait_for_revocations
+    from meshfl.admin.gateways import RevocationStatus, wait_for_revocations
     from meshfl.admin.life_cycle import revoke_devices
     from meshfl.admin.publishing import open_fleet_change
 
@@ -145,8 +145,16 @@ def run_revoke(
             [entry] = entries
             print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
     report_change(change)
-    if wait_for_revocations([g for g in change.gateways if g.client.url in change.published_urls]):
+    gateways = [g for g in change.gateways if g.client.url in change.published_urls]
+    if (status := wait_for_revocations(gateways)) is RevocationStatus.COMMITTED:
         print("An epoch has committed the revocation.")
+    elif status is RevocationStatus.NOT_IN_ROSTER:
+        typer.echo(
+            "warning: no epoch followed the revocation, and the reached nodes do not list the "
+            "devices as voters; if they had joined, restart no nodes until `meshfl status` shows "
+            "the smaller roster",
+            err=True,
+        )
     else:
         typer.echo(
             "warning: no epoch has committed the revocation yet, so the devices count as absent "

@@ -87,6 +87,10 @@ def print_result(result: "RecoveryResult") -> None:
         ("Start these nodes, which form the quorum", result.voting_nodes),
         ("These rejoin on their data directories", result.rejoining_nodes),
         ("These rejoin on empty data directories", result.lost_nodes),
+        (
+            "These have a revoked key; run `meshfl device replace --whole-node`",
+            result.revoked_nodes,
+        ),
     ):
         if names:
             print(f"{label}: {', '.join(names)}")

@@ -228,7 +228,8 @@ class ChangePage(Struct, frozen=True):
     `parent_hash` covers the changes before `start`, and is null if the node lacks some.
     `shared_settings` are the values of its node.toml that a peer must have too.
     The first page lists the `branch_revocations`: those of conflicting or discarded changes.
-    `revoked_voter_count` devices are revoked but still in its newest roster; null without one.
+    `revoked_voter_count` devices are revoked but still in the roster of its newest `epoch`; null
+    without a roster.
     """
 
     fleet_id: str
@@ -241,6 +242,7 @@ class ChangePage(Struct, frozen=True):
     shared_settings: dict[str, bool | int | float | str] = {}
     branch_revocations: list[bytes] = []
     revoked_voter_count: int | None = None
+    epoch: int = 0
 
 
 class ChangeReceipt(Struct, frozen=True):

@@ -126,7 +126,9 @@ class Node:
         while True:
             self.credentials.log_expiry()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-            if self.host.is_replaced():
+            # The change that starts a later term may assign this node the recorded incarnation.
+            is_term_known = self.host.newest_epoch.record.policy.term <= self.changes.term
+            if is_term_known and self.host.is_replaced():
                 self.request_stop(self._build_revocation_error())
             self.credentials.reload_certificate()
             for store in self._stores:
@@ -197,10 +199,7 @@ class Node:
             self._follow_new_term(now)
         for single_change in split_change(change, self.config.name):
             self._apply_change(single_change, now)
-        self.host.request_roster_update(self.changes.incarnations, now)
-        self.driver.schedule_slice()
-        if error := self._find_own_revocation():
-            self.request_stop(error)
+        self._update_incarnations(now)
 
     def describe_change_conflict(self) -> str | None:
         changes, policy = self.changes, self.host.newest_epoch.record.policy
@@ -221,8 +220,15 @@ class Node:
         self.transport.change_driver.send_messages()
         self.transport.apply_access_rules()
         self._follow_new_term(now := self.driver.get_time())
+        self._update_incarnations(now)
+
+    def _update_incarnations(self, now: float) -> None:
         self.host.request_roster_update(self.changes.incarnations, now)
         self.driver.schedule_slice()
+        if error := self._find_own_revocation():
+            self.request_stop(error)
+        elif not self.stopped.done():
+            self.host.adopt_incarnations(now)
 
     def _follow_new_term(self, now: float) -> None:
         """Make the host match a chain that may have replaced any of the earlier changes."""

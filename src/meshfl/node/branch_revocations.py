@@ -15,6 +15,7 @@ from meshfl.node.changes import (
     DeviceRevocation,
     Enrollment,
     EnrollmentBatch,
+    PolicyChange,
     RevocationBatch,
     compute_chain_hash,
     decode_specs,
@@ -62,6 +63,8 @@ def list_branch_revocations(
             case EnrollmentBatch():
                 limits.append(next(decode_specs(change)).index)
             case DeviceRevocation() | CertificateRevocation() | RevocationBatch():
+                revoking.append(signed_change)
+            case PolicyChange() if change.incarnation:
                 revoking.append(signed_change)
     device_limit = min(limits, default=MAX_DEVICE_COUNT)
     for signed_change in revoking:

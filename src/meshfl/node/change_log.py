@@ -22,6 +22,7 @@ from meshfl.node.changes import (
     SingleChange,
     decode_specs,
     list_issued_serials,
+    map_incarnations,
     open_change,
     skip_verification,
     split_change,
@@ -72,7 +73,7 @@ class ChangeLog(ChangeChain):
         self._enrolled_indexes, self._enrolled_nodes = array("I"), array("I")
         self._link_changes: dict[str, list[Enrollment | LinkChange]] = defaultdict(list)
         self.revoked_devices: set[int] = set()
-        # By device index, the serial number of the key that its last replacement issued.
+        # By device index, the serial number of its last replacement or conflict resolution.
         self.incarnations: dict[int, int] = {}
         self.directives: dict[int, LinkedDirective] = {}
         self.initial_devices: dict[str, tuple[int, int]] = {}
@@ -81,6 +82,7 @@ class ChangeLog(ChangeChain):
         super()._apply_change(change, signed_change)
         for serials in self._issued_serials.values():
             serials.update(list_issued_serials(change))
+        self.incarnations |= map_incarnations(change)
         if isinstance(change, EnrollmentBatch):
             for spec in decode_specs(change):
                 self._record_owner(spec.index, change.device_nodes[spec.index])
@@ -183,7 +185,5 @@ class ChangeLog(ChangeChain):
                 self.revoked_devices.add(change.index)
             case CertificateRevocation():
                 self._minimum_serials[change.node] = change.minimum_serial
-                for index in decode_indexes(change.devices):
-                    self.incarnations[index] = change.minimum_serial
                 if change.new_address or not change.has_successor:
                     self._new_addresses[change.node] = change.new_address

@@ -14,6 +14,7 @@ from msgspec import Meta, MsgspecError, Raw, Struct, msgpack
 
 from meshfl.errors import ProtocolError
 from meshfl.protocol.policy import Directive
+from meshfl.protocol.records import decode_indexes
 from meshfl.protocol.settings import DeviceSpec
 
 # Starts every signed payload: it versions the format, and no certificate starts like it.
@@ -123,6 +124,9 @@ class PolicyChange(BaseChange, frozen=True, tag="policy"):
     directive: Directive
     # With ResolveConflict, the encoded BranchRevocations that the operator knows.
     branch_revocations: tuple[bytes, ...] = ()
+    # With ResolveConflict, from encode_indexes: the indexes that get `incarnation`.
+    devices: bytes = b""
+    incarnation: int = 0
 
 
 SingleChange = (
@@ -212,6 +216,15 @@ def list_issued_serials(change: Change) -> list[int]:
     if isinstance(change, CertificateRevocation) and change.has_successor:
         return [change.minimum_serial]
     return []
+
+
+def map_incarnations(change: Change) -> dict[int, int]:
+    """Return, by device index, the incarnations that `change` assigns."""
+    if isinstance(change, CertificateRevocation):
+        return dict.fromkeys(decode_indexes(change.devices), change.minimum_serial)
+    if isinstance(change, PolicyChange):
+        return dict.fromkeys(decode_indexes(change.devices), change.incarnation)
+    return {}
 
 
 def skip_verification(payload: bytes, signature: bytes) -> None:

@@ -55,6 +55,7 @@ class ChangeHandlers:
             | {"transport": config.transport},
             branch_revocations=list(map(msgpack.encode, revocations)),
             revoked_voter_count=revoked_count if roster else None,
+            epoch=self._node.host.newest_epoch.number,
         )
         return build_json(page)
 

@@ -1,0 +1,90 @@
+"""What a discarded or unknown branch of signed changes leaves in epochs and in recoveries."""
+
+import pytest
+
+from meshfl.admin.registry import open_operator_state, read_registry
+from meshfl.node.branch_revocations import list_discarded_revocations
+from meshfl.node.options import ExitCode
+from tests.operations.test_change_conflicts import copy_state, run_device_command
+from tests.support.commands import run_json
+from tests.support.waiting import wait_until
+
+
+def wait_for_epochs(fleet):
+    for _ in range(3):
+        fleet.wait_for_new_version(0)
+
+
+def is_confirmed(fleet, node, device_id):
+    states = {device.device_id: device.state for device in fleet.get_client(node).list_devices()}
+    return states.get(device_id) not in (None, "recovering", "bootstrapping", "paused")
+
+
+@pytest.mark.parametrize("node", [0, 3])
+def test_a_device_joins_at_the_index_of_a_discarded_replacement(create_fleet, node):
+    fleet = create_fleet(6, 3)
+    copy = copy_state(fleet)
+    options = "--neighbors", ",".join(read_registry(fleet.state).device_ids)
+    run_device_command(fleet.state, "replace", read_registry(fleet.state).device_ids[0])
+    fleet.start_all()
+    run_device_command(copy, "enroll", "discarded", *options)
+    run_device_command(copy, "replace", "discarded")
+    wait_for_epochs(fleet)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    run_device_command(fleet.state, "enroll", "kept", *options, *["--node", "node-0"] * (node == 0))
+    if node:
+        fleet.start_node(node)
+    wait_until(lambda: is_confirmed(fleet, node, "kept"))
+
+
+def test_the_kept_replacement_votes_after_epochs_recorded_a_later_discarded_one(create_fleet):
+    fleet = create_fleet(5, 5)
+    copy, registry = copy_state(fleet), read_registry(fleet.state)
+    device_id = registry.device_ids[registry.nodes[4].initial_devices[0]]
+    old_config = fleet.get_entry(4).config
+    run_device_command(fleet.state, "replace", device_id)
+    for node in range(4):
+        fleet.start_node(node)
+    fleet.start_node(4, config=old_config)
+    fleet.wait_for_new_version(*range(5))
+    run_device_command(copy, "replace", device_id)
+    assert fleet.wait_for_exit(4) == ExitCode.REVOKED
+    wait_for_epochs(fleet)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    wait_for_epochs(fleet)
+    fleet.start_node(4)
+    fleet.wait_for_new_version(4)
+
+
+@pytest.mark.parametrize("command", ["revoke", "replace"])
+def test_a_recovery_keeps_a_branch_revocation_that_no_survivor_has(create_fleet, command):
+    fleet = create_fleet(4, 4)
+    fleet.start_all()
+    copy, device_id = copy_state(fleet), fleet.get_device_id(3)
+    fleet.kill_nodes(*range(4))
+    run_device_command(copy, command, device_id)
+    with open_operator_state(fleet.state) as state:
+        revocations = list_discarded_revocations(read_registry(copy).changes, [])
+        state.registry.add_branch_revocations(revocations)
+        state.save_registry()
+    result = run_json("recover", "--state", fleet.state)
+    for node in range(4):
+        fleet.start_node(node)
+    assert fleet.wait_for_exit(3) == ExitCode.REVOKED
+    assert (result["roster_size"], result["revoked_nodes"]) == (3, ["node-3"])
+    assert result["lost_nodes"] == result["rejoining_nodes"] == []
+    fleet.wait_for_new_version(0, 1, 2)
+
+
+def test_a_roster_from_before_the_admission_does_not_confirm_a_revocation(create_fleet):
+    fleet = create_fleet(9, 3)
+    fleet.start_all()
+    fleet.stop_node(2)
+    options = "--neighbors", fleet.get_device_id(0), "--node", "node-0"
+    run_device_command(fleet.state, "enroll", "new", *options)
+    wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 10)
+    fleet.kill_nodes(0, 1)
+    fleet.start_node(2)
+    wait_until(lambda: fleet.get_client(2).get_fleet().roster_size == 9)
+    output = run_device_command(fleet.state, "revoke", "new")
+    assert "An epoch has committed" not in output and "restart no nodes" in output
