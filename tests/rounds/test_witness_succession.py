@@ -1,18 +1,23 @@
 """A saved version stays on enough nodes, and readiness tells when the next disk may be replaced."""
 
+from dataclasses import replace
 from unittest.mock import Mock
 
+import numpy as np
 import pytest
 from pyroaring import BitMap
 
-from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.archive import encode_version
 from meshfl.host.witness_archive import WitnessArchive
 from meshfl.protocol.archive_messages import ArchivedVersion, PolledDevice, RestoreReply
 from meshfl.protocol.policy import SetFrozen, SetSettings
 from meshfl.protocol.records import Version, compute_hash
+from meshfl.protocol.witness_filter import may_contain
 from meshfl.rounds import witness_succession
-from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
+from meshfl.simulator.plan import SimulationOptions
+from meshfl.simulator.simulation import Simulation
 from meshfl.simulator.store import MemoryStore
 from tests.rounds.support import (
     find_nodes,
@@ -109,6 +114,96 @@ def test_a_witness_that_was_down_during_the_revocations_names_successors():
         nodes = [kept_node, *set(range(9)) - {kept_node, *revoked_nodes}]
         replace_disks(simulation, nodes)
     assert list_lost_versions(simulation, saves, nodes) == set()
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("backup_round", [5, 14])
+def test_a_successor_that_is_restored_from_an_earlier_backup_fetches_its_versions(
+    profile, backup_round
+):
+    with start_simulation(ONE_DEVICE_NODES, profile) as simulation:
+        run_to_round(simulation, backup_round, timeout_seconds=2000)
+        simulation.issue_directive(0, SetSettings((("round_interval_seconds", 900),)))
+        simulation.run_for(100)
+        saves = list_saves(simulation, 3)
+        for node in range(9):
+            simulation.apply_action(SnapshotDisk(node, 1))
+        revoke_devices(simulation, saves[0].witnesses[2:])
+        simulation.run_for(120)
+        hosts = simulation.get_hosts()
+        other_nodes = set(range(9)) - set(find_nodes(simulation, saves[0].witnesses))
+        successor = next(
+            node for node in other_nodes if 1 in hosts[node].archive.index.rounds.get("c1", ())
+        )
+        restart_node(simulation, successor, "old", 1)
+        run_until_ready(simulation, successor)
+    assert list_lost_versions(simulation, saves, [successor]) == set()
+
+
+def test_the_recent_witness_filter_has_a_new_successor_of_an_old_version():
+    version = ArchivedVersion(Version("c1", 1, 1, compute_hash(b"m")), tuple("abc"), 0.5, b"m")
+    archive = WitnessArchive(MemoryStore(encode_version(version)))
+    archive.name_successors(archive.list_groups()[0], ["d"])
+    assert may_contain(archive.build_witness_filter("a", 100), "d", recent_only=True)
+    assert not may_contain(archive.build_witness_filter("a", 200), "d", recent_only=True)
+
+
+def plan_fleet_with_majority_node(node_count, nodes_per_domain, seed=0):
+    """Return a plan in which node 0 has 120 devices, and each other node has 2."""
+    fleet = LightFleet(118 + 2 * node_count, node_count, 1, "square", 6, nodes_per_domain, 900)
+    plan = plan_light_fleet(fleet, SimulationOptions(seed))
+    ranges = [range(120), *(range(i, i + 2) for i in range(120, fleet.device_count, 2))]
+    device_nodes = np.repeat(range(node_count), [len(indexes) for indexes in ranges])
+    placement = replace(plan.placement, node_ranges=ranges, device_nodes=device_nodes)
+    return replace(plan, placement=placement)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("absence", ["new", "stopped", "cut"])
+@pytest.mark.parametrize(("node_count", "nodes_per_domain"), [(2, 1), (4, 1), (4, 4)])
+def test_versions_that_were_saved_on_one_node_get_copies_when_other_nodes_connect(
+    node_count, nodes_per_domain, absence, is_frozen
+):
+    nodes = range(node_count)
+    plan = plan_fleet_with_majority_node(node_count, nodes_per_domain)
+    with Simulation(plan) as simulation:
+        if absence != "new":
+            run_to_round(simulation, 2, timeout_seconds=3000)
+        if absence == "cut":
+            cut_off_nodes(simulation, {0})
+        else:
+            for node in nodes[1:]:
+                simulation.apply_action(StopNode(node, "crash"))
+        simulation.run_for(3000)
+        simulation.issue_directive(0, SetFrozen(is_frozen))
+        simulation.run_for(60)
+        restart_node(simulation, 0)
+        run_until_ready(simulation, 0, timeout_seconds=60)
+        simulation.run_for(60)
+        saves = list_saves(simulation, 100)
+        simulation.apply_action(SetCuts(frozenset()))
+        for node in nodes[1:] if absence != "cut" else ():
+            simulation.apply_action(StartNode(node, "empty" if absence == "new" else "same"))
+        simulation.run_for(10 if absence == "cut" else 1e-3)
+        # Two restarted devices are confirmed only in the next regular round.
+        run_until_ready(simulation, nodes[-1])
+        for node in nodes[::-1]:
+            run_until_ready(simulation, node, timeout_seconds=60)
+        simulation.apply_action(StopNode(0, "power_loss"))
+    assert len(saves) >= 3 and list_lost_versions(simulation, saves, nodes[1:]) == set()
+
+
+def test_each_node_or_failure_domain_up_to_the_third_gets_the_earlier_versions():
+    with Simulation(plan_fleet_with_majority_node(7, 3)) as simulation:
+        for node in range(1, 7):
+            simulation.apply_action(StopNode(node, "crash"))
+        simulation.run_for(3000)
+        saves, added_nodes = list_saves(simulation, 3), (1, 2, 3, 6)
+        for node in added_nodes:
+            simulation.apply_action(StartNode(node, "empty"))
+            simulation.run_for(1000)
+    for node in added_nodes:
+        assert saves and list_lost_versions(simulation, saves, [node]) == set()
 
 
 def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():

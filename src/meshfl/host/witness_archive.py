@@ -5,12 +5,13 @@ from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain, islice, repeat
 
+from msgspec import msgpack
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap64
 
 from meshfl.host import archive
 from meshfl.host.store import Store
-from meshfl.host.witness_index import POLLED_KEY, VersionSummary, WitnessIndex
+from meshfl.host.witness_index import LOCATIONS_KEY, POLLED_KEY, VersionSummary, WitnessIndex
 from meshfl.protocol.archive_messages import (
     MAX_VERSION,
     ArchivedVersion,
@@ -20,6 +21,7 @@ from meshfl.protocol.archive_messages import (
     WitnessGroup,
 )
 from meshfl.protocol.durable import DurableState
+from meshfl.protocol.locations import MAX_LOCATION_COUNTS, SAFE_NODE_COUNT, LocationCounts
 from meshfl.protocol.round_coverage import (
     RoundCoverage,
     build_final_key,
@@ -62,6 +64,13 @@ class WitnessArchive:
         self._announced_indexes: dict[str, int] = {}
         # The revocation count at the last poll that finished, and that found enough copies.
         self._polled_count = self._redundant_count = int(store.read_value(POLLED_KEY) or -1)
+        # `_witness_counts` is a lower bound of what the witnesses of each version span.
+        self.fleet_counts = self._voter_counts = self._witness_counts = MAX_LOCATION_COUNTS
+        self.location_revision = 0
+        if encoded := store.read_value(LOCATIONS_KEY):
+            self.fleet_counts, self._voter_counts, self._witness_counts = msgpack.decode(
+                encoded, type=list[LocationCounts]
+            )
 
     def is_empty(self) -> bool:
         return not self.index.by_device
@@ -122,15 +131,39 @@ class WitnessArchive:
             or (index != NO_DEVICE and index in revoked_indexes)
         ]
 
+    def set_fleet_counts(
+        self, counts: LocationCounts, voter_counts: LocationCounts | None = None
+    ) -> None:
+        self.location_revision += counts != self.fleet_counts
+        self._store_counts(
+            counts, voter_counts or self._voter_counts, min(counts, self._witness_counts)
+        )
+
+    def _set_witness_counts(self, counts: LocationCounts) -> None:
+        self._store_counts(self.fleet_counts, self._voter_counts, min(counts, self.fleet_counts))
+
+    def _store_counts(self, *counts: LocationCounts) -> None:
+        if counts != (self.fleet_counts, self._voter_counts, self._witness_counts):
+            self.fleet_counts, self._voter_counts, self._witness_counts = counts
+            self._unwritten_rows[LOCATIONS_KEY] = msgpack.encode(counts)
+
+    def has_fleet_grown(self) -> bool:
+        return self._witness_counts < self.fleet_counts
+
     def needs_witness_poll(self, revoked_count: int) -> bool:
-        return revoked_count != self._polled_count
+        return revoked_count != self._polled_count or self.has_fleet_grown()
 
     def may_lack_copies(self, revoked_count: int) -> bool:
         """Return whether a version here may have only one disk left among its witnesses."""
-        return revoked_count != self._redundant_count and self.is_holder(self._custodian_id or "")
+        return self.is_holder(self._custodian_id or "") and (
+            revoked_count != self._redundant_count
+            or self._witness_counts[0] < SAFE_NODE_COUNT <= self.fleet_counts[0]
+        )
 
     def record_witness_poll(self, revoked_count: int, *, is_finished: bool) -> None:
         self._redundant_count = revoked_count
+        counts = self.fleet_counts if is_finished else (SAFE_NODE_COUNT, 1)
+        self._set_witness_counts(max(counts, self._witness_counts))
         if is_finished:
             self._polled_count = revoked_count
             self._unwritten_rows[POLLED_KEY] = str(revoked_count).encode()
@@ -272,6 +305,10 @@ class WitnessArchive:
         group = WitnessGroup(cluster_id, saved, () if set(named).issubset(saved) else named)
         if group == known:
             return
+        if not known.list_devices() and self._voter_counts < self.fleet_counts:
+            # The round that admits a node certifies its versions without that node.
+            self.location_revision += 1
+            self._set_witness_counts(min(self._voter_counts, self._witness_counts))
         self.index.remove_version(known, number)
         self.index.add_version(group, number)
         name = archive.build_version_name(number, cluster_id)

@@ -7,6 +7,7 @@ host/index/<hash>         a WitnessGroup with its VersionSummary
 host/index/rounds/<id>    a cluster's rounds that are in a group or known as lost, as a BitMap
 host/index/device/<id>    the device index of a witness, if known
 host/index/polled         the number of revoked devices at the last finished poll of the witnesses
+host/index/locations      the LocationCounts of the fleet, of its voters and of the witnesses
 """
 
 import zlib
@@ -36,6 +37,7 @@ _INDEX_FORMAT = b"2"
 _ROUNDS_PREFIX = archive.INDEX_PREFIX + b"rounds/"
 _DEVICE_PREFIX = archive.INDEX_PREFIX + b"device/"
 POLLED_KEY = archive.INDEX_PREFIX + b"polled"
+LOCATIONS_KEY = archive.INDEX_PREFIX + b"locations"
 
 
 class VersionSummary(Struct, array_like=True):
@@ -55,6 +57,8 @@ class WitnessIndex:
         self._summaries: dict[WitnessGroup, VersionSummary] = {}
         self.by_device: dict[str, dict[WitnessGroup, VersionSummary]] = {}
         self._group_filters: dict[WitnessGroup, int] = {}
+        # By group with `named` witnesses, the head of the first filter since it gained a version.
+        self._naming_epochs: dict[WitnessGroup, int] = {}
         # By witness, its highest version number, and its digests for any head above that number.
         self._digest_cache: dict[str, tuple[int, list[PairDigest]]] = {}
         self.rounds: dict[str, BitMap] = {}
@@ -67,7 +71,7 @@ class WitnessIndex:
                 self.rounds[key.removeprefix(_ROUNDS_PREFIX).decode()] = BitMap.deserialize(value)
             elif key.startswith(_DEVICE_PREFIX):
                 self.device_indexes[key.removeprefix(_DEVICE_PREFIX).decode()] = int(value)
-            elif key != POLLED_KEY:
+            elif key not in (POLLED_KEY, LOCATIONS_KEY):
                 self._insert_group(*msgpack.decode(value, type=tuple[WitnessGroup, VersionSummary]))
 
     def list_groups(self) -> list[WitnessGroup]:
@@ -100,6 +104,7 @@ class WitnessIndex:
             self._insert_group(group, VersionSummary(number))
         summary = self._summaries[group]
         summary.last_version = max(summary.last_version, number)
+        self._naming_epochs.pop(group, None)
         self._count_version(group, number, 1)
 
     def remove_version(self, group: WitnessGroup, number: int) -> None:
@@ -117,7 +122,11 @@ class WitnessIndex:
         first_recent_version, witness_filter = compute_first_recent_version(head_epoch), 0
         summaries = self._summaries if device_id is None else self.by_device[device_id]
         for group, summary in summaries.items():
-            shift = 0 if summary.last_version >= first_recent_version else HALF_BIT_COUNT
+            change_epoch = summary.last_version
+            if group.named:
+                # A recent backup of a successor may lack versions of any age.
+                change_epoch = self._naming_epochs.setdefault(group, max(change_epoch, head_epoch))
+            shift = 0 if change_epoch >= first_recent_version else HALF_BIT_COUNT
             witness_filter |= self._group_filters[group] << shift
         return witness_filter
 
@@ -197,6 +206,7 @@ class WitnessIndex:
         self._unwritten_rows[key] = msgpack.encode((group, summary)) if summary.count else None
         if not summary.count:
             del self._summaries[group], self._group_filters[group]
+            self._naming_epochs.pop(group, None)
             for device_id in group.list_devices():
                 del self.by_device[device_id][group]
                 if not self.by_device[device_id]:

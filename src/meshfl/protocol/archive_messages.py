@@ -6,6 +6,7 @@ from typing import Annotated, Protocol
 from msgspec import Meta
 from pyroaring import AbstractBitMap
 
+from meshfl.protocol.locations import LocationCounts
 from meshfl.protocol.records import Version
 from meshfl.protocol.round_coverage import RoundCoverage
 from meshfl.protocol.wire import Count, WireStruct
@@ -151,6 +152,19 @@ class FilterReply(WireStruct, frozen=True, tag=77):
 class Archive(Protocol):
     """The versions on a node's disk, as far as they concern one of its devices."""
 
+    # Of the connected fleet, at the newest comparison or poll.
+    fleet_counts: LocationCounts
+    # It increases with each change that outdates a running poll's locations or versions.
+    location_revision: int
+
+    def set_fleet_counts(
+        self, counts: LocationCounts, voter_counts: LocationCounts | None = None
+    ) -> None:
+        """`voter_counts` is what the witnesses of the next certifications must span."""
+
+    def has_fleet_grown(self) -> bool:
+        """Return whether the witnesses of some version may span less than `fleet_counts`."""
+
     def is_empty(self) -> bool: ...
 
     def is_witness(self, device_id: str) -> bool: ...
@@ -197,7 +211,7 @@ class Archive(Protocol):
         """Return the witnesses whose index is unknown or in `revoked_indexes`."""
 
     def needs_witness_poll(self, revoked_count: int) -> bool:
-        """Return whether no poll has finished since `revoked_count` devices were revoked."""
+        """Return whether no poll has finished with `revoked_count` and the `fleet_counts`."""
 
     def record_witness_poll(self, revoked_count: int, *, is_finished: bool) -> None:
         """Note that each version survives the loss of one disk, with `revoked_count` revocations.

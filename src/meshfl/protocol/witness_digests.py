@@ -19,6 +19,7 @@ from operator import attrgetter
 
 from msgspec import field
 
+from meshfl.protocol.locations import MAX_LOCATION_COUNTS, LocationCounts
 from meshfl.protocol.records import compute_hash
 from meshfl.protocol.round_coverage import RoundCoverage
 from meshfl.protocol.wire import WireStruct
@@ -66,6 +67,9 @@ class LackingWitnesses(WireStruct, frozen=True):
     has_unreachable_rounds: bool = False
     # The rounds that are on no node, although all voters answered.
     lost_rounds: RoundCoverage | None = None
+    # Of all devices that answered, and of the voters, which the round's witnesses must span.
+    fleet_counts: LocationCounts = MAX_LOCATION_COUNTS
+    voter_counts: LocationCounts = MAX_LOCATION_COUNTS
 
 
 def hash_witness(device_id: str) -> int:

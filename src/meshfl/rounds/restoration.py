@@ -29,6 +29,7 @@ from meshfl.protocol.archive_messages import (
 )
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
+from meshfl.protocol.locations import SAFE_NODE_COUNT, count_locations
 from meshfl.protocol.records import Epoch, decode_indexes, encode_indexes
 from meshfl.protocol.round_coverage import RoundCoverage, find_missing_rounds
 from meshfl.protocol.tree_view import TreeView
@@ -93,6 +94,7 @@ class Restorer:
         "_device_id",
         "_filter",
         "_filter_requests",
+        "_has_progress",
         "_has_reported",
         "_has_timer",
         "_has_unreachable_rounds",
@@ -147,6 +149,9 @@ class Restorer:
         self._is_filter_pending = True
         self._pass: RestorePass | None = None
         self._is_pass_due = self._is_pass_conclusive = False
+        # A pass of this boot has set `first_unrestored_version`. The value from the disk is no
+        # lower bound: since a backup, the device may have become a successor for older versions.
+        self._has_progress = False
         # While the device is a successor that lacks its copies: the WitnessPoll.targets.
         self._suppliers: bytes | None = None
         # The disk is known to lack versions, and the device cannot tell which.
@@ -204,6 +209,12 @@ class Restorer:
         head, has_field_links = self._replica.head, self._port.has_field_links
         witness_filter = answer.witness_filter or b""
         lacking = find_lacking_witnesses(answer.witness_digests, head.number, has_field_links)
+        locations = (self._platform.location, *answer.domains, *answer.other_locations)
+        lacking = replace(
+            lacking,
+            fleet_counts=count_locations(locations),
+            voter_counts=count_locations(answer.domains or locations[:1]),
+        )
         missing_rounds = find_missing_rounds(answer.coverage, head)
         if has_all_voters:
             lacking = replace(lacking, lost_rounds=missing_rounds)
@@ -219,9 +230,14 @@ class Restorer:
         self, lacking: LackingWitnesses, witness_filter: bytes | None, head_epoch: int
     ) -> None:
         self._has_unreachable_rounds = lacking.has_unreachable_rounds
-        if self.routes.is_holder and self._platform.archive.is_custodian(self._device_id):
-            self._platform.archive.add_lost_rounds(lacking.lost_rounds or {})
-            self._get_succession().handle_comparison(lacking, head_epoch)
+        archive = self._platform.archive
+        if archive.is_custodian(self._device_id):
+            archive.set_fleet_counts(lacking.fleet_counts, lacking.voter_counts)
+            if archive.has_fleet_grown():
+                self._get_succession().check_revocations()
+            if self.routes.is_holder:
+                archive.add_lost_rounds(lacking.lost_rounds or {})
+                self._get_succession().handle_comparison(lacking, head_epoch)
         if self.is_restoring() or (lacking.holder_counts and self._has_reported):
             own_hash = hash_witness(self._device_id)
             is_covered = compute_ring_offset(own_hash, head_epoch) < lacking.interval_length
@@ -262,6 +278,9 @@ class Restorer:
         elif isinstance(message, HolderRoute):
             if self.routes.handle_route(source, message):
                 self._invalidate_comparison()
+                if self._platform.archive.fleet_counts[0] < SAFE_NODE_COUNT:
+                    # After a healed cut, the other nodes are ready before the next comparison.
+                    self._get_succession().probe_locations()
         elif isinstance(message, FilterRequest):
             self._handle_filter_request(source, message)
         elif isinstance(message, FilterReply):
@@ -392,7 +411,7 @@ class Restorer:
                 self._platform,
                 self.search,
                 self._device_id,
-                replica.first_unrestored_version or 0,
+                (replica.first_unrestored_version or 0) if self._has_progress else 0,
                 self._persist_progress,
             )
         elif self._is_filter_pending:
@@ -455,7 +474,7 @@ class Restorer:
             self._is_pass_conclusive &= reply.has_settled_root and not self._needs_all_rounds
         self._is_pass_conclusive &= not reply.missed
         if self._is_pass_conclusive and replica.first_unrestored_version is not None:
-            replica.first_unrestored_version = next_version
+            replica.first_unrestored_version, self._has_progress = next_version, True
             if next_version is None:
                 self._finish_restoration()
         replica.persist_state()

@@ -1,5 +1,8 @@
 """Names successors for the witnesses that were revoked, or have been absent for long.
 
+It also does so for all versions when the connected fleet gains a second or third node or failure
+domain, since the versions from before then span fewer.
+
 A node's custodian polls the witnesses of the node's versions. Where those that answer span too few
 failure domains or nodes, it adds devices to the versions' lists, and tells them to fetch their
 copies. Custodians rank the candidates alike, so they mostly name the same. Lists only grow, and a
@@ -16,7 +19,9 @@ from functools import partial
 
 from meshfl.protocol.archive_messages import RestoreReply, WitnessGroup, WitnessPoll
 from meshfl.protocol.effects import Port
+from meshfl.protocol.locations import SAFE_NODE_COUNT, count_locations
 from meshfl.protocol.records import WITNESS_COUNT, encode_indexes
+from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.witness_digests import LackingWitnesses, compute_ring_offset, hash_witness
 from meshfl.protocol.workload import Platform
@@ -33,8 +38,6 @@ from meshfl.rounds.witnesses import select_successors
 ABSENT_COMPARISON_COUNT = 16
 # This many replies that may have missed a holder are ignored, since the tree may be under repair.
 MAX_INCOMPLETE_COUNT = 5
-# A version on this many nodes survives the replacement of any one disk.
-SAFE_NODE_COUNT = 2
 
 
 class WitnessSuccession:
@@ -58,6 +61,9 @@ class WitnessSuccession:
         self._suspect_ids: set[str] = set()
         # The number of revoked devices when the running polls began; None if none runs.
         self._revoked_count: int | None = None
+        self._location_revision = 0
+        # A poll found fewer locations than the fleet has, so the next one visits all devices.
+        self._needs_broadcast = False
         # The successors that have not yet answered a poll that names them.
         self._successor_ids: set[str] = set()
         # Each step invalidates the timers and replies of the earlier ones.
@@ -65,12 +71,26 @@ class WitnessSuccession:
         self._needs_quorum = False
 
     def check_revocations(self) -> bool:
-        """Start the polls if there is a new revocation, and return whether."""
+        """Start the polls if there is a new revocation or the fleet grew, and return whether."""
         revoked_count = len(self._port.get_revoked_devices())
-        is_new = revoked_count != self._revoked_count
-        if is_new := is_new and self._archive.needs_witness_poll(revoked_count):
+        if is_new := self._archive.needs_witness_poll(revoked_count) and self._is_poll_outdated():
             self._start_polls()
         return is_new
+
+    def probe_locations(self) -> None:
+        """Ask the holders whether the fleet has grown since the newest comparison."""
+
+        def handle_reply(reply: RestoreReply) -> None:
+            counts = count_locations(device.location for device in reply.devices)
+            if counts > self._archive.fleet_counts:
+                self._archive.set_fleet_counts(counts)
+                self.check_revocations()
+
+        self._search.start_search(WitnessPoll(0, (), (), 0), handle_reply)
+
+    def _is_poll_outdated(self) -> bool:
+        current = len(self._port.get_revoked_devices()), self._archive.location_revision
+        return current != (self._revoked_count, self._location_revision)
 
     def handle_comparison(self, lacking: LackingWitnesses, head_epoch: int) -> None:
         counts = self._listed_counts
@@ -92,6 +112,9 @@ class WitnessSuccession:
         revoked = self._port.get_revoked_devices()
         if self._archive.needs_witness_poll(len(revoked)):
             self._suspect_ids.update(self._archive.list_possibly_revoked(revoked))
+        if self._archive.has_fleet_grown():
+            self._suspect_ids.update(_list_device_ids(self._archive.list_groups()))
+        self._location_revision, self._needs_broadcast = self._archive.location_revision, False
         self._revoked_count, self._attempt_count, self._needs_quorum = len(revoked), 0, False
         self._send_poll()
 
@@ -108,10 +131,11 @@ class WitnessSuccession:
         indexes = {self._port.index, *(known.get(key, NO_DEVICE) for key in device_ids)}
         # A first poll on field links visits only the witnesses' paths, if it knows them all.
         is_targeted = self._port.has_field_links and known.keys() >= set(device_ids)
-        is_targeted &= not self._attempt_count
+        is_targeted &= not (self._attempt_count or self._needs_broadcast)
         targets = encode_indexes(indexes - {NO_DEVICE}) if is_targeted else b""
         successor_ids = tuple(sorted(self._successor_ids))
-        poll = WitnessPoll(0, device_ids, successor_ids, WITNESS_COUNT - 1, targets)
+        hop_count = MAX_DEVICE_COUNT if self._needs_broadcast else WITNESS_COUNT - 1
+        poll = WitnessPoll(0, device_ids, successor_ids, hop_count, targets)
         self._schedule_poll(TIMEOUT_HOP_COUNT)
         self._attempt_count += 1
         self._search.start_search(
@@ -124,7 +148,7 @@ class WitnessSuccession:
         if step_number != self._step_number:
             return
         revoked = self._port.get_revoked_devices()
-        if len(revoked) != self._revoked_count:
+        if self._is_poll_outdated():
             # A former custodian is not told of revocations, and must not record an outdated result.
             self._start_polls()
             return
@@ -136,7 +160,12 @@ class WitnessSuccession:
         self._needs_quorum = not self._has_quorum()
         # Behind a cut, the nodes that answer are not all that the fleet has.
         is_whole_fleet = is_complete and not self._needs_quorum
-        node_count = len({device.location for device in devices.values()})
+        counts = count_locations(device.location for device in devices.values())
+        node_count, has_all_locations = counts[0], counts >= self._archive.fleet_counts
+        if is_whole_fleet and not (has_all_locations or self._needs_broadcast):
+            self._needs_broadcast = True
+            self._send_poll()
+            return
         required_count = min(SAFE_NODE_COUNT, node_count) if is_whole_fleet else SAFE_NODE_COUNT
         is_safe, successors = True, {}
         for group in groups:
@@ -144,7 +173,10 @@ class WitnessSuccession:
             is_safe &= len({d.location for d in running if not d.is_restoring}) >= required_count
             if device_ids := select_successors(running, devices.values()):
                 successors[group] = device_ids
-        is_finished = is_safe and not successors and (is_whole_fleet or node_count >= WITNESS_COUNT)
+        is_conclusive = is_whole_fleet or (has_all_locations and node_count >= WITNESS_COUNT)
+        is_finished = is_safe and not successors and is_conclusive
+        if is_finished:
+            self._archive.set_fleet_counts(min(counts, self._archive.fleet_counts))
         indexes = dict.fromkeys(sorted(self._suspect_ids) if is_finished else (), NO_DEVICE)
         indexes |= {device_id: device.index for device_id, device in devices.items()}
         self._archive.set_witness_indexes(indexes)
