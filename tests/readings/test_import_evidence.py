@@ -46,7 +46,12 @@ def test_letters_of_a_name_are_no_unit(tmp_path, title, header, expected):
 
 @pytest.mark.parametrize(
     ("title", "header"),
-    [("", "MW-01,MW-02"), ("Values in kW\n", "W-01,W-02"), ("", "Feeder MW,Feeder N")],
+    [
+        ("", "MW-01,MW-02"),
+        ("Values in kW\n", "W-01,W-02"),
+        ("", "Feeder MW,Feeder N"),
+        ("Customer,Watts\n", "a,b"),
+    ],
 )
 def test_a_symbol_that_may_be_a_name_needs_the_unit(tmp_path, title, header):
     text = title + build_hours(header, ["2,2"])
@@ -122,6 +127,7 @@ def test_a_file_keeps_its_own_interval(tmp_path, first_second, interval):
     ("title", "header", "expected"),
     [
         ("Watts\n", "Value", 0.002),
+        ("W/C 19 February\n", "Value", 2),
         ("", "Wh/60min", 0.002),
         ("", "MW actual", 2000),
         ("", "Consumption B1 (kW)", 2),
@@ -309,3 +315,42 @@ def test_a_flag_that_contradicts_the_numbering_is_refused(tmp_path):
     text = build_day("2024-10-27", [*[1, 3, 2] * 8, 4])
     with pytest.raises(InputError, match="contradict --clock-intervals"):
         import_csv(tmp_path, text, f"{ZURICH} --clock-intervals")
+
+
+def import_tables(directory, texts, flags=""):
+    paths = [directory / f"{index}.csv" for index in range(1, len(texts))]
+    for path, text in zip(paths, texts[1:], strict=True):
+        path.write_text(text)
+    return import_loads(directory, texts[0], " ".join([*map(str, paths), flags]))
+
+
+@pytest.mark.parametrize(("policy", "expected"), [("first", [1, 5]), ("last", [3, 2])])
+def test_duplicates_follow_the_file_order_across_layouts(tmp_path, policy, expected):
+    texts = [
+        build_hours("Meter,kW", ["a,1"]),
+        build_hours("Meter,Import kW,Export kW", ["a,5,0"] * 2),
+        build_hours("Meter,kW", ["a,3", "a,2"]),
+    ]
+    assert import_tables(tmp_path, texts, f"--duplicates {policy}") == expected
+
+
+@pytest.mark.parametrize("has_channel_column", [False, True])
+def test_a_file_of_one_direction_is_not_the_net_load(tmp_path, has_channel_column):
+    history = build_hours("Meter,Import kW,Export kW", ["a,3,1"] * 9)
+    if has_channel_column:
+        rows = [(60 * hour, row) for hour in range(9) for row in ("a,Import,3", "a,Export,1")]
+        history = build_table("Meter,Channel,kW", rows)
+    exported = build_table("Meter,Export kW", [(540, "a,1")])
+    imported = build_table("Meter,Import kW", [(540, "a,3")])
+    assert import_tables(tmp_path, [history, exported]) == [2] * 9
+    assert import_tables(tmp_path, [history, exported, imported]) == [2] * 10
+
+
+def test_a_workbook_keeps_a_first_row_at_midnight(tmp_path):
+    workbook = Workbook()
+    for row in (["Date", "End time", "kW"], ["2024-02-20", 1, 4], ["2024-02-20", 0.5, 5]):
+        workbook.active.append(row)
+    for cell in workbook.active["B"]:
+        cell.number_format = "h:mm"
+    workbook.save(tmp_path / "a.xlsx")
+    assert import_file(tmp_path / "a.xlsx", UTC) == build_rows("a", START, 720, [5, 4])

@@ -16,6 +16,7 @@ from meshfl.readings.importing.vocabulary import (
     names_single_part,
 )
 
+INCOMPLETE_INTERVALS = "intervals that lack a channel, left as gaps (--missing-channel)"
 # Tariff registers alternate, but both can have a row for the interval in which the tariff changes.
 _MAX_OVERLAP_SHARE = 0.1
 # A channel that lacks more of a meter's intervals may have rows only while it is not zero.
@@ -24,25 +25,30 @@ _MAX_GAP_SHARE = 0.2
 _MIN_INCLUDED_SHARE = 0.9
 
 
-def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[Channel, list[Meter]]]:
+def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]]:
     """Split the series of one meter into sets of channels, each of which gives its whole load.
 
-    A table with several value columns is complete. So is one without channels, unless the meter's
-    other tables hold only its export.
+    A table with several value columns is complete. Those with one complete each other,
+    and also the tables with a channel column if one of the two kinds holds only export.
     """
     columns: dict[str, set[str]] = defaultdict(set)
     for key in parts:
         columns[key.source].add(key.channel.column)
     names = {key.channel.name for key in parts} - {""}
     has_named_import = any(find_direction(name) in (None, Direction.IMPORT) for name in names)
-    groups: dict[frozenset[str], dict[Channel, list[Meter]]] = defaultdict(dict)
+    are_kinds_complete = has_named_import and any(key.channel == Channel() for key in parts)
+    groups: dict[tuple[frozenset[str], bool], dict[SeriesKey, Meter]] = defaultdict(dict)
     for key, meter in parts.items():
-        is_complete = len(columns[key.source]) > 1 or (
-            key.channel == Channel() and has_named_import
-        )
-        group = groups[frozenset(columns[key.source] if is_complete else ())]
-        group.setdefault(key.channel, []).append(meter)
+        netted_columns = frozenset(columns[key.source] if len(columns[key.source]) > 1 else ())
+        groups[netted_columns, are_kinds_complete and not key.channel.name][key] = meter
     return list(groups.values())
+
+
+def has_import(device_id: str, keys: Collection[SeriesKey], options: ImportOptions) -> bool:
+    subtracted = _select_subtracted(device_id, {key.channel.name for key in keys}, options)
+    return any(
+        not (key.channel.is_subtracted_column or key.channel.name in subtracted) for key in keys
+    )
 
 
 def net_channels(
@@ -81,8 +87,7 @@ def net_channels(
             f"meter {device_id!r} lacks a channel in {is_gap.sum():,} of {len(is_gap):,} "
             "intervals; pass --missing-channel zero or --missing-channel gap"
         )
-    description = "intervals that lack a channel, left as gaps (--missing-channel)"
-    readings.counts[description] += int(is_gap.sum())
+    readings.counts[INCOMPLETE_INTERVALS] += int(is_gap.sum())
     return Meter(total.timestamps[~is_gap], total.loads[~is_gap])
 
 

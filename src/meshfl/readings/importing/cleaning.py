@@ -8,10 +8,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.importing.channels import group_channels, net_channels
+from meshfl.readings.importing.channels import (
+    INCOMPLETE_INTERVALS,
+    group_channels,
+    has_import,
+    net_channels,
+)
 from meshfl.readings.importing.interval_lengths import MeterIntervals, measure_fleet_interval
 from meshfl.readings.importing.intervals import IntervalLocator
-from meshfl.readings.importing.options import DuplicatePolicy, ImportOptions, IntervalLabel, Unit
+from meshfl.readings.importing.options import (
+    DuplicatePolicy,
+    ImportOptions,
+    IntervalLabel,
+    MissingChannelPolicy,
+    Unit,
+)
 from meshfl.readings.importing.records import (
     EMPTY_VALUES,
     Channel,
@@ -169,10 +180,31 @@ class Cleaner:
         raise InputError(f"{key.source}: {problem}; pass --unit with one of {', '.join(Unit)}")
 
     def _build_meter(self, device_id: str, parts: dict[SeriesKey, Meter]) -> Meter:
-        meters = [self._net_channels(device_id, channels) for channels in group_channels(parts)]
-        return self._merge_duplicates(device_id, _join_meters(meters))
+        groups, options = group_channels(parts), self._options
+        if len(groups) == 1:
+            return self._net_channels(device_id, parts)
+        positions = {key: position for position, key in enumerate(parts)}
+        meters, ranks = [], []
+        for group in groups:
+            meter = self._net_channels(device_id, group)
+            if options.missing_channel != MissingChannelPolicy.ZERO and not has_import(
+                device_id, group, options
+            ):
+                self._readings.counts[INCOMPLETE_INTERVALS] += len(meter.loads)
+                meter = Meter(meter.timestamps[:0], meter.loads[:0])
+            # Among duplicates, each load ranks as the file that it was taken from.
+            rank = np.zeros(len(meter.loads), np.int64)
+            for key in reversed(group) if options.duplicates == DuplicatePolicy.FIRST else group:
+                rank[np.isin(meter.timestamps, group[key].timestamps)] = positions[key]
+            meters.append(meter)
+            ranks.append(rank)
+        (timestamps, loads), order = _join_meters(meters), np.concatenate(ranks).argsort()
+        return self._merge_duplicates(device_id, Meter(timestamps[order], loads[order]))
 
-    def _net_channels(self, device_id: str, channels: dict[Channel, list[Meter]]) -> Meter:
+    def _net_channels(self, device_id: str, group: dict[SeriesKey, Meter]) -> Meter:
+        channels: dict[Channel, list[Meter]] = defaultdict(list)
+        for key, meter in group.items():
+            channels[key.channel].append(meter)
         meters = {}
         for channel, parts in channels.items():
             timestamps, loads = _join_meters(parts)

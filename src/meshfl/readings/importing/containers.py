@@ -8,7 +8,6 @@ import zipfile
 import zlib
 from collections.abc import Iterator
 from datetime import date, datetime, time, timedelta
-from itertools import pairwise
 from pathlib import Path, PurePosixPath
 from tempfile import TemporaryDirectory
 from typing import IO, Any, NamedTuple
@@ -130,12 +129,15 @@ def _convert_sheets(export: Export, options: ImportOptions, path: Path) -> Itera
 
 
 def _restore_end_of_day(rows: list[list[Any]]) -> None:
-    """Turn the date that stands for 24:00 into that time, where it follows a time cell."""
-    for previous_row, row in pairwise([[], *rows]):
+    """Turn the date that stands for 24:00 into that time, in a column or a header of times."""
+    time_columns = {i for row in rows for i, cell in enumerate(row) if isinstance(cell, time)}
+    for row in rows:
         for column, cell in enumerate(row):
             if type(cell) is date and cell in _END_OF_DAY_DATES:
-                neighbors = *row[:column][-1:], *previous_row[column : column + 1]
-                if any(isinstance(neighbor, time) for neighbor in neighbors):
+                neighbors = row[max(column - 2, 0) : column], row[column + 1 : column + 3]
+                is_in_header = any(list(map(type, pair)) == [time, time] for pair in neighbors)
+                has_load = any(isinstance(other, int | float) for other in row)
+                if column in time_columns or (is_in_header and not has_load):
                     row[column] = timedelta(days=1)
 
 

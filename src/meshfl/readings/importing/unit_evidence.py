@@ -33,7 +33,7 @@ def find_remark_unit(text: str) -> UnitMention | None:
 
 
 def find_quantity_unit(text: str, ends_with_unit: bool = True) -> UnitMention | None:
-    """Return the unit in `text`. With `ends_with_unit`, a symbol as the last word is explicit."""
+    """Return the unit in `text`. With `ends_with_unit`, the first or last word can be one."""
     if not ((symbol := find_unit_symbol(text)) and (unit := find_unit(text))):
         return None
     before, after = symbol.string[: symbol.start()], symbol.string[symbol.end() :]
@@ -46,9 +46,13 @@ def find_quantity_unit(text: str, ends_with_unit: bool = True) -> UnitMention | 
     is_explicit = (
         _is_unmistakable(text, unit)
         or (names_quantity and not re.match(r"-?\d", after))
-        or (is_alone and not _is_initial(text))
+        or (is_alone and (unit != Unit.W or not (before.strip() or _is_initial(text))))
         # As in "Wh/15min" and "MW actual".
-        or _matches_context(text, r"^\s*", r"\s*/|[ _][a-z]{2}")
+        or (
+            ends_with_unit
+            and not _is_initial(text)
+            and _matches_context(text, r"^\s*", r"\s*/|[ _][a-z]{2}")
+        )
         or (ends_with_unit and _is_last_word(text))
     )
     return UnitMention(unit, bool(is_explicit), text)
