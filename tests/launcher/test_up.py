@@ -155,6 +155,15 @@ def test_errors_that_nodes_log_are_shown(uniform_fleet, start_up):
     start_up().wait_for_output(": ignoring a reading file: ")
 
 
+def test_the_first_node_count_still_resumes_after_an_enrollment(uniform_fleet, state):
+    run_command("init", uniform_fleet, "--state", state, "--nodes", 3)
+    options = "--address", "127.0.0.1:1", "--neighbors", "d0000001"
+    run_command("device", "enroll", "new", *options, "--state", state)
+    assert plan_state(open_fleet(uniform_fleet), state, 3, {}).node_count == 4
+    with pytest.raises(InputError, match="requested: 5"):
+        plan_state(open_fleet(uniform_fleet), state, 5, {})
+
+
 def test_options_that_conflict_with_the_state_are_refused(tmp_path, uniform_fleet, state):
     run_command("init", uniform_fleet, "--state", state, "--nodes", 3)
     with pytest.raises(InputError, match=r"horizon=4 \(requested: 8\), nodes=3 \(requested: 4\)"):

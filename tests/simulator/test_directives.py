@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshfl.faults.actions import SetCuts
+from meshfl.faults.actions import SetCuts, StartNode, StopNode
 from meshfl.protocol.policy import Rollback, SetFrozen, SetSettings
 from meshfl.rounds.version_lookup import VersionLookup
 from meshfl.simulator.light_fleet import LightFleet
@@ -89,6 +89,24 @@ def test_a_freeze_after_a_new_horizon_keeps_a_model_of_that_horizon(
         simulation.run_for(2000)
         model_hash = get_newest_epoch(simulation).get_head(first_id).model_hash
         assert model_hash and model_hash == frozen_epoch.get_head(first_id).model_hash
+    check_promises(simulation)
+
+
+def test_a_freeze_waits_for_the_new_models_although_epoch_numbers_jump():
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(5)
+        for node in range(5):
+            simulation.apply_action(StopNode(node, "crash"))
+        simulation.apply_action(StartNode(4))
+        simulation.run_for(1)
+        simulation.issue_directive(4, SetSettings((("horizon", 8),)))
+        simulation.issue_directive(4, SetFrozen(True))
+        simulation.run_for(1)
+        for node in range(4):
+            simulation.apply_action(StartNode(node))
+            simulation.run_for(1)
+        assert wait_for_policy(simulation).is_frozen
+        assert all(entry.head.model_hash for entry in get_newest_epoch(simulation).record.clusters)
     check_promises(simulation)
 
 

@@ -22,6 +22,7 @@ from meshfl.admin.settings import (
 from meshfl.errors import InputError
 from meshfl.learning.registry import check_new_model, load_model
 from meshfl.node.config import (
+    CONFIG_FILE,
     NodeEntry,
     is_provisioned,
     read_config,
@@ -98,6 +99,11 @@ def plan_state(
         entries = read_node_list(state_directory)
         _check_devices(fleet, state_directory, entries)
         stored, actual_count = read_config(entries[0].config).settings, len(entries)
+        if node_count not in (None, actual_count) and node_count == _count_initial_nodes(
+            state_directory
+        ):
+            # Nodes were enrolled or revoked since the same command created the state.
+            node_count = actual_count
         trained_fraction = read_run_config(entries[0].config).settings.train_fraction
     run_values = {}
     for name, open_ended_value in open_ended_values.items():
@@ -111,6 +117,13 @@ def plan_state(
     _check_values(state_directory, asdict(settings) | {"nodes": actual_count}, requested_values)
     (check_new_model if is_new else load_model)(settings)
     return StatePlan(fleet, state_directory, settings, stored, actual_count, is_new)
+
+
+def _count_initial_nodes(state_directory: Path) -> int:
+    paths = state_directory.glob(f"*/{CONFIG_FILE}")
+    return len(
+        {read_config(path).name for path in paths if read_provisioning(path).initial_device_count}
+    )
 
 
 def _check_values(
