@@ -20,3 +20,4 @@ other branch, it must be repeated once the sides have met.
 **Test.** `test_a_device_joins_at_the_index_of_a_discarded_replacement` and
 `test_the_kept_replacement_votes_after_epochs_recorded_a_later_discarded_one` in
 `tests/operations/test_discarded_branches.py`.
+The case without that repetition is a strict `xfail`.

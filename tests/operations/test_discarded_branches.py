@@ -5,19 +5,19 @@ import pytest
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.options import ExitCode
+from tests.admin.test_life_cycle import READINGS
 from tests.operations.test_change_conflicts import copy_state, run_device_command
 from tests.support.commands import run_json
 from tests.support.waiting import wait_until
+
+UNKNOWN_REPLACEMENT = pytest.mark.xfail(
+    strict=True, reason="a resolution covers only the replacements that it knows"
+)
 
 
 def wait_for_epochs(fleet):
     for _ in range(3):
         fleet.wait_for_new_version(0)
-
-
-def is_confirmed(fleet, node, device_id):
-    states = {device.device_id: device.state for device in fleet.get_client(node).list_devices()}
-    return states.get(device_id) not in (None, "recovering", "bootstrapping", "paused")
 
 
 @pytest.mark.parametrize("node", [0, 3])
@@ -34,10 +34,19 @@ def test_a_device_joins_at_the_index_of_a_discarded_replacement(create_fleet, no
     run_device_command(fleet.state, "enroll", "kept", *options, *["--node", "node-0"] * (node == 0))
     if node:
         fleet.start_node(node)
-    wait_until(lambda: is_confirmed(fleet, node, "kept"))
+    client = fleet.get_client(node)
+    wait_until(lambda: client.get_device("kept"))
+    client.post_readings("kept", READINGS)
+    fleet.wait_for_new_version(node)
 
 
-def test_the_kept_replacement_votes_after_epochs_recorded_a_later_discarded_one(create_fleet):
+@pytest.mark.parametrize(
+    "gateway_nodes", [[0], [3, 0], pytest.param([3], marks=UNKNOWN_REPLACEMENT)]
+)
+def test_the_kept_replacement_votes_after_epochs_recorded_a_later_discarded_one(
+    create_fleet, gateway_nodes
+):
+    """Each of `gateway_nodes` gets one `publish --keep`. Node 3 missed the discarded change."""
     fleet = create_fleet(5, 5)
     copy, registry = copy_state(fleet), read_registry(fleet.state)
     device_id = registry.device_ids[registry.nodes[4].initial_devices[0]]
@@ -47,13 +56,24 @@ def test_the_kept_replacement_votes_after_epochs_recorded_a_later_discarded_one(
         fleet.start_node(node)
     fleet.start_node(4, config=old_config)
     fleet.wait_for_new_version(*range(5))
+    fleet.stop_node(3)
     run_device_command(copy, "replace", device_id)
     assert fleet.wait_for_exit(4) == ExitCode.REVOKED
     wait_for_epochs(fleet)
-    run_device_command(fleet.state, "publish", "--keep", "local")
-    wait_for_epochs(fleet)
+    for gateway_node in gateway_nodes:
+        restarted_nodes = range(3) if gateway_node == 3 else ()
+        fleet.kill_nodes(*restarted_nodes)
+        if restarted_nodes:
+            fleet.start_node(3)
+            wait_until(fleet.get_client(3).get_fleet)
+        run_device_command(fleet.state, "publish", "--keep", "local")
+        for node in restarted_nodes:
+            fleet.start_node(node)
+        wait_for_epochs(fleet)
     fleet.start_node(4)
-    fleet.wait_for_new_version(4)
+    process, client = fleet.processes[4], fleet.get_client(4)
+    wait_until(lambda: process.poll() is not None or client.get_device(device_id).serving)
+    assert process.poll() is None
 
 
 @pytest.mark.parametrize("command", ["revoke", "replace"])
