@@ -9,6 +9,6 @@
 **Fix.** It also steps down when its node cannot load the model. The transfer descends to the first node that can, also within one
 failure domain. Reusing the transfer for failing disks was rejected on paper: if no node had the model, the role would move in every epoch.
 
-**Cost.** One change of root. The transfer follows the largest subtrees only, so it can miss a node that has the model if many lack it.
+**Cost.** One change of root. At first, the transfer [could miss a node](model-missing-on-two-nodes.md) that had the model.
 
 **Tests.** `tests/rounds/test_missing_model.py`.

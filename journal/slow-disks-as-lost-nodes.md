@@ -9,7 +9,7 @@ disk counted as slow.
 **Fix.** A flush leaves a pending write to the write timeout. So a disk is either awaited or reported. Twice that
 timeout bounds the wait, in case writes never end.
 
-**Cost.** A disk that is just within the write timeout now delays each wave, as the manual says.
+**Cost.** At first, every round waited for any such disk. [That was a bug](one-slow-disk.md).
 
 **Test.** `test_a_flush_waits_for_disks_that_are_within_the_write_timeout` in
 `tests/simulator/test_disk_faults.py`.

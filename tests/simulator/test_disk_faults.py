@@ -57,6 +57,19 @@ def test_a_flush_waits_for_disks_that_are_within_the_write_timeout(write_seconds
     check_promises(simulation)
 
 
+@pytest.mark.parametrize("write_seconds", [20, 600])
+def test_no_round_waits_for_a_disk_that_the_quorum_does_not_need(write_seconds):
+    with start_simulation(LightFleet(40, 5, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(890)
+        node = next(n for n, host in simulation.get_hosts().items() if not host.get_proposers())
+        conditions = NodeConditions(write_delay_seconds=write_seconds)
+        simulation.apply_action(SetConditions(node, conditions))
+        for _ in range(2):
+            assert collect_entries(simulation, 10 + 20, Save)
+            simulation.run_for(870)
+    check_promises(simulation)
+
+
 def test_rounds_wait_for_slow_disks_that_the_quorum_needs():
     with start_simulation(FLEET) as simulation:
         simulation.run_for(4)

@@ -1,9 +1,9 @@
 """Runs one wave at a time from the root: its header, its timeout and its end.
 
 A timeout never abandons a wave. It sends a Flush, which follows the request down the tree and
-leaves each device one repair time for its own answer; writes have their own timeout. On stream
-links, a probe takes the same way earlier. Each awaited device confirms its state, and relays
-forward votes.
+leaves each device one repair time for its own answer, or longer for a write that the quorum needs.
+On stream links, a probe takes the same way earlier. Each awaited device confirms its state, and
+relays forward votes.
 """
 
 import math
@@ -98,6 +98,8 @@ class WaveRunner:
         self._kind = WaveKind.CENSUS
         self.start_time = 0.0
         self._is_flushed = False
+        # The hash of the head whose successor's waves wait for writes.
+        self._slow_head_hash: bytes | None = None
         self._on_answer: Callable[[Answer], None] | None = None
         self._is_decided: Callable[[], bool] | None = None
         # The duration of the newest census, and that of all waves.
@@ -117,6 +119,9 @@ class WaveRunner:
         self, kind: WaveKind, saved: SavedHeads | None = None, census_plan: CensusPlan | None = None
     ) -> WaveHeader:
         """Return the header for the next call of run_wave."""
+        if kind is self._kind is WaveKind.WIDE_VALIDATION:
+            # Even all members together had too few durable copies.
+            self.await_slow_writes()
         self._kind = kind
         tree, head = self._tree, self.get_head()
         return WaveHeader(
@@ -160,7 +165,21 @@ class WaveRunner:
         # The limit keeps a clock jump from postponing the next flush by hours.
         delay_seconds = min(elapsed_seconds, TIMEOUT_MARGIN * self._compute_initial_timeout())
         self.schedule_step(max(MIN_TIMEOUT_SECONDS, delay_seconds), self.flush_wave)
-        self._waves.flush_wave(Flush(self._waves.wave_id))
+        head = self.get_head()
+        base_hash = head.record.parent_hash if self._kind is WaveKind.SAVE else head.hash
+        awaits_writes = base_hash == self._slow_head_hash
+        self._waves.flush_wave(Flush(self._waves.wave_id, awaits_writes=awaits_writes))
+
+    def await_slow_writes(self) -> bool:
+        """Call after a wave without a quorum. Return whether its flush may have abandoned writes.
+
+        If so, the remaining waves of this epoch wait for them.
+        """
+        head_hash = self.get_head().hash
+        if not self._is_flushed or self._slow_head_hash == head_hash:
+            return False
+        self._slow_head_hash = head_hash
+        return True
 
     def handle_progress(self, is_complete: bool) -> None:
         if self._on_answer is not None and (

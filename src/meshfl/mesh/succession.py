@@ -18,7 +18,8 @@ from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.effects import Port
 from meshfl.protocol.locations import has_other_domain
-from meshfl.protocol.mesh_messages import BorderSearch, RootCentering, RootTransfer
+from meshfl.protocol.mesh_messages import BorderSearch, MeshMessage, RootCentering, RootTransfer
+from meshfl.protocol.wire import NO_DEVICE
 
 # With fewer hops, or inside one node, churn moves the root back and forth.
 MIN_HOP_COUNT = 8
@@ -47,8 +48,8 @@ class Succession:
         self._forward_transfer(RootTransfer(failure_domain))
 
     def transfer_root_to_model(self, failure_domain: int) -> None:
-        """Make a device whose node can load the model the root, if the descent finds one."""
-        self._forward_transfer(RootTransfer(failure_domain, needs_model=True))
+        """Make a device whose node can load the model the root, if the tree has one."""
+        self._search_model(RootTransfer(failure_domain, needs_model=True))
 
     def leave_tree(self, failure_domain: int) -> None:
         """Call before a planned stop. Stream links report a stop by themselves."""
@@ -70,6 +71,9 @@ class Succession:
         self, source: int, message: BorderSearch | RootCentering | RootTransfer, *, has_model: bool
     ) -> None:
         if source != self._waves.position.parent:
+            is_search = isinstance(message, RootTransfer) and message.needs_model
+            if is_search and source in self._waves.children:
+                self._search_model(message, source)
             return
         if isinstance(message, RootTransfer):
             self._handle_transfer(message, has_model)
@@ -91,19 +95,30 @@ class Succession:
         return has_other_domain(self._waves.own_domains, failure_domain)
 
     def _handle_transfer(self, transfer: RootTransfer, has_model: bool) -> None:
-        if not (has_model if transfer.needs_model else self._is_outside(transfer.failure_domain)):
+        if transfer.needs_model and not has_model:
+            self._search_model(transfer)
+        elif not (transfer.needs_model or self._is_outside(transfer.failure_domain)):
             self._forward_transfer(transfer)
         elif transfer.standby_epoch is not None:
             self._tree.standby_epoch = transfer.standby_epoch
         else:
             self._tree.take_over_root()
 
+    def _search_model(self, transfer: MeshMessage, previous_child: int = NO_DEVICE) -> None:
+        """Continue a depth-first search at the next child by index, or return it to the parent."""
+        waves = self._waves
+        children = [
+            child
+            for child, subtree in waves.children.items()
+            if child > previous_child and subtree.subtree_domains != waves.own_domains
+        ]
+        self._port.send(min(children, default=waves.position.parent), transfer)
+
     def _forward_transfer(self, transfer: RootTransfer) -> None:
         targets = [
             (subtree.device_count, child)
             for child, subtree in self._waves.children.items()
             if has_other_domain(subtree.subtree_domains, transfer.failure_domain)
-            or (transfer.needs_model and subtree.subtree_domains != self._waves.own_domains)
         ]
         if targets:
             self._port.send(max(targets)[1], transfer)
