@@ -8,5 +8,6 @@ to title lines and to the single letter.
 
 **Fix.** The first applies only to headers and unit cells, and not to W. `Watts` after other text needs
 `--unit`.
+So does a symbol in a title that follows any word but a quantity, as in `Load profile for Watts substation`.
 
 **Test.** `test_a_lone_column_keeps_its_unit_and_sign` in `tests/readings/test_import_evidence.py`.

@@ -51,6 +51,7 @@ def test_letters_of_a_name_are_no_unit(tmp_path, title, header, expected):
         ("Values in kW\n", "W-01,W-02"),
         ("", "Feeder MW,Feeder N"),
         ("Customer,Watts\n", "a,b"),
+        ("Load profile for Watts substation\n", "a,b"),
     ],
 )
 def test_a_symbol_that_may_be_a_name_needs_the_unit(tmp_path, title, header):

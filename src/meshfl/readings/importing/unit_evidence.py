@@ -27,8 +27,12 @@ class UnitMention(NamedTuple):
 def find_remark_unit(text: str) -> UnitMention | None:
     """Return the unit in a title line or in the cell of a channel."""
     mention = find_quantity_unit(text, False) if find_declared_unit(text) else None
-    if mention is None or mention.is_explicit:
-        return mention
+    if mention is None:
+        return None
+    if mention.is_explicit:
+        # In "Load profile for Watts substation", the quantity is too far away to decide.
+        is_certain = _is_unmistakable(text, mention.unit) or _is_bracketed(text)
+        return mention._replace(is_explicit=is_certain or not _follows_other_word(text))
     return mention if _is_bracketed(text) or (not _is_initial(text) and _is_word(text)) else None
 
 
@@ -109,6 +113,16 @@ def _may_be_name(mention: UnitMention) -> bool:
 def _is_unmistakable(text: str, unit: Unit) -> bool:
     """No name contains "kWh" or "(MW)", but "(W)" can stand for west."""
     return unit in (Unit.KWH, Unit.MWH) or (unit != Unit.W and _is_bracketed(text))
+
+
+def _follows_other_word(text: str) -> bool:
+    """Return whether the symbol directly follows a word that is no quantity, direction or part."""
+    symbol = find_unit_symbol(text)
+    word = (
+        re.search(r"(\w+) $", symbol.string[: symbol.start()].rstrip(" ") + " ") if symbol else None
+    )
+    known_words = *_QUANTITY_WORDS, vocabulary.PART_WORDS, vocabulary.QUALIFIER_WORDS
+    return word is not None and not (has_word(word[1], *known_words) or find_direction(word[1]))
 
 
 def _is_initial(text: str) -> bool:
