@@ -126,3 +126,23 @@ def test_a_gossip_estimate_of_another_size_restarts_no_device(monkeypatch, caplo
         run_to_round(simulation, 4)
     assert "updates must have one size" in caplog.text
     assert not any(outcome.device_error_count for outcome in simulation.outcomes.values())
+
+
+@pytest.mark.parametrize("aggregation_mode", ["shared-tree", "cluster-aggregators"])
+def test_exceptions_on_the_members_nearest_to_the_root_pause_no_cluster(
+    monkeypatch, aggregation_mode
+):
+    score_models, scoring_devices, failing_devices = LightWorkload.score_models, set(), set()
+
+    def score_or_raise(workload, devices, models):
+        scoring_devices.update(devices)
+        if failing_devices.intersection(devices):
+            raise ImportError("no module named custom_model")
+        return score_models(workload, devices, models)
+
+    monkeypatch.setattr(LightWorkload, "score_models", score_or_raise)
+    with create_simulation(LightFleet(140, 7, 1, aggregation_mode=aggregation_mode)) as simulation:
+        run_to_round(simulation, 4)
+        failing_devices.update(scoring_devices)
+        assert 12 <= len(failing_devices) < 70
+        run_to_round(simulation, 8, timeout_seconds=30)

@@ -206,6 +206,27 @@ def test_each_node_or_failure_domain_up_to_the_third_gets_the_earlier_versions()
         assert saves and list_lost_versions(simulation, saves, [node]) == set()
 
 
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("kept_index", range(3))
+def test_a_node_is_unready_while_the_last_unrevoked_witness_is_cut_off(profile, kept_index):
+    with start_simulation(ONE_DEVICE_NODES, profile) as simulation:
+        run_to_round(simulation, 5)
+        saves = list_saves(simulation, 4)
+        revoked_ids = list(saves[0].witnesses)
+        [kept_node] = find_nodes(simulation, [revoked_ids.pop(kept_index)])
+        cut_off_nodes(simulation, {kept_node})
+        simulation.run_for(300)
+        revoke_devices(simulation, revoked_ids)
+        hosts = {node: host for node, host in simulation.get_hosts().items() if host.specs}
+        connected = [host for node, host in hosts.items() if node != kept_node]
+        assert not simulation.run_until(
+            lambda: not any(host.count_restoring_devices() for host in connected), 300
+        )
+        simulation.apply_action(SetCuts(frozenset()))
+        replace_disks(simulation, [kept_node, *hosts.keys() - {kept_node}])
+    assert list_lost_versions(simulation, saves, hosts) == set()
+
+
 def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():
     version = ArchivedVersion(Version("c1", 1, 1, compute_hash(b"m")), tuple("abc"), 0.5, b"m")
     archive, revoked, search = (

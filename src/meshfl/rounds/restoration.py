@@ -91,11 +91,13 @@ class Restorer:
     """Decides when one boot of a device makes a pass, and answers the searches of others."""
 
     __slots__ = (
+        "_covered_revoked_count",
         "_device_id",
         "_filter",
         "_filter_requests",
         "_has_progress",
         "_has_reported",
+        "_has_revoked_voters",
         "_has_timer",
         "_has_unreachable_rounds",
         "_is_comparison_outdated",
@@ -160,6 +162,9 @@ class Restorer:
         self._is_new_disk = replica.head.number < 0 and platform.archive.is_empty()
         # As of the newest comparison, which a new holder or a revocation can outdate.
         self._has_unreachable_rounds = self._is_comparison_outdated = False
+        # At the root: a revoked device took part in the newest comparison, and the number of
+        # revoked devices at the newest one that accounted for all rounds without any of them.
+        self._has_revoked_voters, self._covered_revoked_count = False, 0
         # The requests for a comparison since the device last needed none.
         self._request_count, self._has_timer = 0, False
         # The comparisons that listed the device without a peer that can supply it.
@@ -170,6 +175,20 @@ class Restorer:
         self._filter_requests: dict[int, int] | None = None
 
     def is_restoring(self) -> bool:
+        return self._may_lack_versions() or (self._tree.is_root and self._may_miss_last_copy())
+
+    def _may_miss_last_copy(self) -> bool:
+        """Return whether a revocation may have left a version only on a node that is cut off.
+
+        That node has not received the revocation and stays ready, so the root is unready for it.
+        """
+        revoked = self._port.get_revoked_devices()
+        if len(revoked) == self._covered_revoked_count or not self._has_quorum():
+            return False
+        is_outdated = self._has_revoked_voters or self._replica.head.roster.intersect(revoked)
+        return is_outdated or self._has_unreachable_rounds
+
+    def _may_lack_versions(self) -> bool:
         has_fetched = self._pass is not None and self._pass.model_bytes > 0
         return has_fetched or self._replica.first_unrestored_version is not None
 
@@ -203,7 +222,7 @@ class Restorer:
         return witness_filter, tuple(digests), coverage
 
     def compare_reports(
-        self, answer: CollectAnswer, *, has_all_voters: bool
+        self, answer: CollectAnswer, *, has_all_voters: bool, has_revoked_voters: bool
     ) -> tuple[bytes, LackingWitnesses]:
         """At the root, return the witness filter and the comparison of a collect wave."""
         head, has_field_links = self._replica.head, self._port.has_field_links
@@ -221,6 +240,11 @@ class Restorer:
         elif missing_rounds:
             lacking = replace(lacking, has_unreachable_rounds=True)
             witness_filter = encode_filter(int.from_bytes(witness_filter) | ALL_OLDER_WITNESSES)
+        self._has_revoked_voters = has_revoked_voters
+        if has_revoked_voters:
+            self._schedule_request()
+        elif not lacking.has_unreachable_rounds:
+            self._covered_revoked_count = len(self._port.get_revoked_devices())
         if has_all_voters or has_field_links:
             self.routes.finish_settling()
         self.handle_filter(witness_filter, head.number)
@@ -238,7 +262,7 @@ class Restorer:
             if self.routes.is_holder:
                 archive.add_lost_rounds(lacking.lost_rounds or {})
                 self._get_succession().handle_comparison(lacking, head_epoch)
-        if self.is_restoring() or (lacking.holder_counts and self._has_reported):
+        if self._may_lack_versions() or (lacking.holder_counts and self._has_reported):
             own_hash = hash_witness(self._device_id)
             is_covered = compute_ring_offset(own_hash, head_epoch) < lacking.interval_length
             if own_hash in lacking.holder_counts:
@@ -307,7 +331,7 @@ class Restorer:
             port.index,
             self._platform.location,
             self.routes.is_holder,
-            self.is_restoring(),
+            self._may_lack_versions(),
         )
         return RestoreReply(
             request.nonce, (), devices=() if port.is_storage_failing() else (device,)
@@ -431,13 +455,15 @@ class Restorer:
         self._schedule_request()
 
     def _needs_round(self) -> bool:
+        if self._has_revoked_voters and self._tree.is_root:
+            return True
         if self._has_unreachable_rounds and self._is_comparison_outdated:
             return True
         if not self._replica.is_confirmed:
             # A few unconfirmed devices cause no early round, and a radio cannot afford one.
             return self._is_new_disk and not self._port.has_field_links
         is_blocked = self._needs_all_rounds and self._has_unreachable_rounds
-        return self.is_restoring() and self._pass is None and not is_blocked
+        return self._may_lack_versions() and self._pass is None and not is_blocked
 
     def _schedule_request(self) -> None:
         """Ask for a round, with a backoff. A root ignores a request that crosses a running one."""

@@ -66,6 +66,8 @@ class CandidateSet:
     is_open: bool = True
     # The calls of build_group so far.
     attempt_count: int = 0
+    # Of the newest call.
+    scope: ValidationScope = ValidationScope.SAMPLE
     # Enough devices to witness a version, which have stored the models.
     holders: tuple[Witness, ...] = ()
     selection: Selection | None = None
@@ -80,7 +82,7 @@ class CandidateSet:
         model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
         # Outdated routes can fail a sample of one size again and again.
         growth = SAMPLE_GROWTH_FACTOR ** max(0, self.attempt_count - 1)
-        self.attempt_count += 1
+        self.attempt_count, self.scope = self.attempt_count + 1, scope
         member_count = self.total.member_count
         has_close_choice = len(self.candidates) > 1 and member_count < LARGE_CLUSTER_SIZE
         quota = BLEND_SAMPLE_SIZE if has_close_choice else SAMPLE_SIZE
@@ -97,7 +99,11 @@ class CandidateSet:
         self.holders, self.selection = result.witnesses, self._select_model(result)
         is_scored = result.scored_count + result.failed_count > 0
         self.is_open = bool(self.candidates) and self.selection is None and not is_scored
-        if self.selection is None and result.failed_count > result.scored_count:
+        has_failed = self.selection is None and result.failed_count > result.scored_count
+        if has_failed and self.scope == ValidationScope.SAMPLE:
+            # The members nearest to the root may share one faulty node.
+            self.is_open = True
+        elif has_failed:
             self.stall_reason = (
                 f"validation raised an exception on {result.failed_count} members, "
                 "whose status names it"
