@@ -12,8 +12,9 @@ from meshfl.protocol.archive_messages import (
     VersionQuery,
 )
 from meshfl.protocol.history import Save
+from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
-from tests.rounds.support import list_events, run_to_round, run_until_ready
+from tests.rounds.support import find_nodes, list_events, run_to_round, run_until_ready
 from tests.support.simulated_fleet import cut_off_nodes, start_simulation
 
 LISTING = VersionQuery(0, None, 0, MAX_VERSION, MAX_LISTED_COUNT)
@@ -79,3 +80,33 @@ def test_a_version_that_does_not_exist_gives_an_empty_result(profile):
         run_to_round(simulation, 3)
         for cluster_id in ("c1", "unknown"):
             assert find_keys(simulation, 7, VersionQuery(0, cluster_id, 99, 99, 1)) == set()
+
+
+@pytest.mark.parametrize("device_count", [11, 44])
+def test_a_listing_has_a_former_cluster_whose_other_witnesses_are_dead(device_count):
+    fleet = LightFleet(device_count, 11, 1, mean_degree=20, round_interval_seconds=900)
+    with start_simulation(fleet) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        expected, witnesses = (
+            list_saved_keys(simulation),
+            list_events(simulation, Save)[0].witnesses,
+        )
+        last_node, *dead_nodes = find_nodes(simulation, witnesses)
+        query_node = min(set(range(11)) - {last_node, *dead_nodes})
+        # Nodes of several devices hold copies, so they need no witness.
+        for node in dead_nodes if device_count == 11 else (last_node, *dead_nodes):
+            simulation.apply_action(StopNode(node, "crash"))
+        simulation.issue_directive(query_node, SetSettings((("horizon", 8),)))
+        simulation.run_for(120)
+        if device_count == 11:
+            simulation.apply_action(StopNode(last_node, "crash"))
+            simulation.run_for(0.5)
+        device, results = simulation.get_hosts()[query_node].find_current_device(), []
+        wake_node(simulation, query_node)
+        device.restorer.create_lookup().find_versions(LISTING, device.get_head(), results.append)
+        wake_node(simulation, query_node)
+        simulation.run_for(1)
+        simulation.apply_action(StartNode(last_node))
+        assert simulation.run_until(lambda: results, QUERY_TIMEOUT_SECONDS)
+    assert {archived.key for archived in results[0]} >= expected
