@@ -9,6 +9,9 @@
 **Fix.** After a revocation, the proposer's node is unready until a collect wave without revoked voters accounts for every round.
 Making every holder without a quorum unready would take all partitioned nodes out of service, although they still forecast.
 
+**Failed attempt.** Only a new route started the next comparison, so after a short cut the node stayed unready for a round interval.
+The returning holder's poll now starts it too.
+
 **Cost.** That node is unready for the round that follows a revocation. A new proposer does not know that a revocation is old, so in a fleet
 with any revocation its node is also unready while all holders of some round are absent.
 

@@ -209,22 +209,44 @@ def test_each_node_or_failure_domain_up_to_the_third_gets_the_earlier_versions()
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
 @pytest.mark.parametrize("kept_index", range(3))
 def test_a_node_is_unready_while_the_last_unrevoked_witness_is_cut_off(profile, kept_index):
-    with start_simulation(ONE_DEVICE_NODES, profile) as simulation:
-        run_to_round(simulation, 5)
-        saves = list_saves(simulation, 4)
+    fleet = replace(ONE_DEVICE_NODES, round_interval_seconds=900)
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(20)
+        saves = list_saves(simulation, 2)
         revoked_ids = list(saves[0].witnesses)
         [kept_node] = find_nodes(simulation, [revoked_ids.pop(kept_index)])
         cut_off_nodes(simulation, {kept_node})
-        simulation.run_for(300)
+        simulation.run_for(8)
         revoke_devices(simulation, revoked_ids)
         hosts = {node: host for node, host in simulation.get_hosts().items() if host.specs}
         connected = [host for node, host in hosts.items() if node != kept_node]
+        # `device revoke` returns once an epoch has committed the revocation.
+        assert simulation.run_until(
+            lambda: any(len(host.newest_epoch.roster) == 7 for host in connected), 2000
+        )
         assert not simulation.run_until(
-            lambda: not any(host.count_restoring_devices() for host in connected), 300
+            lambda: not any(host.count_restoring_devices() for host in connected), 30
         )
         simulation.apply_action(SetCuts(frozenset()))
-        replace_disks(simulation, [kept_node, *hosts.keys() - {kept_node}])
+        replace_disks(simulation, [kept_node, *hosts.keys() - {kept_node}], 300)
     assert list_lost_versions(simulation, saves, hosts) == set()
+
+
+@pytest.mark.xfail(strict=True, reason="only a proposer's node is unready for a cut-off witness")
+def test_a_node_is_unready_for_a_cut_off_witness_while_the_fleet_has_no_proposer():
+    with start_simulation(ONE_DEVICE_NODES) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(20)
+        witnesses = list_saves(simulation, 2)[0].witnesses
+        device_ids = dict(zip(find_nodes(simulation, witnesses), witnesses, strict=True))
+        hosts = simulation.get_hosts()
+        kept_node = next(node for node in device_ids if not hosts[node].get_proposers())
+        del device_ids[kept_node]
+        cut_off_nodes(simulation, {kept_node})
+        revoke_devices(simulation, device_ids.values())
+        connected = hosts.keys() - {kept_node, *device_ids}
+        assert any(hosts[node].count_restoring_devices() for node in connected)
 
 
 def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():

@@ -175,15 +175,17 @@ class Restorer:
         self._filter_requests: dict[int, int] | None = None
 
     def is_restoring(self) -> bool:
-        return self._may_lack_versions() or (self._tree.is_root and self._may_miss_last_copy())
+        return self._may_lack_versions() or self._may_miss_last_copy()
 
     def _may_miss_last_copy(self) -> bool:
         """Return whether a revocation may have left a version only on a node that is cut off.
 
         That node has not received the revocation and stays ready, so the root is unready for it.
         """
+        if not (self._tree.is_root and self._has_quorum()):
+            return False
         revoked = self._port.get_revoked_devices()
-        if len(revoked) == self._covered_revoked_count or not self._has_quorum():
+        if len(revoked) == self._covered_revoked_count:
             return False
         is_outdated = self._has_revoked_voters or self._replica.head.roster.intersect(revoked)
         return is_outdated or self._has_unreachable_rounds
@@ -319,6 +321,9 @@ class Restorer:
         if isinstance(request, RestoreRequest):
             coverage = archive.build_coverage(device_id)
             return replace(archive.read_versions(device_id, request), coverage=coverage)
+        if self._may_miss_last_copy():
+            # A returning holder polls for the revocation. It may never have left the routes.
+            self._invalidate_comparison()
         if device_id in request.successor_ids:
             self._restart_restoration()
             self._is_pass_due, self._is_filter_pending, self._has_reported = True, False, False
