@@ -16,3 +16,5 @@ remains where the lists show a fork by copies: that gap is the resolution, or th
 **Test.** `test_a_fork_by_old_disks_is_located_after_many_proposers_or_restarts` in `tests/consensus/test_forks.py`.
 The script also waits for `/readyz` after each node, which now stays 503 while the other witnesses are halted. With that
 wait only after the last node, it passed 8 of 8 runs.
+`test_a_rejoin_keeps_the_versions_before_a_fork_that_is_many_proposers_old` in `tests/operations/test_forks.py` does the
+same on real nodes, and fails on release 0.3.0.

@@ -1,10 +1,13 @@
 """Forks and duplicates on real nodes: their reports, and the repair in the manual."""
 
+import os
 import shutil
+import signal
 
 import pytest
 from msgspec.structs import replace
 
+from meshfl.api import roll_back_cluster
 from meshfl.host.archive import list_versions
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
@@ -66,6 +69,63 @@ def test_a_district_that_forks_from_its_first_disks_halts_and_is_rejoined(create
         assert forked_hashes <= {
             stored.version.record_hash.hex() for stored in list_versions(store)
         }
+
+
+def test_a_rejoin_keeps_the_versions_before_a_fork_that_is_many_proposers_old(
+    create_fleet, tmp_path
+):
+    district, others, nodes = range(3), range(3, 8), range(8)
+    options = "--installed", write_device_ids(tmp_path / "district.csv", district)
+    fleet = create_fleet(8, 8, "uniform", "stream", options)
+    data_directories = [fleet.get_directory(node) / "data" for node in district]
+
+    def list_saved_versions(node):
+        return {(v.cluster_id, v.version) for v in fleet.get_client(node).list_versions()}
+
+    def list_proposers():
+        return [node for node in nodes if fleet.get_client(node).get_summary().proposer_ids]
+
+    start_nodes(fleet, district)
+    expected = wait_until(lambda: len(saved := list_saved_versions(0)) >= 12 and saved)
+    wait_until(lambda: all(expected <= list_saved_versions(node) for node in district))
+    fleet.wait_for_new_version(*district)
+    for node in district:
+        fleet.processes[node].send_signal(signal.SIGSTOP)
+        os.waitpid(fleet.processes[node].pid, os.WUNTRACED)
+    for node, directory in enumerate(data_directories):
+        shutil.copytree(directory, tmp_path / str(node))
+    for node in district:
+        fleet.processes[node].send_signal(signal.SIGCONT)
+    start_nodes(fleet, others)
+    check_roster(fleet, nodes)
+    for _ in range(33):
+        proposer = wait_until(list_proposers)[0]
+        fleet.stop_node(proposer)
+        start_nodes(fleet, [proposer])
+        fleet.wait_for_new_version(*nodes)
+
+    for node in others:
+        fleet.send_command(node, BlockPeers(*[[f"node-{peer}" for peer in district]] * 2))
+    fleet.kill_nodes(*district)
+    for node, directory in enumerate(data_directories):
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / str(node), directory)
+    start_nodes(fleet, district)
+    check_roster(fleet, district)
+    for node in others:
+        fleet.send_command(node, BlockPeers([], []))
+    for node in district:
+        wait_until(lambda node=node: "halted: fork" in fleet.read_log(node))
+        assert expected <= list_saved_versions(node)
+
+    for node, directory in enumerate(data_directories):
+        fleet.stop_node(node)
+        run_command("recover", "--state", fleet.state, "--rejoin", "--data-dir", directory)
+        fleet.start_node(node)
+    wait_until(lambda: all(fleet.get_client(node).is_ready() for node in nodes))
+    assert all(expected <= list_saved_versions(node) for node in district)
+    [cluster] = roll_back_cluster(fleet.state, *max(expected), wait_seconds=120).clusters
+    assert cluster.rollback.state == "committed"
 
 
 @pytest.mark.parametrize("transport", ["stream", "dtls", "tls"])
