@@ -1,6 +1,6 @@
 # A freeze right after a new horizon was dropped, or kept no model
 
-**Found by** an independent tester's reading of the code, and reproduced on 3 real nodes by publishing both changes
+**Found by** an independent review of the code, and reproduced on 3 real nodes by publishing both changes
 during a partition. There is no script.
 
 **Symptom.** After `fleet set horizon=6` and `fleet freeze --cluster c1`, both changes counted as applied, but the cluster

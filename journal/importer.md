@@ -47,3 +47,10 @@ ods. Each sheet becomes a temporary CSV file, so all layout rules exist once. Th
 
 The added checks cost nothing measurable: 2.5 million readings take 2.6 s as a long table and 2.5 s
 as 537 columns, against 2.8 s and 2.9 s before (one run each, busy machine).
+
+## Evidence from the whole input
+
+The bugs in the `import-*.md` files came from guesses on weak evidence, so release 0.4.0 decides from all rows and
+files of a meter, and refuses the rest. Importing the two real data sets as kWh gives identical files, in 2.4 and
+1.3 CPU seconds instead of 1.7 and 0.8. Parsing 2 million quoted CSV rows takes 0.76 s instead of 0.21 (one run
+each, busy machine). Two independent tests of these fixes found 14 further bugs, most of them caused by the fixes.

@@ -1,6 +1,6 @@
 # A late reply failed a rollback
 
-**Found by** an independent tester's reading of the code, and reproduced on 9 real nodes at a round interval of 0. There is no script.
+**Found by** an independent review of the code, and reproduced on 9 real nodes at a round interval of 0. There is no script.
 
 **Symptom.** A rollback failed while its 3 witnesses were down. After their restart, 1 of 2 retries failed too; with the
 fix, 0 of 6. In simulation, a rollback also failed after one of its searches had found the model.

@@ -1,6 +1,6 @@
 # `newest_only` ignored `limit`
 
-**Found by** an independent tester's reading of the code, and reproduced on 3 real nodes. There is no script.
+**Found by** an independent review of the code, and reproduced on 3 real nodes. There is no script.
 
 **Symptom.** `GET /v1/versions?newest_only=true&limit=1` returned 3 versions.
 

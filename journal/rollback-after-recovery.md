@@ -1,6 +1,6 @@
 # A rollback across a recovery gave the wrong advice
 
-**Found by** an independent tester's reading of the code, and reproduced on 3 real nodes. There is no script.
+**Found by** an independent review of the code, and reproduced on 3 real nodes. There is no script.
 
 **Symptom.** A rollback to a version from before `recover` exited 2 and advised reconnecting the witnesses, which were
 all connected.

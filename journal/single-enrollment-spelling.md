@@ -1,6 +1,6 @@
 # A single enrollment could duplicate a meter
 
-**Found by** an independent tester's reading of the code, and reproduced on 3 real nodes. There is no script.
+**Found by** an independent review of the code, and reproduced on 3 real nodes. There is no script.
 
 **Symptom.** `device enroll` accepted an existing identifier followed by a zero-width space as a second device, and kept
 the surrounding spaces of a new one.
