@@ -8,6 +8,9 @@
 **Fix.** It searches the tree depth first. A device returns the transfer after its last child. Children are ordered
 by index, so no device keeps state for it.
 
+The script then found a second stall. The new root's nearest members were on the faulty nodes, and their exceptions
+ended the validation. It now goes on to all members.
+
 **Cost.** If no node has the model, each epoch sends up to two short messages per tree link.
 
-**Test.** `tests/mesh/test_model_search.py`.
+**Test.** `tests/mesh/test_model_search.py` and `tests/rounds/test_failing_sample.py`.

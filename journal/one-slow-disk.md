@@ -11,4 +11,6 @@ A validation that found too few witnesses among all members counts too: without 
 
 **Cost.** Up to one failed attempt per epoch while the quorum needs slow disks.
 
+**Not fixed.** On `dtls`, each wave still waits for its own timeout of about 25 s. Two rounds took 25 and 75 s, as in 0.3.0.
+
 **Test.** `test_no_round_waits_for_a_disk_that_the_quorum_does_not_need` in `tests/simulator/test_disk_faults.py`.

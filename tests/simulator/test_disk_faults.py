@@ -5,8 +5,10 @@ from itertools import pairwise
 import pytest
 
 from meshfl.faults.actions import NodeConditions, SetConditions
-from meshfl.protocol.history import Save
+from meshfl.protocol.history import Save, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.simulation import Simulation
+from tests.mesh.support import plan_fleet
 from tests.support.simulated_fleet import check_promises, collect_entries, start_simulation
 
 FLEET = LightFleet(50, 5, 1, round_interval_seconds=1.0)
@@ -68,6 +70,16 @@ def test_no_round_waits_for_a_disk_that_the_quorum_does_not_need(write_seconds):
             assert collect_entries(simulation, 10 + 20, Save)
             simulation.run_for(870)
     check_promises(simulation)
+
+
+@pytest.mark.xfail(strict=True, reason="a wave's timeout on field links is 22 s longer")
+def test_no_wave_on_field_links_waits_for_a_disk_that_the_quorum_does_not_need():
+    with Simulation(plan_fleet(5)) as simulation:
+        simulation.run_for(890)
+        node = next(n for n, host in simulation.get_hosts().items() if not host.get_proposers())
+        simulation.apply_action(SetConditions(node, NodeConditions(write_delay_seconds=30)))
+        waves = collect_entries(simulation, 1200, WaveEnd)
+        assert max(entry.event.duration_seconds for entry in waves) < 20
 
 
 def test_rounds_wait_for_slow_disks_that_the_quorum_needs():
