@@ -355,3 +355,35 @@ def test_a_workbook_keeps_a_first_row_at_midnight(tmp_path):
         cell.number_format = "h:mm"
     workbook.save(tmp_path / "a.xlsx")
     assert import_file(tmp_path / "a.xlsx", UTC) == build_rows("a", START, 720, [5, 4])
+
+
+@pytest.mark.parametrize(
+    ("title", "header"),
+    [
+        ("Load profile - Watts substation", "Load"),
+        ("Load profile: MW Logistics", "Load"),
+        ("Load profile kW", "Feeder W"),
+    ],
+)
+def test_a_name_beside_a_title_is_no_unit(tmp_path, title, header):
+    with pytest.raises(InputError, match="--unit"):
+        import_loads(tmp_path, f"{title}\n" + build_hours(f"Meter,{header}", ["a,2"]))
+
+
+def test_an_export_file_neither_hides_a_conflict_nor_becomes_load(tmp_path):
+    both = build_hours("Meter,Import kW,Export kW", ["a,3,1"])
+    with pytest.raises(InputError, match="in two files"):
+        import_tables(tmp_path, [both, build_hours("Meter,Export kW", ["a,2"])])
+    net, exported = (
+        build_table("Meter,kW", [(60, "a,2")]),
+        build_table("Meter,Export kW", [(120, "a,9")]),
+    )
+    assert import_tables(tmp_path, [both, net, exported]) == [2, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="a lone import column counts as the whole load")
+def test_an_import_file_lacks_the_export_of_the_other_files(tmp_path):
+    both = build_hours("Meter,Import kW,Export kW", ["a,3,1"] * 9)
+    assert (
+        import_tables(tmp_path, [both, build_table("Meter,Import kW", [(540, "a,3")])]) == [2] * 9
+    )

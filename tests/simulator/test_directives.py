@@ -122,6 +122,19 @@ def test_a_cluster_that_cannot_train_does_not_block_a_freeze():
     check_promises(simulation)
 
 
+def test_a_late_freeze_does_not_wait_for_a_cluster_without_a_model():
+    with start_simulation(LightFleet(120, 5, 3, round_interval_seconds=900)) as simulation:
+        run_to_round(simulation, 3)
+        _, members = find_smallest_cluster(simulation)
+        set_running(simulation, sorted(set(members) - set(list_roots(simulation))), False)
+        apply_directive(simulation, SetSettings((("horizon", 8),)))
+        simulation.run_for(5000)
+        before = [entry.head.model_hash for entry in get_newest_epoch(simulation).record.clusters]
+        apply_directive(simulation, SetFrozen(True))
+        assert [e.head.model_hash for e in get_newest_epoch(simulation).record.clusters] == before
+    check_promises(simulation)
+
+
 def start_unanswered_rollback(simulation, monkeypatch):
     """Return the target version, and the pending replies of two searches with their handlers."""
     simulation.run_for(5)

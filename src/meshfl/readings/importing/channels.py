@@ -44,11 +44,15 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     return list(groups.values())
 
 
-def has_import(device_id: str, keys: Collection[SeriesKey], options: ImportOptions) -> bool:
-    subtracted = _select_subtracted(device_id, {key.channel.name for key in keys}, options)
-    return any(
-        not (key.channel.is_subtracted_column or key.channel.name in subtracted) for key in keys
-    )
+def list_imports(
+    device_id: str, parts: dict[SeriesKey, Meter], options: ImportOptions
+) -> list[Meter]:
+    subtracted = _select_subtracted(device_id, {key.channel.name for key in parts}, options)
+    return [
+        meter
+        for key, meter in parts.items()
+        if not (key.channel.is_subtracted_column or key.channel.name in subtracted)
+    ]
 
 
 def net_channels(

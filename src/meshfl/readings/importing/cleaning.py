@@ -11,7 +11,7 @@ from meshfl.errors import InputError
 from meshfl.readings.importing.channels import (
     INCOMPLETE_INTERVALS,
     group_channels,
-    has_import,
+    list_imports,
     net_channels,
 )
 from meshfl.readings.importing.interval_lengths import MeterIntervals, measure_fleet_interval
@@ -184,14 +184,16 @@ class Cleaner:
         if len(groups) == 1:
             return self._net_channels(device_id, parts)
         positions = {key: position for position, key in enumerate(parts)}
-        meters, ranks = [], []
+        meters, ranks, incomplete = [], [], []
         for group in groups:
             meter = self._net_channels(device_id, group)
-            if options.missing_channel != MissingChannelPolicy.ZERO and not has_import(
-                device_id, group, options
-            ):
-                self._readings.counts[INCOMPLETE_INTERVALS] += len(meter.loads)
-                meter = Meter(meter.timestamps[:0], meter.loads[:0])
+            has_import = np.full(
+                len(meter.loads), options.missing_channel == MissingChannelPolicy.ZERO
+            )
+            for part in list_imports(device_id, group, options):
+                has_import |= np.isin(meter.timestamps, part.timestamps)
+            incomplete.append(meter.timestamps[~has_import])
+            meter = Meter(meter.timestamps[has_import], meter.loads[has_import])
             # Among duplicates, each load ranks as the file that it was taken from.
             rank = np.zeros(len(meter.loads), np.int64)
             for key in reversed(group) if options.duplicates == DuplicatePolicy.FIRST else group:
@@ -199,6 +201,12 @@ class Cleaner:
             meters.append(meter)
             ranks.append(rank)
         (timestamps, loads), order = _join_meters(meters), np.concatenate(ranks).argsort()
+        if len(overlap := np.intersect1d(timestamps, np.concatenate(incomplete))):
+            raise InputError(
+                f"meter {device_id!r} has its export at {format_timestamp(overlap[0])} in two "
+                "files, one of them without the import; merge these files, or omit one"
+            )
+        self._readings.counts[INCOMPLETE_INTERVALS] += sum(map(len, incomplete))
         return self._merge_duplicates(device_id, Meter(timestamps[order], loads[order]))
 
     def _net_channels(self, device_id: str, group: dict[SeriesKey, Meter]) -> Meter:

@@ -32,7 +32,7 @@ def find_remark_unit(text: str) -> UnitMention | None:
     if mention.is_explicit:
         # In "Load profile for Watts substation", the quantity is too far away to decide.
         is_certain = _is_unmistakable(text, mention.unit) or _is_bracketed(text)
-        return mention._replace(is_explicit=is_certain or not _follows_other_word(text))
+        return mention._replace(is_explicit=is_certain or not _adjoins_other_word(text))
     return mention if _is_bracketed(text) or (not _is_initial(text) and _is_word(text)) else None
 
 
@@ -89,7 +89,7 @@ def choose_unit(
     explicit_titles = [title for title in titles if title.is_explicit]
     candidates = [mention for mention in mentions if mention.is_explicit] or mentions
     if all(_may_be_name(mention) or not mention.is_explicit for mention in candidates):
-        candidates = [*candidates, *explicit_titles] or titles
+        candidates = [*candidates, *(explicit_titles or titles)]
     units = {mention.unit for mention in candidates}
     if not any(mention.is_explicit for mention in candidates):
         units.add(Unit.KW)
@@ -115,14 +115,15 @@ def _is_unmistakable(text: str, unit: Unit) -> bool:
     return unit in (Unit.KWH, Unit.MWH) or (unit != Unit.W and _is_bracketed(text))
 
 
-def _follows_other_word(text: str) -> bool:
-    """Return whether the symbol directly follows a word that is no quantity, direction or part."""
+def _adjoins_other_word(text: str) -> bool:
+    """Return whether a word beside the symbol is no quantity, direction or part."""
     symbol = find_unit_symbol(text)
-    word = (
-        re.search(r"(\w+) $", symbol.string[: symbol.start()].rstrip(" ") + " ") if symbol else None
-    )
-    known_words = *_QUANTITY_WORDS, vocabulary.PART_WORDS, vocabulary.QUALIFIER_WORDS
-    return word is not None and not (has_word(word[1], *known_words) or find_direction(word[1]))
+    assert symbol is not None
+    words = re.findall(r"(\w+) *$", symbol.string[: symbol.start()])
+    if not (words and has_word(words[0], "in|en")):
+        words += re.findall(r"^ +(\w+)", symbol.string[symbol.end() :])
+    known_words = *_QUANTITY_WORDS, vocabulary.PART_WORDS, vocabulary.QUALIFIER_WORDS, "per"
+    return not all(has_word(word, *known_words) or find_direction(word) for word in words)
 
 
 def _is_initial(text: str) -> bool:
