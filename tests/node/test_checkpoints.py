@@ -6,10 +6,12 @@ import random
 import subprocess
 import sys
 from collections import Counter
+from contextlib import ExitStack
 
 import pytest
 
 from meshfl.node.storage.data_directory import READINGS_FILE, READINGS_LOG_BYTES, open_directory
+from meshfl.node.storage.pages import PAGE_BYTES
 from meshfl.node.storage.store import UnavailableStoreError
 from tests.node.test_store_crashes import (
     SECTOR_BYTES,
@@ -130,6 +132,66 @@ def test_a_log_that_cannot_grow_is_restarted(tmp_path):
         for number in range(20):
             stores.readings.write_batch({b"row/0": b"%d" % number})
     assert read_rows(tmp_path) == {b"row/0": b"19"}
+
+
+@pytest.mark.parametrize("free_page_count", range(4))
+def test_a_full_disk_leaves_the_database_file_consistent(tmp_path, caplog, free_page_count):
+    directory = tmp_path / "live"
+    old_rows = {b"row/%d" % number: b"\1" * 900 for number in range(8)}
+    new_rows = dict.fromkeys(old_rows, b"\2" * 3000)
+    with ExitStack() as stack, open_directory(directory, IDENTITY) as stores:
+        # After these commits, the log has space for the next one.
+        for _ in range(40):
+            stores.readings.write_batch(old_rows)
+        stack.enter_context(limit_free_space(directory, free_page_count * PAGE_BYTES))
+        stores.readings.write_batch(new_rows)
+        snapshots = [read_files(directory)]
+    assert f"keep {LOG_NAME}" in caplog.text
+    with limit_free_space(directory, 0):
+        assert read_rows(directory) == new_rows
+    for files in [*snapshots, read_files(directory)]:
+        assert read_rows(restore_files(tmp_path / "copy", files)) == new_rows
+        assert read_rows(restore_files(tmp_path / "copy", files | {LOG_NAME: b""})) == old_rows
+        assert not any(tmp_path.glob("copy/corrupt-*"))
+
+
+def test_a_reserved_page_is_not_taken_for_a_checkpointed_one(tmp_path):
+    rows = {b"row/%d" % number: b"\1" * 3000 for number in range(6)}
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        stores.readings.are_checkpoints_paused = True
+        stores.readings.write_batch(rows)
+        stores.readings.are_checkpoints_paused = False
+        with record_crashes(tmp_path / "live") as crashes:
+            stores.readings.write_batch(batch := {b"row/5": b"\2" * 3000})
+    log = crashes[-1][LOG_NAME]
+    for files in (files for files in crashes if files[LOG_NAME] == log):
+        directory = restore_files(tmp_path / "crashed", files)
+        flip_bit(directory / LOG_NAME, list_frame_offsets(log)[-1] + 200)
+        assert read_rows(directory) in (rows, rows | batch)
+
+
+@pytest.mark.parametrize("can_copy_log", [False, True])
+def test_a_damaged_redundant_log_needs_no_free_space(tmp_path, monkeypatch, caplog, can_copy_log):
+    def refuse_copy(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    generator, rows = random.Random(0), {}
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        for _ in range(5):
+            stores.readings.write_batch(batch := draw_batch(generator))
+            rows = apply_batch(rows, batch)
+        files = read_files(tmp_path / "live")
+    if not can_copy_log:
+        monkeypatch.setattr("shutil.copyfile", refuse_copy)
+    for start in list_frame_offsets(files[LOG_NAME]):
+        for offset in (3, 7, 9, 20, 4100):
+            directory = restore_files(tmp_path / "crashed", files)
+            damaged_log = flip_bit(directory / LOG_NAME, start + offset)
+            caplog.clear()
+            with limit_free_space(directory, 0):
+                assert read_rows(directory) == rows
+            copies = [path.read_bytes() for path in directory.glob("corrupt-*/*")]
+            assert copies == [damaged_log] * (can_copy_log and "wrong checksum" in caplog.text)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log holds such a commit")

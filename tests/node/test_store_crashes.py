@@ -78,6 +78,7 @@ def record_crashes(directory):
     record_files()
 
 
+@contextmanager
 def limit_free_space(directory, free_bytes):
     def count_used_bytes():
         statuses = map(os.stat, filter(os.path.isfile, directory.rglob("*")))
@@ -88,8 +89,14 @@ def limit_free_space(directory, free_bytes):
         if added_bytes > max(capacity_bytes - count_used_bytes(), 0):
             raise OSError(errno.ENOSPC, "full")
 
-    capacity_bytes = count_used_bytes() + free_bytes
-    return intercept_writes(check_space)
+    def write_if_space_is_free(descriptor, content, offset):
+        check_space(descriptor, offset + len(content))
+        return write_bytes(descriptor, content, offset)
+
+    capacity_bytes, write_bytes = count_used_bytes() + free_bytes, os.pwrite
+    with intercept_writes(check_space), pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "pwrite", write_if_space_is_free)
+        yield
 
 
 def check_start_without_repair(directory, *possible_rows):

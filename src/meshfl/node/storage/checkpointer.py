@@ -14,6 +14,9 @@ from pathlib import Path
 from meshfl.node.storage.pages import PAGE_BYTES
 from meshfl.node.storage.write_ahead_log import FRAME_BYTES, read_log
 
+# The content of a reserved page until a checkpoint overwrites it. SQLite writes no such page.
+RESERVED_PAGE = b"\xff" * PAGE_BYTES
+
 
 class Checkpointer:
     def __init__(
@@ -36,12 +39,26 @@ class Checkpointer:
         with suppress(sqlite3.DatabaseError, OSError):
             self.allow_log_restart()
             self.log_reader.executescript("BEGIN; SELECT 1 FROM sqlite_master")
+            if not self.reserve_pages():
+                return False
             [result] = self._connection.execute("PRAGMA wal_checkpoint(FULL)")
             is_busy, frame_count, self._unsynced_frame_count = result
             self._sync_database()
             if frame_count * FRAME_BYTES >= self._max_log_bytes:
                 self.allow_log_restart()
             return not is_busy
+        return False
+
+    def reserve_pages(self) -> bool:
+        """Extend the database file to its committed size. Unless this returns True, a checkpoint
+        must not run: it would overwrite pages, and fail to append those that took over their rows.
+        """
+        with suppress(sqlite3.DatabaseError, OSError):
+            [(page_count,)] = self._connection.execute("PRAGMA page_count")
+            offset = os.fstat(self._descriptor).st_size
+            while offset < page_count * PAGE_BYTES:
+                offset += os.pwrite(self._descriptor, RESERVED_PAGE[offset % PAGE_BYTES :], offset)
+            return True
         return False
 
     def retry_failed_sync(self) -> None:

@@ -110,7 +110,6 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
         state = stack.enter_context(open_store(state_path, identity))
         generations = _read_generations(state)
         readings = stack.enter_context(open_store(readings_path, identity, generations))
-        readings.checkpoint_each_commit(READINGS_LOG_BYTES)
         readings.start_counting_chunks()
         if read_identity(readings) and not read_identity(state):
             logger.error(
@@ -151,6 +150,7 @@ def open_store(
 ) -> SqliteStore:
     """Open and verify one store of a locked directory. A corrupt store is set aside."""
     check_owner = partial(_check_identity, path, identity, earlier_fleet_ids)
+    is_readings = path.name == READINGS_FILE
     with translate_os_errors(path), ExitStack() as cleanup:
         finish_repair(path)
         # Earlier releases and `cp` let all users read these files.
@@ -163,7 +163,9 @@ def open_store(
                 get_log_path(path),
             )
         try:
-            store = cleanup.enter_context(open_intact_store(path))
+            # An interrupted checkpoint can leave intact rows of different commits. That is
+            # harmless for readings, but not for votes.
+            store = cleanup.enter_context(open_intact_store(path, remove_redundant_log=is_readings))
             check_owner(store.read_value(IDENTITY_KEY))
             # Rows can be intact and still refer to rows that are gone.
             read_states(store)
@@ -174,6 +176,8 @@ def open_store(
                 check_owner(rows.get(IDENTITY_KEY))
                 _replace_corrupt_store(path, rows)
             store = cleanup.enter_context(SqliteStore(path))
+        if is_readings:
+            store.checkpoint_each_commit(READINGS_LOG_BYTES)
         if lost_commit_count := store.start_counting_commits():
             _accept_lost_commits(store, lost_commit_count)
         cleanup.pop_all()

@@ -11,6 +11,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
+from meshfl.node.storage.checkpointer import RESERVED_PAGE
 from meshfl.node.storage.commit_counter import find_commit_count, read_counter_file
 from meshfl.node.storage.pages import PAGE_BYTES
 from meshfl.node.storage.write_ahead_log import Frame, Log, is_database_empty, read_log
@@ -75,7 +76,7 @@ def _is_checkpointed(database_path: Path, frames: list[Frame]) -> bool:
     with database_path.open("rb") as file:
         for page_number, index in last_indexes.items():
             file.seek((page_number - 1) * PAGE_BYTES)
-            if len(page := file.read(PAGE_BYTES)) < PAGE_BYTES:
+            if len(page := file.read(PAGE_BYTES)) < PAGE_BYTES or page == RESERVED_PAGE:
                 return False
             if page != frames[index].page and not any(
                 frame is _LOST_FRAME or frame.page_number == page_number or frame.page == page

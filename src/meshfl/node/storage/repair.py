@@ -4,6 +4,7 @@ A repair prepares everything in a staging directory, and takes effect with one r
 with SALVAGED_SUFFIX. The next start undoes a repair that ended before it, and completes any other.
 """
 
+import logging
 import os
 import secrets
 import shutil
@@ -17,7 +18,7 @@ from meshfl.node.files import PRIVATE_DIRECTORY_MODE, copy_owner, sync_directory
 from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.log_damage import find_log_damage
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
-from meshfl.node.storage.write_ahead_log import get_log_path
+from meshfl.node.storage.write_ahead_log import get_log_path, is_database_empty
 
 QUARANTINE_PREFIX = "corrupt-"
 # Of a complete replacement for a corrupt store, until it is renamed.
@@ -26,12 +27,22 @@ BYTES_PER_COMMIT = 1 << 20
 # Of the file's header. SQLite opens a file with a higher value read-only, as on a failing disk.
 WRITE_VERSION_OFFSET, MAX_WRITE_VERSION = 18, 2
 
+logger = logging.getLogger(__name__)
 
-def open_intact_store(path: Path) -> SqliteStore:
-    """Raise CorruptStoreError unless the log, all pages and all rows are intact."""
+
+def open_intact_store(path: Path, *, remove_redundant_log: bool = False) -> SqliteStore:
+    """Raise CorruptStoreError unless the log, all pages and all rows are intact.
+
+    With `remove_redundant_log`, a damaged log of which a salvage would use no frame is removed
+    instead, which needs no free space.
+    """
     if damage := find_log_damage(path):
         part = "its header" if damage.frame_index < 0 else f"frame {damage.frame_index}"
-        raise CorruptStoreError(f"{get_log_path(path)} ends or has a wrong checksum in {part}")
+        message = f"{get_log_path(path)} ends or has a wrong checksum in {part}"
+        if damage.frames or not remove_redundant_log or is_database_empty(path):
+            raise CorruptStoreError(message)
+        logger.error("%s; %s is opened without it", message, path.name)
+        _remove_log(path)
     with suppress(FileNotFoundError), path.open("rb") as file:
         file.seek(WRITE_VERSION_OFFSET)
         if int.from_bytes(file.read(1)) > MAX_WRITE_VERSION:
@@ -119,6 +130,14 @@ def quarantine_log(path: Path) -> None:
             _quarantine_directory(staging_directory)
     except OSError:
         shutil.rmtree(staging_directory, ignore_errors=True)
+
+
+def _remove_log(path: Path) -> None:
+    # After a crash, the database can hold a checkpoint that is readable but was never synced.
+    sync_path(path)
+    quarantine_log(path)
+    get_log_path(path).unlink()
+    sync_directory(path.parent)
 
 
 def _get_staging_directory(path: Path) -> Path:

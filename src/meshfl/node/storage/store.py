@@ -1,5 +1,6 @@
 """A durable key-value store with checksummed rows in one SQLite file."""
 
+import logging
 import os
 import sqlite3
 import sys
@@ -63,6 +64,8 @@ ENVIRONMENT_ERROR_CODES = {
     sqlite3.SQLITE_READONLY,
     sqlite3.SQLITE_TOOBIG,
 }
+
+logger = logging.getLogger(__name__)
 
 
 class UnavailableStoreError(StorageError):
@@ -129,7 +132,11 @@ class SqliteStore:
         if self._commit_counter:
             self._commit_counter.close()
         checkpointer, self._checkpointer = self._checkpointer, None
-        if checkpointer and checkpointer.has_sync_failed:
+        if checkpointer and (checkpointer.has_sync_failed or not checkpointer.reserve_pages()):
+            logger.warning(
+                "cannot checkpoint %s; keep %s, which holds the only copy of the last commits",
+                *(self.path, get_log_path(self.path).name),
+            )
             # The last connection to close deletes the log, unless it is read-only.
             with suppress(sqlite3.DatabaseError):
                 self._connect("ro").execute(SELECT_SCHEMA).fetchall()
@@ -246,7 +253,9 @@ class SqliteStore:
                 self._retry_failed_sync()
                 if self._checkpointer:
                     self._checkpointer.allow_log_restart()
-                self._writer.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
+                self._writer.executescript("VACUUM")
+                if not self._checkpointer or self._checkpointer.reserve_pages():
+                    self._writer.executescript("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def verify_content(self) -> None:
         """Raise CorruptStoreError unless the schema, all pages and all checksums are intact."""
