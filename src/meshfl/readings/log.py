@@ -44,6 +44,8 @@ _CHUNK_KEY = struct.Struct(">cIQ")
 _CLOCK_KEY = b"readings/clock"
 _CORRECTION_FORMAT = struct.Struct(">QQ")
 _COUNT_BYTES = 2
+# About 2 MB. Scans grow to this size, since the store counts all chunks of the slot for each.
+_MAX_SCAN_CHUNK_COUNT = 512
 _TIMESTAMP_BYTES = READING_TYPE["timestamp_us"].itemsize
 _OPAQUE_ENTRY_TYPE = np.dtype([("device", "<u4"), ("reading", f"V{READING_TYPE.itemsize}")])
 
@@ -236,7 +238,7 @@ class ReadingLog:
                 return
             for key, value in rows:
                 yield _CHUNK_KEY.unpack(key)[2], _decode_chunk(value)
-            stop_key, row_count = rows[-1][0], 3
+            stop_key, row_count = rows[-1][0], min(3 * row_count, _MAX_SCAN_CHUNK_COUNT)
 
 
 def build_journal_key(sequence: int) -> bytes:
