@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 
-from meshfl.admin.registry import Generation
+from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.admin.survivors import Survivor, find_saved_model, open_state_stores
 from meshfl.host import archive
 from meshfl.protocol.policy import Policy
@@ -29,6 +29,8 @@ def _list_sources(
     rollback = policy.get_rollback(head.cluster_id)
     if rollback and rollback.state == "pending":
         yield _find_version(survivors, head.cluster_id, rollback.version)
+    if head.round == 0:
+        yield _find_origin(head, policy, survivors, generations)
     yield _find_head(survivors, head)
     if rollback and rollback.state == "committed":
         # The newest model of an older disk may be the one that the operator has withdrawn.
@@ -37,13 +39,37 @@ def _list_sources(
         yield _find_version(survivors, head.cluster_id, rollback.version)
     yield _find_newest(survivors, head.cluster_id)
     # An earlier recovery may have lacked the disks that hold the model under a former identifier.
+    for _, former in _list_former_heads(head, generations):
+        source = _find_head(survivors, former) or _find_newest(survivors, former.cluster_id)
+        yield source if source and source[0] >= policy.min_version else None
+
+
+def _list_former_heads(
+    head: Version, generations: Sequence[Generation]
+) -> Iterator[tuple[SourceEpoch, Version]]:
+    """Yield the heads that earlier recoveries continued for the cluster of `head`, newest first."""
     for generation in reversed(generations):
-        prefix = format_cluster_prefix(generation)
-        for former in generation.source.heads if generation.source else ():
-            if prefix + get_cluster_number(former.cluster_id) == head.cluster_id:
-                head = former
-                source = _find_head(survivors, head) or _find_newest(survivors, head.cluster_id)
-                yield source if source and source[0] >= policy.min_version else None
+        if source_epoch := generation.source:
+            prefix = format_cluster_prefix(generation)
+            for former in source_epoch.heads:
+                if prefix + get_cluster_number(former.cluster_id) == head.cluster_id:
+                    head = former
+                    yield source_epoch, former
+
+
+def _find_origin(
+    head: Version, policy: Policy, survivors: Sequence[Survivor], generations: Sequence[Generation]
+) -> Source | None:
+    """Select the model of round 0 again, since the earlier recovery may have read fewer disks."""
+    for source_epoch, former in _list_former_heads(head, generations):
+        if version := source_epoch.rollback_versions.get(former.cluster_id):
+            return _find_version(survivors, former.cluster_id, version)
+        source = _find_newest(survivors, former.cluster_id)
+        if source and source[0] >= max(1, former.version, policy.min_version):
+            return source
+        if former.round:
+            break
+    return None
 
 
 def _find_head(survivors: Sequence[Survivor], head: Version) -> Source | None:

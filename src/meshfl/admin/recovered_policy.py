@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from meshfl.protocol.directive_targets import resolve_directive
-from meshfl.protocol.policy import LinkedDirective, Policy
+from meshfl.protocol.policy import LinkedDirective, Policy, SetFrozen
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import FleetSettings
 
@@ -17,9 +17,21 @@ def recover_policy(
     """Return a policy that names the clusters as `previous` does."""
     policy = previous.record.policy
     for sequence, linked in policy.list_pending(directives):
+        is_freeze = isinstance(linked.directive, SetFrozen) and linked.directive.is_frozen
+        if is_freeze and _has_only_empty_chains(previous, policy):
+            # The proposer applies this and the later directives after the first new models.
+            break
         # A lost epoch may have renamed the clusters.
         renamed = resolve_directive(linked, previous.cluster_indexes)
         policy = policy.apply_directive(
             sequence, renamed, settings, previous.cluster_indexes, first_epoch
         )
     return policy
+
+
+def _has_only_empty_chains(previous: Epoch, policy: Policy) -> bool:
+    """Return whether `policy` restarted the chains, and `previous` has no model since then."""
+    record = previous.record
+    if policy.min_version != record.policy.min_version:
+        return True
+    return policy.min_version > 0 and not any(entry.head.model_hash for entry in record.clusters)

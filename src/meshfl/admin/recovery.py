@@ -52,6 +52,7 @@ from meshfl.admin.survivors import (
 )
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
+from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import (
     WITNESS_COUNT,
     ClusterEntry,
@@ -124,16 +125,20 @@ def recover_fleet(
             *(e.number for s in survivors for e in (s.epoch, *s.rivals)),
         )
         heads = tuple(entry.head for entry in newest_epoch.record.clusters)
-        generation = Generation(
-            secrets.token_hex(8),
-            compute_first_epoch(highest_epoch, time.time()),
-            SourceEpoch(source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads),
+        first_epoch = compute_first_epoch(highest_epoch, time.time())
+        directives = operator.registry.build_change_log().directives
+        settings = operator.registry.nodes[0].config.settings
+        policy = recover_policy(newest_epoch, directives, settings, first_epoch)
+        targets = {r.cluster_id: r.version for r in policy.rollbacks if r.state == "pending"}
+        source = SourceEpoch(
+            source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets
         )
+        generation = Generation(secrets.token_hex(8), first_epoch, source)
         generations.append(generation)
         survivors = [limit_models(s, find_max_valid_version(s, generations)) for s in survivors]
         voters = select_voters(operator, survivors)
         epoch, models, clusters = build_first_epoch(
-            operator, generation, newest_epoch, survivors, voters
+            operator, generation, newest_epoch, policy, survivors, voters
         )
         if not dry_run:
             write_generations(operator)
@@ -241,14 +246,12 @@ def build_first_epoch(
     operator: OperatorState,
     generation: Generation,
     previous: Epoch,
+    policy: Policy,
     survivors: Sequence[Survivor],
     voters: Mapping[str, list[int]],
 ) -> tuple[Epoch, list[bytes], list[RecoveredCluster]]:
     """Keep the assignment rule, and begin each cluster's new chain at its newest model."""
     partition = rename_clusters(previous.partition, format_cluster_prefix(generation))
-    directives = operator.registry.build_change_log().directives
-    settings = operator.registry.nodes[0].config.settings
-    policy = recover_policy(previous, directives, settings, generation.first_epoch)
     # Otherwise a lost epoch has changed the horizon or the model.
     keeps_models = policy.min_version == previous.record.policy.min_version
     generations = operator.registry.generations
