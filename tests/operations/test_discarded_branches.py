@@ -3,6 +3,8 @@
 import pytest
 
 from meshfl.admin.registry import open_operator_state, read_registry
+from meshfl.launcher.fault_commands import BlockPeers
+from meshfl.node.addresses import allocate_ports
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.options import ExitCode
 from tests.admin.test_life_cycle import READINGS
@@ -108,3 +110,45 @@ def test_a_roster_from_before_the_admission_does_not_confirm_a_revocation(create
     wait_until(lambda: fleet.get_client(2).get_fleet().roster_size == 9)
     output = run_device_command(fleet.state, "revoke", "new")
     assert "An epoch has committed" not in output and "restart no nodes" in output
+
+
+@pytest.mark.xfail(strict=True, reason="the stored term refuses the start before any peer is asked")
+def test_a_replacement_starts_after_the_resolution_that_discarded_it_is_reversed(create_fleet):
+    fleet = create_fleet(5, 5)
+    copy, registry = copy_state(fleet), read_registry(fleet.state)
+    device_id = registry.device_ids[registry.nodes[4].initial_devices[0]]
+    for state in copy, fleet.state:
+        run_device_command(state, "replace", device_id)
+    fleet.start_all()
+    run_device_command(copy, "publish", "--keep", "local")
+    assert fleet.wait_for_exit(4) == ExitCode.REVOKED
+    for _ in range(2):
+        run_device_command(fleet.state, "publish", "--keep", "local")
+    fleet.start_node(4)
+    process, client = fleet.processes[4], fleet.get_client(4)
+    wait_until(lambda: process.poll() is not None or client.get_device(device_id).serving)
+    assert process.poll() is None
+
+
+@pytest.mark.xfail(strict=True, reason="`stream` disconnects a revoked peer before it downloads")
+def test_the_connected_node_of_a_discarded_replacement_exits(create_fleet):
+    fleet = create_fleet(5, 5)
+    fleet.start_all()
+    copy, device_id = copy_state(fleet), fleet.get_device_id(4)
+    fleet.kill_nodes(4)
+    for node in 0, 1:
+        fleet.send_command(node, BlockPeers(*[["node-2", "node-3", "node-4"]] * 2))
+    wait_until(lambda: fleet.get_client(0).list_devices()[0].state != "training")
+    # With another API port, `publish` cannot deliver the kept branch to the node directly.
+    options = "--url", fleet.get_entry(2).api_url, "--api-port", *allocate_ports(1)
+    run_device_command(copy, "replace", device_id, *options)
+    [config] = copy.glob("node-4*/node.toml")
+    log_length = len(fleet.read_log(4))
+    fleet.start_node(4, config=config)
+    wait_until(lambda: "is up" in fleet.read_log(4)[log_length:])
+    run_device_command(fleet.state, "replace", device_id, "--url", fleet.get_entry(0).api_url)
+    for node in 0, 1:
+        fleet.send_command(node, BlockPeers([], []))
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    fleet.wait_for_new_version(*range(4))
+    assert fleet.processes[4].wait(10) == ExitCode.REVOKED
