@@ -119,3 +119,25 @@ def test_a_failed_write_is_not_durable_and_is_retried():
     assert storage.take_batch(0.0) is None
     write_queued_states(store, storage, RETRY_SECONDS)
     assert archive.read_newest_epoch(store).number == 1
+
+
+@pytest.mark.parametrize("replacement_time", ["before_write", "during_write", "after_failure"])
+def test_a_version_of_a_failed_write_is_stored_after_its_state_is_replaced(replacement_time):
+    store, storage = open_storage()
+    storage.queue_state(0, build_saved_state("abc"))
+    if replacement_time == "before_write":
+        storage.queue_state(0, build_state(2))
+    for now in (0.0, RETRY_SECONDS):
+        storage.take_batch(now)
+        if replacement_time == "during_write":
+            storage.queue_state(0, build_state(2))
+        storage.complete_write(False, now)
+        if replacement_time == "after_failure":
+            storage.queue_state(0, build_state(2))
+    write_queued_states(store, storage, 2 * RETRY_SECONDS)
+    for supplier in (storage.archive, GroupCommit(store).archive):
+        assert supplier.is_witness("a")
+        reply = supplier.read_versions("a", RestoreRequest(0, "b", (0, ""), 9, 2))
+        assert [version.model for version in reply.versions] == [b"model 1"]
+    storage.queue_state(0, build_state(3))
+    assert b"model 1" not in storage.take_batch(2 * RETRY_SECONDS).values()

@@ -285,6 +285,10 @@ class WitnessArchive:
                 self._add_witnesses(number, cluster_id, witnesses, ())
                 if round_number := archive.read_round(rows.get, number, cluster_id):
                     self.index.add_rounds(cluster_id, [round_number])
+        # The index now counts these versions, and a retry of `batch` may lack their states.
+        self._unwritten_rows.update(
+            row for row in batch.items() if row[0].startswith(archive.ARCHIVE_PREFIXES)
+        )
         self.set_witness_indexes(self._announced_indexes)
         self._announced_indexes = {}
         self._rows_in_flight = self._unwritten_rows.copy()
