@@ -64,3 +64,43 @@ def test_a_meter_is_stuck_after_a_day_at_any_interval(interval_seconds, hours, i
     (loads,) = generate_loads(1, 5, interval_seconds)
     loads[-hours * 3600 // interval_seconds :] = 50
     assert post_loads(loads, interval_seconds).get_sensor_status(0).is_stuck == is_stuck
+
+
+YOUNG_SENSOR_XFAIL = pytest.mark.xfail(strict=True, reason="a young sensor misses its daily hour")
+
+
+@pytest.mark.parametrize("days", [pytest.param(5, marks=YOUNG_SENSOR_XFAIL), 14, 28])
+@pytest.mark.parametrize(("base_kw", "timer_kw"), [(0.2, 6), (6, 0)])
+def test_a_daily_hour_is_no_fault_of_an_hourly_meter(days, base_kw, timer_kw):
+    loads = np.where(np.arange(24 * days + 2) % 24 == 2, float(timer_kw), base_kw)
+    loads *= np.random.default_rng(0).normal(1, 0.02, len(loads))
+    loads[32] = 9999
+    forecast = post_loads(loads, 3600).compute_forecast(0, None)
+    assert forecast.load_kw == pytest.approx([timer_kw] * 4, abs=1.2)
+
+
+@pytest.mark.parametrize("interval_steps", [1, 2, 4])
+def test_an_append_and_the_sensor_status_repeat_no_window(monkeypatch, interval_steps):
+    loads = np.full(960 - interval_steps + 1, np.nan)
+    loads[::interval_steps] = generate_loads(1, 10, 900 * interval_steps)[0]
+    buffer = create_buffer([loads])
+    workload = create_workload(buffer)
+    buffer.load_histories([0])
+    monkeypatch.setattr("meshfl.readings.buffer.repeat_readings", lambda *_: pytest.fail("called"))
+    for end_step in range(960 + interval_steps, 1200, interval_steps):
+        buffer.add_readings(0, [START_SECONDS + 900 * (end_step - interval_steps)], [end_step % 7])
+        assert buffer.take_changed_devices() == [0] * (end_step % 96 == 0)
+        expected = START_SECONDS + 900 * (end_step - 1), False, interval_steps
+        assert workload.get_sensor_status(0) == expected
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_single_posts_report_the_reading_that_completes_two_days(seed):
+    buffer, old_count = create_buffer([[]]), 0
+    distances = np.random.default_rng(seed).choice([1 + seed % 4] * 6 + [1, 9], 250)
+    for step in distances.cumsum():
+        buffer.add_readings(0, [START_SECONDS + 900 * step], [step])
+        reading_count = buffer.build_repeated_window(0).series.count_readings()
+        assert buffer.take_changed_devices() or not old_count < 192 <= reading_count
+        old_count = reading_count
+    assert old_count >= 192

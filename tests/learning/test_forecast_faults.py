@@ -218,3 +218,44 @@ def test_a_single_household_follows_a_step_after_two_hours():
     loads[:, -8:] *= 3
     ratios = forecast_histories(loads, "local")[:, 0].sum(axis=1) / expected
     assert np.median(ratios) == pytest.approx(1, abs=0.2)
+
+
+def generate_shop_loads():
+    """Return five weeks from a Monday: 100 kW from 08:00 to 18:00 on working days, else 10 kW."""
+    days, slots = np.divmod(np.arange(35 * 96), 96)
+    loads = np.where((days % 7 < 5) & (slots >= 32) & (slots < 72), 100.0, 10.0)
+    return loads * np.random.default_rng(0).normal(1, 0.01, len(loads))
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize(("step_day", "origin_day"), [(21, 22), (25, 28)])
+def test_a_step_keeps_its_new_peak_through_a_night_or_a_weekend(sign, step_day, origin_day):
+    loads, stop = sign * generate_shop_loads(), origin_day * 96 + 32
+    loads[step_day * 96 + 12 :] *= 3
+    actual = forecast_histories([loads[:stop]], "local")[0, :2]
+    np.testing.assert_allclose(actual, sign * 300, rtol=0.2)
+
+
+def test_an_ended_placeholder_does_not_make_an_early_start_a_step():
+    loads = generate_shop_loads()[: 23 * 96 + 32]
+    loads[-28:-20] = 9999
+    loads[-8:] *= 10
+    assert forecast_histories([loads], "local")[0, :2].max() < 135
+
+
+@pytest.mark.parametrize("standby_kw", [0, 60])
+def test_a_second_weekend_shutdown_ends_on_monday(standby_kw):
+    # One device for each age of a fit.
+    loads = 400 + generate_loads(96, days=14)
+    expected = loads[:, 7 * 96 : 8 * 96 - 12].mean(axis=1)
+    loads[:, np.arange(14 * 96) // 96 % 7 >= 5] = standby_kw
+    actual = forecast_histories(loads[:, :-12], "local", horizon=96)[:, 0, 12:].mean(axis=1)
+    np.testing.assert_allclose(actual, expected, rtol=0.2)
+
+
+@pytest.mark.parametrize("step_seconds", [43_200, 86_400])
+@pytest.mark.parametrize("reading_count", [40, 60, 90])
+def test_a_steady_load_stays_steady_at_daily_steps(step_seconds, reading_count):
+    loads = np.random.default_rng(0).normal(460, 9, (21, reading_count))
+    actual = forecast_histories(loads, "local", step_seconds, 1)[:, :2]
+    np.testing.assert_allclose(actual, 460, rtol=0.1)

@@ -7,6 +7,7 @@ from rich.console import Console
 from meshfl.protocol import history
 from meshfl.report.observer import RunObserver
 from meshfl.report.progress import ProgressDisplay
+from meshfl.report.served import get_row_positions
 
 DEVICE_COUNT = 200
 ALL = range(DEVICE_COUNT)
@@ -242,3 +243,12 @@ def test_devices_that_serve_over_links_added_later_count_as_connected(run):
     for round_number in range(1, 6):
         train_round(run, round_number, [*NODES["node-0"], *NODES["node-2"]])
     assert (run.observer.completed_round, run.observer.connected_count) == (5, 140)
+
+
+def test_device_enrolled_again_has_no_model_in_an_earlier_snapshot(run):
+    run.decide_round(1)
+    run.serve_round(1)
+    snapshot = run.observer.get_served_positions()
+    run.add_event([200], history.Provision(("d199",)))
+    run.add_event([200], history.Start(-1))
+    assert get_row_positions(run.observer, snapshot).tolist() == [-1] + [0] * 199

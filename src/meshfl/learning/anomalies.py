@@ -26,8 +26,8 @@ from meshfl.learning.arrays import (
 )
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar, count_slots
 from meshfl.learning.levels import compute_day_factors, find_episodes
-from meshfl.learning.placeholders import remove_placeholders
-from meshfl.learning.shifts import Shift, count_shift_steps, forecast_shifts
+from meshfl.learning.placeholders import is_habit, remove_placeholders
+from meshfl.learning.shifts import Shift, count_shift_steps, forecast_shifts, limit_forecasts
 from meshfl.learning.window import HISTORY_STEPS, MIN_SCALE_KW
 
 # The median day and the band come from this many of the newest days with readings.
@@ -54,6 +54,9 @@ _MIN_ROBUST_DAYS = 19
 _MAX_EPISODE_DAYS = 10
 _MIN_OLDER_DAYS = 2
 _MIN_STEP_DAYS = 2.6
+# A weekly shutdown lasts from most of a day to two days and the adjacent nights.
+_MIN_WEEKEND_DAYS = 0.5
+_MAX_WEEKEND_DAYS = 3
 # Forecasts stay within this multiple of the past peak and trough.
 MAX_FORECAST_PEAKS = 1.8
 # Deviations are ratios for loads above this fraction of the mean, and differences below it.
@@ -155,20 +158,31 @@ def _remove_episodes(loads: Floats, day_factors: Floats, calendar: Calendar) -> 
     usual = np.abs(calendar.unfold_grid(profile[calendar.day_types])[: len(loads)])
     floor = _LINEAR_RANGE * np.nanmean(np.abs(grid)) + np.float32(MIN_SCALE_KW)
     log_ratios = np.log((np.abs(loads) + floor) / (usual + floor))
-    log_ratios[:split] = np.nan
-    loads = loads.copy()
-    for episode in find_episodes(log_ratios, count_shift_steps(slot_count)):
+    loads, newer_ratios = loads.copy(), log_ratios.copy()
+    newer_ratios[:split] = np.nan
+    for episode in find_episodes(newer_ratios, count_shift_steps(slot_count)):
         is_comparable = np.isin(calendar.step_day_types[episode], day_types)
         is_ongoing = episode.stop > steps[-1] - slot_count // 4
         if is_ongoing and is_comparable.sum() > _MIN_STEP_DAYS * slot_count:
-            factor = np.exp(np.nanmedian(log_ratios[episode]))
+            factor = np.exp(np.nanmedian(newer_ratios[episode]))
             later_days = (len(loads) - episode.start) // slot_count
             day_factors[: -later_days - 1] *= factor
             day_factors[-later_days - 1] = np.nan
             loads[: episode.start] *= factor
-        else:
+        elif not _is_weekly(log_ratios, episode, slot_count):
             loads[episode] = np.nan
     return loads
+
+
+def _is_weekly(log_ratios: Floats, episode: slice, slot_count: int) -> bool:
+    """Return whether an `episode` as long as a weekend has the same loads a week apart."""
+    if not _MIN_WEEKEND_DAYS < (episode.stop - episode.start) / slot_count <= _MAX_WEEKEND_DAYS:
+        return False
+    padded = np.pad(log_ratios, 7 * slot_count, constant_values=np.nan)
+    changes = np.abs([padded[episode], padded[14 * slot_count :][episode]] - log_ratios[episode])
+    changes = changes[changes == changes]
+    is_known = len(changes) >= count_shift_steps(slot_count)
+    return is_known and bool(np.median(changes) < np.log(MIN_BAND_RATIO) / 2)
 
 
 def remove_repeated_faults(
@@ -177,8 +191,17 @@ def remove_repeated_faults(
     """Replace the lone faults of a coarse meter with NaN. Repeated, they would count as lasting."""
     if not is_repeat.any():
         return values
-    max_peaks = _select_fault_multiple(values, count_slots(step_seconds))
-    return map_readings(partial(_remove_faults, max_peaks=max_peaks), values, is_repeat)
+    slot_count = count_slots(step_seconds)
+    max_peaks, magnitudes = _select_fault_multiple(values, slot_count), np.abs(values)
+    loads = map_readings(partial(_remove_faults, max_peaks=max_peaks), values, is_repeat)
+    is_removed = np.isnan(loads) & ~np.isnan(values)
+    step_count = int(np.isfinite(values).sum())
+    # As for a placeholder at finer readings, what recurs at a similar size is a switched load.
+    for magnitude in np.unique(magnitudes[is_removed]):
+        is_similar = (magnitudes >= magnitude / 2) & (magnitudes <= magnitude * 2)
+        if is_habit(np.flatnonzero(is_similar & ~is_repeat), step_count, slot_count):
+            np.copyto(loads, values, where=magnitudes == magnitude)
+    return loads
 
 
 def _select_fault_multiple(loads: Floats, slot_count: int) -> float:
@@ -262,6 +285,14 @@ def screen_readings(
     is_confirmed = 2 * distances < np.abs(current - expected)
     excursions = np.where(is_outside & is_confirmed & ~is_lone, current, np.float32(np.nan))
     if shift:
+        rows = shift.weights.any(axis=(1, 2))
+        median_days = limits[rows, 0] / units[rows]
+        shift.forecasts[rows] = limit_forecasts(
+            shift.forecasts[rows],
+            loads[rows] / units[rows],
+            median_days.take(cells[:step_count], axis=1),
+            median_days,
+        )
         units = units[:, None]
         shift = shift._replace(forecasts=shift.forecasts * units, levels=shift.levels * units)
     newest = loads[:, -origin_count - 2 :]

@@ -128,6 +128,8 @@ def _compute_terms(
 def compute_anomalies(series: LoadSeries, expected_loads: Floats) -> Floats:
     """Return the load minus the baseline. A gap repeats the anomaly before it."""
     anomalies = series.typical_loads - expected_loads
+    # A leading gap has no load to repeat, and holds 0.
+    anomalies[:, 0] *= series.observed[:, 0]
     series.fill_gaps(anomalies)
     return anomalies
 

@@ -22,18 +22,26 @@ _Mask = NDArray[np.bool_]
 def remove_placeholders(values: Floats, slot_count: int) -> Floats:
     """Return one device's rounded `values`, [step], with NaN for each fault that has ended."""
     (steps,) = (values == values).nonzero()
-    steps = steps[: np.flatnonzero(values[steps] != values[steps[-1]]).max(initial=-1) + 1]
-    values = values.copy()
-    while (is_fault := _find_fault(np.abs(values[steps]), steps, slot_count)) is not None:
+    stop = np.flatnonzero(values[steps] != values[steps[-1]]).max(initial=-1) + 1
+    steps, final_start, values = steps[:stop], int(steps[stop]), values.copy()
+    while (is_fault := _find_fault(values, steps, final_start, slot_count)) is not None:
         values[steps[is_fault]] = np.nan
         steps = steps[~is_fault]
     return values
 
 
-def _find_fault(magnitudes: Floats, steps: NDArray[np.intp], slot_count: int) -> _Mask | None:
+def _find_fault(
+    values: Floats, steps: NDArray[np.intp], final_start: int, slot_count: int
+) -> _Mask | None:
+    """Return a mask of `steps`, which precede the run of equal `values` from `final_start` on."""
+    magnitudes = np.abs(values[steps])
     for is_suspect in _iterate_suspects(magnitudes, slot_count):
         padded = np.concatenate([[False], is_suspect, [False]])
-        if _is_habit(steps[is_suspect > padded[:-2]], len(steps), slot_count):
+        run_starts = steps[is_suspect > padded[:-2]]
+        # The final run is never removed, but it shows that its value recurs.
+        if abs(values[final_start]) in magnitudes[is_suspect]:
+            run_starts = np.append(run_starts, final_start)
+        if is_habit(run_starts, len(steps), slot_count):
             continue
         # The adjacent steps can average the fault with valid readings.
         is_affected = padded[:-2] | is_suspect | padded[2:]
@@ -61,7 +69,7 @@ def _iterate_suspects(magnitudes: Floats, slot_count: int) -> Iterator[_Mask]:
             yield is_suspect
 
 
-def _is_habit(run_starts: NDArray[np.intp], reading_count: int, slot_count: int) -> bool:
+def is_habit(run_starts: NDArray[np.intp], reading_count: int, slot_count: int) -> bool:
     if len(run_starts) != 2:
         return len(run_starts) > 2
     is_weekly = abs((run_starts[1] - run_starts[0]) / slot_count - _WEEK_DAYS) <= 0.25

@@ -7,7 +7,7 @@ import numpy as np
 from meshfl.learning.forecaster import round_readings
 from meshfl.learning.window import find_readings
 from meshfl.readings.buffer import ReadingBuffer
-from meshfl.readings.coarse_readings import DISTANCE_COUNT
+from meshfl.readings.coarse_readings import DISTANCE_COUNT, MAX_INTERVAL_SECONDS
 from meshfl.readings.series import DAY_SECONDS, MAX_PLAUSIBLE_LOAD_KW
 
 # A sensor is stuck if a day of readings, and at least this many, round to one value.
@@ -24,12 +24,9 @@ class SensorStatus(NamedTuple):
 
 def inspect_sensor(buffer: ReadingBuffer, device: int) -> SensorStatus | None:
     """Return None if the device has no readings."""
-    step_seconds, recent = buffer.step_seconds, buffer.get_window(device, DISTANCE_COUNT + 1)
-    # Most sensors have no gap in these steps, and vary by more than rounding hides.
-    loads = recent.values.tolist()
-    has_no_gap = sum(map(abs, loads)) <= MAX_PLAUSIBLE_LOAD_KW
-    if has_no_gap and max(loads) - min(loads) > 0.01 * abs(loads[-1]):
-        return SensorStatus((recent.end_step - 1) * step_seconds, False)
+    if status := _inspect_regular_sensor(buffer, device):
+        return status
+    step_seconds = buffer.step_seconds
     window = buffer.build_repeated_window(device)
     first_step, values = window.series
     if not len(indexes := np.flatnonzero(find_readings(values))):
@@ -41,3 +38,19 @@ def inspect_sensor(buffer: ReadingBuffer, device: int) -> SensorStatus | None:
     is_stuck = np.minimum(durations, DAY_SECONDS // _MIN_STUCK_READINGS).sum() >= DAY_SECONDS
     newest_timestamp = (first_step + int(indexes[-1])) * step_seconds
     return SensorStatus(newest_timestamp, bool(is_stuck), 1 + window.count_final_repeats())
+
+
+def _inspect_regular_sensor(buffer: ReadingBuffer, device: int) -> SensorStatus | None:
+    """Return None unless the newest readings are evenly spaced, and vary by more than rounding."""
+    for interval in range(1, max(MAX_INTERVAL_SECONDS // buffer.step_seconds, 1) + 1):
+        recent = buffer.get_window(device, DISTANCE_COUNT * interval + 1)
+        loads = recent.values[::-interval].tolist()
+        # A gap makes the sum NaN.
+        if not sum(map(abs, loads)) <= MAX_PLAUSIBLE_LOAD_KW:
+            continue
+        is_even = interval == 1 or recent.count_readings() == len(loads) > DISTANCE_COUNT
+        if is_even and max(loads) - min(loads) > 0.01 * abs(loads[0]):
+            newest_step = recent.end_step + interval - 2
+            return SensorStatus(newest_step * buffer.step_seconds, False, interval)
+        break
+    return None

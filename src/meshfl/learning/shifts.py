@@ -98,17 +98,30 @@ def forecast_shifts(
     levels = _find_usual_levels(loads, is_outside, is_regular, median_days, slot_count)
     # One reading suffices to show that the load is returning.
     levels = loads.clip(np.minimum(levels, expected_past), np.maximum(levels, expected_past))
-    lasting_loads = compute_median_of_three(loads)[origins]
-    forecasts = _limit_forecasts(usual * slopes + offsets[origins], lasting_loads, median_days)
-    return Shift(forecasts, weights, np.abs(slopes), levels[origins])
+    return Shift(usual * slopes + offsets[origins], weights, np.abs(slopes), levels[origins])
 
 
-def _limit_forecasts(forecasts: Floats, lasting_loads: Floats, median_days: Floats) -> Floats:
-    """Keep `forecasts` within the usual levels on each side on which the load has not left them."""
-    low = _MAX_LEVEL_RATIO * median_days.min(axis=1, initial=0)[:, None, None]
-    high = _MAX_LEVEL_RATIO * median_days.max(axis=1, initial=0)[:, None, None]
-    forecasts = np.where(lasting_loads <= high, np.minimum(forecasts, high), forecasts)
-    return np.where(lasting_loads >= low, np.maximum(forecasts, low), forecasts)
+def limit_forecasts(
+    forecasts: Floats, loads: Floats, expected_loads: Floats, median_days: Floats
+) -> Floats:
+    """Keep a shift's `forecasts` within the usual levels on each side that the load has not left.
+
+    A load that has left them must return to `expected_loads` before the limit applies again.
+    Both series cover the whole window, since a step's last peak can precede a weekend.
+    """
+    origins, steps = slice(-forecasts.shape[2], None), np.arange(1, loads.shape[1] + 1)
+    lasting_loads = compute_median_of_three(loads)
+    tolerances = (_MAX_LEVEL_RATIO - 1) * np.abs(expected_loads)
+    is_expected = compute_median_of_three(np.abs(loads - expected_loads) - tolerances) <= 0
+    for sign in (1, -1):
+        limits = _MAX_LEVEL_RATIO * (sign * median_days).max(axis=1, initial=0, keepdims=True)
+        has_returned = is_expected & (sign * expected_loads > MIN_SCALABLE_LOAD)
+        events = np.array([sign * lasting_loads > limits, has_returned])
+        exit_steps, return_steps = np.maximum.accumulate(events * steps, axis=2)[:, :, origins]
+        is_unlimited = (exit_steps > return_steps) | np.isnan(lasting_loads[:, origins])
+        limited = sign * np.minimum(sign * forecasts, limits[:, None])
+        forecasts = np.where(is_unlimited[:, None], forecasts, limited)
+    return forecasts
 
 
 def _find_usual_levels(

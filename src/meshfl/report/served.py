@@ -44,8 +44,11 @@ def get_row_positions(
     observer: RunObserver, served_positions: NDArray[np.int32]
 ) -> NDArray[np.int32]:
     """Reorder the members' `served_positions` from device indexes to the fleet's rows."""
-    indexes = observer.topology.row_indexes
-    return np.where((indexes >= 0) & observer.is_member[indexes], served_positions[indexes], -1)
+    indexes, is_member = observer.topology.row_indexes, observer.is_member
+    # An earlier round's snapshot lacks the indexes of devices that were enrolled later.
+    padding = 0, len(is_member) - len(served_positions)
+    positions = np.pad(served_positions, padding, constant_values=-1)
+    return np.where((indexes >= 0) & is_member[indexes], positions[indexes], -1)
 
 
 def find_member_rows(observer: RunObserver) -> NDArray[np.intp]:
