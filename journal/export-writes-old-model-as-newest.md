@@ -12,3 +12,7 @@ answers with its own head.
 
 **Test.** `test_export_through_a_node_without_a_quorum_writes_no_newest_model` in
 `tests/operations/test_client_results.py`.
+
+**Cost.** A node without a quorum cannot tell stopped peers from a majority that trains, so it no longer exports a newest
+model. The script `long_history` expected that. An independently written variant, which accepts this refusal and requires
+the export by `--version` and through all nodes, passes.
