@@ -1,16 +1,22 @@
 """A cluster whose head's model is in no cache continues from the archives."""
 
+from functools import partial
+from types import SimpleNamespace
+
 import pytest
 
 from meshfl.faults.actions import SetDeviceRunning
+from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.policy import SetFrozen
 from meshfl.protocol.records import compute_hash
+from meshfl.rounds.head_recovery import HeadRecovery
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet
 from tests.rounds.support import run_to_round
 from tests.support.simulated_fleet import (
     check_promises,
     find_smallest_cluster,
     get_cluster_entry,
+    get_newest_epoch,
     start_simulation,
 )
 
@@ -55,3 +61,18 @@ def test_a_cluster_continues_from_a_head_that_is_only_in_the_archives(monkeypatc
         assert None not in base_models
         assert head.model_hash in map(compute_hash, base_models)
     check_promises(simulation)
+
+
+def test_a_round_is_repeated_once_if_too_few_members_had_the_heads_model():
+    with start_simulation(LightFleet(12, 3, 1)) as simulation:
+        run_to_round(simulation, 3)
+        epoch = get_newest_epoch(simulation)
+    [entry], cached, requests = epoch.record.clusters, {}, []
+    models = SimpleNamespace(
+        models=cached, add_model=partial(cached.setdefault, entry.head.model_hash)
+    )
+    total = ClusterSum(0, 12, 0, 1, entry.head.round, b"update", b"model")
+    recovery = HeadRecovery(None, models)
+    for _ in range(2):
+        assert not recovery.select_forced_models(epoch, [total], lambda: requests.append(True))
+    assert (list(cached.values()), requests) == ([b"model"], [True])

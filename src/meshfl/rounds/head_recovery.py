@@ -11,6 +11,7 @@ from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.archive_messages import ArchivedVersion, VersionQuery
 from meshfl.protocol.records import Epoch, Version
 from meshfl.rounds.models import ModelCache
+from meshfl.rounds.sums import count_required_updates
 from meshfl.rounds.version_lookup import VersionLookup
 
 
@@ -32,7 +33,17 @@ class HeadRecovery:
         results, self._results, forced_hashes = self._results, {}, {}
         for index, head in enumerate(entry.head for entry in epoch.record.clusters):
             base_round = totals[index].base_round if index in totals else 0
-            if base_round >= head.round or head.model_hash in self._models.models:
+            if head.model_hash in self._models.models:
+                continue
+            if base_round >= head.round:
+                total = totals.get(index)
+                required_count = (
+                    count_required_updates(epoch.record.clusters[index], total) if total else 0
+                )
+                if total and total.base_model and total.update_count < required_count:
+                    # The other members can fetch the model only now, so their round is repeated.
+                    self._models.add_model(total.base_model)
+                    on_result()
                 continue
             if (versions := results.get(head)) is not None:
                 self._results[head] = versions
