@@ -50,12 +50,13 @@ def test_letters_of_a_name_are_no_unit(tmp_path, title, header, expected):
         ("", "MW-01,MW-02"),
         ("Values in kW\n", "W-01,W-02"),
         ("", "Feeder MW,Feeder N"),
+        ("", "F1_W,F2_W,F3"),
         ("Customer,Watts\n", "a,b"),
         ("Load profile for Watts substation\n", "a,b"),
     ],
 )
 def test_a_symbol_that_may_be_a_name_needs_the_unit(tmp_path, title, header):
-    text = title + build_hours(header, ["2,2"])
+    text = title + build_hours(header, ["2" + ",2" * header.count(",")])
     with pytest.raises(InputError, match="--unit"):
         import_csv(tmp_path, text, f"{UTC} --meter-columns")
     rows = import_csv(tmp_path, text, f"{UTC} --meter-columns --unit kW")
@@ -378,12 +379,52 @@ def test_an_export_file_neither_hides_a_conflict_nor_becomes_load(tmp_path):
         build_table("Meter,kW", [(60, "a,2")]),
         build_table("Meter,Export kW", [(120, "a,9")]),
     )
-    assert import_tables(tmp_path, [both, net, exported]) == [2, 2]
+    with pytest.raises(InputError, match="--missing-channel"):
+        import_tables(tmp_path, [both, net, exported])
+    assert import_tables(tmp_path, [both, net, exported], "--missing-channel gap") == [2, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="a lone import column counts as the whole load")
-def test_an_import_file_lacks_the_export_of_the_other_files(tmp_path):
+@pytest.mark.parametrize(("header", "row"), [("Import kW", "a,3"), ("Channel,kW", "a,Import,3")])
+def test_an_import_file_lacks_the_export_of_the_other_files(tmp_path, header, row):
     both = build_hours("Meter,Import kW,Export kW", ["a,3,1"] * 9)
-    assert (
-        import_tables(tmp_path, [both, build_table("Meter,Import kW", [(540, "a,3")])]) == [2] * 9
-    )
+
+    def import_with(hours, flags=""):
+        lone = build_table(f"Meter,{header}", [(60 * hour, row) for hour in hours])
+        return import_tables(tmp_path, [both, lone], flags)
+
+    assert import_with([9]) == [2] * 9
+    for hours in ([9, 10, 11], [8]):
+        with pytest.raises(InputError, match="--missing-channel gap"):
+            import_with(hours)
+        assert import_with(hours, "--missing-channel gap") == [2] * 9
+    assert import_with([9, 10, 11], "--missing-channel zero") == [2] * 9 + [3] * 3
+
+
+def test_an_import_file_is_the_load_of_a_meter_without_export(tmp_path):
+    both = build_hours("Meter,Import kW,Export kW", ["a,3,", "a,2,", "b,3,1"])
+    lone = build_table("Meter,Import kW", [(120, "a,4")])
+    assert import_tables(tmp_path, [both, lone]) == [3, 2, 4, 2]
+
+
+def test_directions_that_take_turns_are_kept_beside_another_layout(tmp_path):
+    alternating = build_hours("Meter,Import kW,Export kW", ["a,3,", "a,,1"] * 2)
+    net = build_table("Meter,kW", [(240, "a,4")])
+    assert import_tables(tmp_path, [alternating, net]) == [3, -1, 3, -1, 4]
+
+
+def test_an_import_file_and_a_later_export_file_do_not_take_turns(tmp_path):
+    imported = build_hours("Meter,Import kW", ["a,3"] * 2)
+    exported = build_table("Meter,Export kW", [(120, "a,1"), (180, "a,1")])
+    with pytest.raises(InputError, match="--missing-channel"):
+        import_tables(tmp_path, [imported, exported])
+    assert import_tables(tmp_path, [imported, exported], "--missing-channel zero") == [3, 3, -1, -1]
+
+
+@pytest.mark.parametrize("name", ["Import Phase", "Tariff"])
+def test_equal_numbered_parts_are_no_totals(tmp_path, name):
+    rows = [(0, f"{name}{number},2") for number in (1, 2, 3)]
+    assert import_loads(tmp_path, build_table("Channel,kW", rows)) == [6]
+
+
+def test_a_padded_and_wrapped_header_keeps_its_unit(tmp_path):
+    assert import_loads(tmp_path, build_hours(' "Load\n(W)"', [2000, 1000])) == [2, 1]

@@ -71,13 +71,17 @@ def _find_time_columns(line: bytes, delimiter: str) -> set[int]:
 def read_header_rows(file: IO[str], delimiters: str, max_length: int) -> Iterator[str]:
     """Yield each row with its line breaks, and empty strings after the end of `file`."""
 
+    def find_cells(data: bytes) -> list[re.Match[bytes]]:
+        """In a header, spaces may precede an opening quote."""
+        return find_multiline_cells(re.sub(rb'(?<! ) +"', b'"', data), delimiters)
+
     def read_continuation(text: str) -> str | None:
         """Return the lines that close the cells that `text` opens, or None if none do."""
         continuation = ""
-        cells = find_multiline_cells(text.encode(), delimiters)
+        cells = find_cells(text.encode())
         while cells and not cells[-1]["quote"]:
             continuation += (line := file.readline(max_length))
-            cells = find_multiline_cells(cells[-1][0] + line.encode(), delimiters)
+            cells = find_cells(cells[-1][0] + line.encode())
             is_malformed = cells[0]["quote"] and cells[0]["end"] is None
             is_too_long = len(cells[0][0].splitlines()) > _MAX_HEADER_CELL_LINES
             if not line or is_malformed or is_too_long or len(continuation) > max_length:

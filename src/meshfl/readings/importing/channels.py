@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 from functools import reduce
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
@@ -16,7 +17,6 @@ from meshfl.readings.importing.vocabulary import (
     names_single_part,
 )
 
-INCOMPLETE_INTERVALS = "intervals that lack a channel, left as gaps (--missing-channel)"
 # Tariff registers alternate, but both can have a row for the interval in which the tariff changes.
 _MAX_OVERLAP_SHARE = 0.1
 # A channel that lacks more of a meter's intervals may have rows only while it is not zero.
@@ -30,6 +30,7 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
 
     A table with several value columns is complete. Those with one complete each other,
     and also the tables with a channel column if one of the two kinds holds only export.
+    Those without a direction are complete if no table of one direction has any of their times.
     """
     columns: dict[str, set[str]] = defaultdict(set)
     for key in parts:
@@ -37,22 +38,64 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     names = {key.channel.name for key in parts} - {""}
     has_named_import = any(find_direction(name) in (None, Direction.IMPORT) for name in names)
     are_kinds_complete = has_named_import and any(key.channel == Channel() for key in parts)
-    groups: dict[tuple[frozenset[str], bool], dict[SeriesKey, Meter]] = defaultdict(dict)
+    lone_keys = {key for key in parts if len(columns[key.source]) == 1}
+    net_keys = {key for key in lone_keys if key.channel == Channel() and not key.is_named_import}
+    net, directed = ([parts[key] for key in keys] for keys in (net_keys, lone_keys - net_keys))
+    if directed and np.isin(_add_meters(net).timestamps, _add_meters(directed).timestamps).any():
+        net_keys = set()
+    groups: dict[tuple[frozenset[str], bool, bool], dict[SeriesKey, Meter]] = defaultdict(dict)
     for key, meter in parts.items():
-        netted_columns = frozenset(columns[key.source] if len(columns[key.source]) > 1 else ())
-        groups[netted_columns, are_kinds_complete and not key.channel.name][key] = meter
+        netted_columns = frozenset(() if key in lone_keys else columns[key.source])
+        is_column_kind = are_kinds_complete and not key.channel.name
+        groups[netted_columns, is_column_kind, key in net_keys][key] = meter
     return list(groups.values())
 
 
-def list_imports(
-    device_id: str, parts: dict[SeriesKey, Meter], options: ImportOptions
-) -> list[Meter]:
-    subtracted = _select_subtracted(device_id, {key.channel.name for key in parts}, options)
-    return [
-        meter
-        for key, meter in parts.items()
-        if not (key.channel.is_subtracted_column or key.channel.name in subtracted)
-    ]
+def find_incomplete_intervals(
+    device_id: str, groups: list[dict[SeriesKey, Meter]], options: ImportOptions
+) -> list[NDArray[np.int64]]:
+    """Return for each of `groups` the times at which it lacks a direction that the meter has."""
+    times: dict[tuple[int, Direction | None], list[NDArray[np.int64]]] = defaultdict(list)
+    for index, group in enumerate(groups):
+        subtracted = _select_subtracted(device_id, {key.channel.name for key in group}, options)
+        for key, meter in group.items():
+            if len(meter.loads):
+                times[index, _get_direction(key, subtracted)].append(meter.timestamps)
+    has_export = any(direction == Direction.EXPORT for _, direction in times)
+    incomplete = []
+    for index in range(len(groups)):
+        imports, exports, net_loads = (
+            np.concatenate([np.empty(0, np.int64), *times[index, direction]])
+            for direction in (Direction.IMPORT, Direction.EXPORT, None)
+        )
+        # `net_channels` decides for a group with both directions, whose rows may take turns.
+        lone_imports = imports if has_export and not len(exports) else imports[:0]
+        lone_exports = exports[:0] if len(imports) else np.setdiff1d(exports, net_loads)
+        incomplete.append(np.union1d(lone_imports, lone_exports))
+    return incomplete
+
+
+def _get_direction(key: SeriesKey, subtracted_channels: set[str]) -> Direction | None:
+    """Return whether the series of `key` is import or export, or None for net load."""
+    if key.channel.is_subtracted_column or key.channel.name in subtracted_channels:
+        return Direction.EXPORT
+    named = find_direction(key.channel.name) or find_direction(key.channel.column)
+    if named in (Direction.EXPORT, Direction.GENERATION):
+        # A flag adds this series, because its values are signed as net load.
+        return Direction.EXPORT
+    return Direction.IMPORT if named or key.is_named_import else None
+
+
+def count_incomplete_intervals(
+    device_id: str, count: int, total_count: int, options: ImportOptions, readings: RawReadings
+) -> None:
+    """Report `count` of `total_count` intervals as gaps, or refuse so many without a flag."""
+    if options.missing_channel is None and count > _MAX_GAP_SHARE * total_count:
+        raise InputError(
+            f"meter {device_id!r} lacks a channel in {count:,} of {total_count:,} "
+            "intervals; pass --missing-channel zero or --missing-channel gap"
+        )
+    readings.counts["intervals that lack a channel, left as gaps (--missing-channel)"] += count
 
 
 def net_channels(
@@ -79,19 +122,14 @@ def net_channels(
         readings.add_note(f"{noun.title()} {name!r} is {verb} net load (--subtract-{noun}).")
     for group in (imports, exports):
         _refuse_total(device_id, group, options)
-    terms = _join_alternating(
-        [*_join_alternating(imports.values()), *_join_alternating(exports.values())]
-    )
+    terms = [*_join_alternating(imports.values()), *_join_alternating(exports.values())]
+    if _are_interleaved(_add_meters(imports.values()), _add_meters(exports.values())):
+        terms = _join_alternating(terms)
     total = _add_meters(terms)
     is_gap = np.zeros(len(total.timestamps), np.bool_)
     for term in terms if options.missing_channel != MissingChannelPolicy.ZERO else ():
         is_gap |= ~np.isin(total.timestamps, term.timestamps, assume_unique=True)
-    if options.missing_channel is None and is_gap.sum() > _MAX_GAP_SHARE * len(is_gap):
-        raise InputError(
-            f"meter {device_id!r} lacks a channel in {is_gap.sum():,} of {len(is_gap):,} "
-            "intervals; pass --missing-channel zero or --missing-channel gap"
-        )
-    readings.counts[INCOMPLETE_INTERVALS] += int(is_gap.sum())
+    count_incomplete_intervals(device_id, int(is_gap.sum()), len(is_gap), options, readings)
     return Meter(total.timestamps[~is_gap], total.loads[~is_gap])
 
 
@@ -159,6 +197,12 @@ def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) 
         f"meter {device_id!r} has {problem}; pass --add-channel, --subtract-channel or "
         f"--ignore-channel for each of {sorted(names)[:12]}"
     )
+
+
+def _are_interleaved(first: Meter, second: Meter) -> bool:
+    """Return whether one series resumes after the other, unlike files of successive periods."""
+    is_first = np.isin(np.setxor1d(first.timestamps, second.timestamps), first.timestamps)
+    return bool(np.diff(is_first).sum() > 1)
 
 
 def _join_alternating(meters: Iterable[Meter]) -> list[Meter]:

@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.importing.channels import (
-    INCOMPLETE_INTERVALS,
+    count_incomplete_intervals,
+    find_incomplete_intervals,
     group_channels,
-    list_imports,
     net_channels,
 )
 from meshfl.readings.importing.interval_lengths import MeterIntervals, measure_fleet_interval
@@ -185,15 +185,13 @@ class Cleaner:
             return self._net_channels(device_id, parts)
         positions = {key: position for position, key in enumerate(parts)}
         meters, ranks, incomplete = [], [], []
-        for group in groups:
+        lone_times = find_incomplete_intervals(device_id, groups, options)
+        for group, times in zip(groups, lone_times, strict=True):
             meter = self._net_channels(device_id, group)
-            has_import = np.full(
-                len(meter.loads), options.missing_channel == MissingChannelPolicy.ZERO
-            )
-            for part in list_imports(device_id, group, options):
-                has_import |= np.isin(meter.timestamps, part.timestamps)
-            incomplete.append(meter.timestamps[~has_import])
-            meter = Meter(meter.timestamps[has_import], meter.loads[has_import])
+            is_gap = np.isin(meter.timestamps, times)
+            is_gap &= options.missing_channel != MissingChannelPolicy.ZERO
+            incomplete.append(meter.timestamps[is_gap])
+            meter = Meter(meter.timestamps[~is_gap], meter.loads[~is_gap])
             # Among duplicates, each load ranks as the file that it was taken from.
             rank = np.zeros(len(meter.loads), np.int64)
             for key in reversed(group) if options.duplicates == DuplicatePolicy.FIRST else group:
@@ -201,12 +199,15 @@ class Cleaner:
             meters.append(meter)
             ranks.append(rank)
         (timestamps, loads), order = _join_meters(meters), np.concatenate(ranks).argsort()
-        if len(overlap := np.intersect1d(timestamps, np.concatenate(incomplete))):
+        gaps = np.unique(np.concatenate(incomplete))
+        if options.missing_channel is None and len(overlap := np.intersect1d(timestamps, gaps)):
             raise InputError(
-                f"meter {device_id!r} has its export at {format_timestamp(overlap[0])} in two "
-                "files, one of them without the import; merge these files, or omit one"
+                f"meter {device_id!r} has values at {format_timestamp(overlap[0])} in two files, "
+                "one of them without import or without export; merge these files, or pass "
+                "--missing-channel gap to skip the incomplete rows"
             )
-        self._readings.counts[INCOMPLETE_INTERVALS] += sum(map(len, incomplete))
+        total_count = len(np.union1d(timestamps, gaps))
+        count_incomplete_intervals(device_id, len(gaps), total_count, options, self._readings)
         return self._merge_duplicates(device_id, Meter(timestamps[order], loads[order]))
 
     def _net_channels(self, device_id: str, group: dict[SeriesKey, Meter]) -> Meter:

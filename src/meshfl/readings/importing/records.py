@@ -55,6 +55,8 @@ class SeriesKey(NamedTuple):
     has_numbered_intervals: bool = False
     # The table has a column per meter, so an empty cell may lie in another meter's row.
     shares_rows: bool = False
+    # The header names import, so the series is no net load.
+    is_named_import: bool = False
 
 
 class Meter(NamedTuple):

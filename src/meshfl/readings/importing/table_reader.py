@@ -40,7 +40,13 @@ from meshfl.readings.importing.units import (
     names_other_quantity,
     strip_unit_suffix,
 )
-from meshfl.readings.importing.vocabulary import ENERGY_WORDS, REGISTER_WORDS, has_word
+from meshfl.readings.importing.vocabulary import (
+    ENERGY_WORDS,
+    REGISTER_WORDS,
+    Direction,
+    find_direction,
+    has_word,
+)
 from meshfl.readings.series import DAY_SECONDS, measure_interval
 from meshfl.readings.topology import find_summary_label
 
@@ -215,6 +221,7 @@ class TableReader:
                 is_named_register=has_word(quantity, REGISTER_WORDS),
                 has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
                 shares_rows=values.are_meters and len(indexes) > 1,
+                is_named_import=find_direction(quantity) == Direction.IMPORT,
             )
             keys.append(key)
         return keys

@@ -66,12 +66,16 @@ def find_meter_units(headers: Sequence[str]) -> list[UnitMention | None]:
     """Return the unit in each header of a table with one column per meter."""
     units = [find_unit(header) for header in headers]
     is_shared = all(units)
+    # Beside "Feeder E", "Feeder W" is a name. A direction does not end most names.
+    is_watt_usual = 2 * units.count(Unit.W) > len(units)
     mentions: list[UnitMention | None] = []
     for header, unit in zip(headers, units, strict=True):
         if unit and (_is_unmistakable(header, unit) or (is_shared and _is_last_word(header))):
             mentions.append(UnitMention(unit, True, header))
         elif unit and (
-            is_shared or _is_bracketed(header) or (_is_last_word(header) and unit != Unit.W)
+            is_shared
+            or _is_bracketed(header)
+            or (_is_last_word(header) and (unit != Unit.W or is_watt_usual))
         ):
             mentions.append(UnitMention(unit, False, header))
         else:

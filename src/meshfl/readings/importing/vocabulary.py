@@ -70,8 +70,8 @@ OTHER_QUANTITY_WORDS = (
 )
 # Phases and tariffs, whose loads add up to one meter's.
 PART_WORDS = (
-    r"l[123]|t[1-4]|phase|fase|(on|off)?peak|shoulder|day|night|dag|nacht|jour|nuit|ht|nt|hp|hc"
-    r"|tarif+a?|controlled|cl"
+    r"l[123]|t[1-4]|(ph|f)ase[123]?|(on|off)?peak|shoulder|day|night|dag|nacht|jour|nuit"
+    r"|ht|nt|hp|hc|tarif+a?[1-4]?|controlled|cl"
 )
 # These name a quantity, but also begin the names of sites, as in "Gas Works" or "Peak Road".
 SITE_PREFIX_WORDS = "gas|solar|pv|power|energy|day|night|peak|price|flag|reading|production"
