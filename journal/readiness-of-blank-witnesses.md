@@ -25,8 +25,7 @@ Sets of version numbers were rejected on paper: each skipped epoch adds a run, s
 **Cost.** About 10 bytes per cluster in the collect answers on the holders' paths (computed). While all holders of some version
 are absent, every blank or new device is unready, also one that witnessed nothing. The index is rebuilt once.
 
-**Left.** A cluster that has ended has no head. Each node records its last announced round instead. If no connected
-holder has that record, only the gaps below the highest reachable round are noticed.
+A cluster that has ended has no head; see [its final round](ended-cluster-readiness.md).
 
 **Tests.** `test_readiness_does_not_wait_for_the_round_interval` and
 `test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions` in `tests/rounds/test_witness_succession.py`.

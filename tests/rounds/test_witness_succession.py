@@ -8,11 +8,12 @@ import pytest
 from pyroaring import BitMap
 
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
-from meshfl.host.archive import encode_version
+from meshfl.host.archive import INDEX_PREFIX, encode_version
 from meshfl.host.witness_archive import WitnessArchive
 from meshfl.protocol.archive_messages import ArchivedVersion, PolledDevice, RestoreReply
 from meshfl.protocol.policy import SetFrozen, SetSettings
-from meshfl.protocol.records import Version, compute_hash
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
+from meshfl.protocol.round_coverage import encode_coverage, list_final_rounds
 from meshfl.protocol.witness_filter import may_contain
 from meshfl.rounds import witness_succession
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
@@ -233,7 +234,6 @@ def test_a_node_is_unready_while_the_last_unrevoked_witness_is_cut_off(profile, 
     assert list_lost_versions(simulation, saves, hosts) == set()
 
 
-@pytest.mark.xfail(strict=True, reason="only a proposer's node is unready for a cut-off witness")
 def test_a_node_is_unready_for_a_cut_off_witness_while_the_fleet_has_no_proposer():
     with start_simulation(ONE_DEVICE_NODES) as simulation:
         run_to_round(simulation, 3)
@@ -247,6 +247,74 @@ def test_a_node_is_unready_for_a_cut_off_witness_while_the_fleet_has_no_proposer
         revoke_devices(simulation, device_ids.values())
         connected = hosts.keys() - {kept_node, *device_ids}
         assert any(hosts[node].count_restoring_devices() for node in connected)
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("kept_index", range(3))
+def test_some_node_is_unready_for_a_cut_off_witness_through_a_failover(profile, kept_index):
+    fleet = LightFleet(13, 13, 1, mean_degree=12, round_interval_seconds=900)
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(20)
+        revoked_ids = list(list_saves(simulation, 2)[0].witnesses)
+        [kept_node] = find_nodes(simulation, [revoked_ids.pop(kept_index)])
+        cut_off_nodes(simulation, {kept_node})
+        revoke_devices(simulation, revoked_ids)
+        hosts = {n: h for n, h in simulation.get_hosts().items() if h.specs and n != kept_node}
+
+        def is_fleet_ready():
+            return not any(host.count_restoring_devices() for host in hosts.values())
+
+        assert not is_fleet_ready() and not simulation.run_until(is_fleet_ready, 2000)
+        # The remaining 5 of 11 voters have no quorum, and so no proposer.
+        for node in sorted(hosts, key=lambda node: not hosts[node].get_proposers())[:5]:
+            simulation.apply_action(StopNode(node, "crash"))
+            del hosts[node]
+        simulation.run_for(2000)
+        assert not is_fleet_ready()
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_readiness_after_a_revocation_does_not_wait_for_the_round_interval(profile, is_frozen):
+    fleet = replace(ONE_DEVICE_NODES, round_interval_seconds=900)
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.issue_directive(0, SetFrozen(is_frozen))
+        simulation.run_for(200)
+        hosts = simulation.get_hosts()
+        revoked_node, absent_node, *_ = (n for n in hosts if hosts[n].archive.is_empty())
+        cut_off_nodes(simulation, {absent_node})
+        revoke_devices(simulation, [spec.device_id for spec in hosts[revoked_node].specs.values()])
+        simulation.run_for(20)
+        simulation.apply_action(SetCuts(frozenset()))
+        for node in hosts.keys() - {revoked_node}:
+            run_until_ready(simulation, node, timeout_seconds=120)
+
+
+@pytest.mark.parametrize("index_format", [None, b"2"])
+@pytest.mark.parametrize("prefixes", [(b"host/model/",), (b"host/model/", b"host/version/")])
+def test_an_earlier_index_stops_claiming_versions_that_the_store_lacks(index_format, prefixes):
+    lost, kept = (
+        ArchivedVersion(Version("c1", n, n, compute_hash(model)), tuple("abc"), 0.5, model)
+        for n, model in ((1, b"lost"), (2, b"kept"))
+    )
+    store = MemoryStore(encode_version(lost) | encode_version(kept))
+
+    def reopen_archive(archive):
+        archive.extend_batch(batch := {}, ())
+        store.write_batch(batch)
+        return WitnessArchive(store)
+
+    complete_digests = reopen_archive(WitnessArchive(store)).build_digests("a", 9)
+    dropped_keys = [key for key in encode_version(lost) if key.startswith(prefixes)]
+    store.write_batch(dict.fromkeys(dropped_keys) | {INDEX_PREFIX: index_format})
+    archive = reopen_archive(WitnessArchive(store))
+    expected = WitnessArchive(MemoryStore(encode_version(kept)))
+    assert archive.build_digests("a", 9) == expected.build_digests("a", 9) != complete_digests
+    assert archive.index.rounds == {"c1": BitMap([2])}
+    archive.add_versions([lost])
+    assert reopen_archive(archive).build_digests("a", 9) == complete_digests
 
 
 def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():
@@ -331,12 +399,12 @@ def test_a_blank_device_is_unready_while_no_connected_node_knows_its_versions(
     assert is_revoked or list_missing_copies(simulation, saves) == []
 
 
-@pytest.mark.xfail(strict=True, reason="no disk has a record of the ended cluster's last round")
 def test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_were_replaced():
     fleet = LightFleet(11, 11, 1, mean_degree=10, round_interval_seconds=900)
     with start_simulation(fleet) as simulation:
         run_to_round(simulation, 3)
-        witness_nodes = find_nodes(simulation, list_saves(simulation, 1)[0].witnesses)
+        saves = list_saves(simulation, 3)
+        witness_nodes = find_nodes(simulation, saves[0].witnesses)
         other_nodes = sorted(set(range(11)) - set(witness_nodes))
         cut_off_nodes(simulation, set(witness_nodes))
         simulation.issue_directive(other_nodes[0], SetSettings((("horizon", 8),)))
@@ -348,3 +416,20 @@ def test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_we
         restart_node(simulation, witness_nodes[0], "empty")
         simulation.run_for(1000)
         assert simulation.get_hosts()[witness_nodes[0]].count_restoring_devices()
+        simulation.apply_action(SetCuts(frozenset()))
+        for node in range(11):
+            run_until_ready(simulation, node, timeout_seconds=60)
+    assert list_missing_copies(simulation, saves) == []
+
+
+@pytest.mark.parametrize(
+    ("held_rounds", "final_round"), [({}, 4), ({"c1": [5]}, 5), ({"/c1": [5]}, 5)]
+)
+def test_an_ended_head_is_expected_only_once_a_node_has_reported_it(held_rounds, final_round):
+    ended, current = (ClusterEntry(Version(cluster_id, 7, 5), 3) for cluster_id in ("c1", "c2"))
+    coverage = encode_coverage({key: BitMap(rounds) for key, rounds in held_rounds.items()})
+    head = build_epoch(9, range(6), clusters=(ended, current))
+    final_rounds = list_final_rounds(coverage, head, [current])
+    assert final_rounds == (("c1", final_round),)
+    head = build_epoch(10, range(6), clusters=(current,), final_rounds=final_rounds)
+    assert list_final_rounds(None, head, [current]) == final_rounds

@@ -33,7 +33,9 @@ from meshfl.protocol.witness_filter import (
 # A scan of this many rows takes about 10 ms. It exceeds the number of clusters.
 SCAN_ROW_COUNT = 2048
 # The value of the row that marks the index as complete. With another, the store is indexed again.
-_INDEX_FORMAT = b"2"
+_INDEX_FORMAT = b"3"
+# An index of this format may claim versions whose rows a failed write dropped. It is checked once.
+_UNCHECKED_FORMAT = b"2"
 _ROUNDS_PREFIX = archive.INDEX_PREFIX + b"rounds/"
 _DEVICE_PREFIX = archive.INDEX_PREFIX + b"device/"
 POLLED_KEY = archive.INDEX_PREFIX + b"polled"
@@ -63,9 +65,16 @@ class WitnessIndex:
         self._digest_cache: dict[str, tuple[int, list[PairDigest]]] = {}
         self.rounds: dict[str, BitMap] = {}
         self.device_indexes: dict[str, int] = {}
-        if store.read_value(archive.INDEX_PREFIX) != _INDEX_FORMAT:
+        stored_format = store.read_value(archive.INDEX_PREFIX)
+        if stored_format in (_INDEX_FORMAT, _UNCHECKED_FORMAT):
+            self._read_index(store)
+        else:
             self._index_store(store)
-            return
+        if stored_format != _INDEX_FORMAT:
+            self._check_versions(store)
+            self._unwritten_rows[archive.INDEX_PREFIX] = _INDEX_FORMAT
+
+    def _read_index(self, store: Store) -> None:
         for key, value in list(store.scan_prefix(archive.INDEX_PREFIX))[1:]:
             if key.startswith(_ROUNDS_PREFIX):
                 self.rounds[key.removeprefix(_ROUNDS_PREFIX).decode()] = BitMap.deserialize(value)
@@ -180,9 +189,28 @@ class WitnessIndex:
             groups, last_version = _scan_groups(store, last_version + 1, MAX_VERSION)
             for number, group in groups:
                 self.add_version(group, number)
-                if round_number := archive.read_round(store.read_value, number, group.cluster_id):
-                    self.add_rounds(group.cluster_id, [round_number])
-        self._unwritten_rows[archive.INDEX_PREFIX] = _INDEX_FORMAT
+
+    def _check_versions(self, store: Store) -> None:
+        """Index the rounds, and remove each version that lacks its record or its model.
+
+        The other witnesses then find it missing, and supply it.
+        """
+        held_rounds = {cluster_id: BitMap() for cluster_id in self.list_cluster_ids()}
+        for group in self.list_groups():
+            for number in self.read_numbers(group):
+                if stored := archive.read_archived_version(
+                    store, number, group, includes_model=True
+                ):
+                    held_rounds[group.cluster_id].add(stored.version.round)
+                    continue
+                self.remove_version(group, number)
+                # Without its record, the version's round is unknown.
+                self.rounds.pop(group.cluster_id, None)
+                name = archive.build_version_name(number, group.cluster_id)
+                for prefix in (archive.SAVED_PREFIX, archive.NAMED_PREFIX):
+                    self._unwritten_rows[prefix + name] = None
+        for cluster_id, rounds in held_rounds.items():
+            self.add_rounds(cluster_id, rounds)
 
     def _insert_group(self, group: WitnessGroup, summary: VersionSummary) -> None:
         self._summaries[group] = summary

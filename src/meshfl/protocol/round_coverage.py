@@ -1,16 +1,17 @@
 """The rounds of each cluster's chain that a set of nodes accounts for.
 
-A chain's rounds are consecutive, so a head tells which must exist. That lets a blank device find
-out that it has not heard from every holder, although it cannot know who they are.
+A chain's rounds are consecutive, so an epoch's heads and final rounds tell which must exist. That
+lets a blank device find out that it has not heard from every holder, although it cannot know who
+they are.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
 from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.protocol.index_runs import decode_runs, encode_runs
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.records import ClusterEntry, Epoch, FinalRounds
 
 _ROUND_LIMIT = (1 << 32) - 1
 # No cluster identifier starts with it.
@@ -47,18 +48,37 @@ def build_final_key(cluster_id: str) -> str:
     return _FINAL_PREFIX + cluster_id
 
 
+def _find_last_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> dict[str, int]:
+    """Return, by cluster, the highest round in `coverage` or in the final rounds of `epoch`."""
+    last_rounds = dict(epoch.record.final_rounds)
+    for key, encoded in (coverage or {}).items():
+        if rounds := decode_rounds(encoded):
+            cluster_id = key.removeprefix(_FINAL_PREFIX)
+            last_rounds[cluster_id] = max(rounds.max(), last_rounds.get(cluster_id, 0))
+    return last_rounds
+
+
+def list_final_rounds(
+    coverage: RoundCoverage | None, epoch: Epoch, next_clusters: Iterable[ClusterEntry]
+) -> FinalRounds:
+    """Return the final rounds of the record after `epoch`, whose collect wave had `coverage`."""
+    last_rounds = _find_last_rounds(coverage, epoch)
+    for head in (entry.head for entry in epoch.record.clusters):
+        # A head that no node reports may have no witnesses, and gets none once its cluster ends.
+        last_rounds[head.cluster_id] = max(head.round - 1, last_rounds.get(head.cluster_id, 0))
+    for entry in next_clusters:
+        last_rounds.pop(entry.head.cluster_id, None)
+    return tuple(sorted(item for item in last_rounds.items() if item[1]))
+
+
 def find_missing_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> RoundCoverage | None:
     """Return the rounds before `epoch` that `coverage` lacks. Its own may not be saved yet."""
-    held = {key: decode_rounds(encoded) for key, encoded in (coverage or {}).items() if encoded}
-    last_rounds: dict[str, int] = {}
-    for key, rounds in held.items():
-        cluster_id = key.removeprefix(_FINAL_PREFIX)
-        last_rounds[cluster_id] = max(rounds.max(), last_rounds.get(cluster_id, 0))
+    last_rounds, held = _find_last_rounds(coverage, epoch), coverage or {}
     for head in (entry.head for entry in epoch.record.clusters):
         last_rounds[head.cluster_id] = head.round - (head.version == epoch.number)
     return encode_coverage(
         {
-            cluster_id: BitMap(range(1, last_round + 1)) - held.get(cluster_id, FrozenBitMap())
+            cluster_id: BitMap(range(1, last_round + 1)) - decode_rounds(held.get(cluster_id, b""))
             for cluster_id, last_round in last_rounds.items()
         }
     )

@@ -70,6 +70,8 @@ class LackingWitnesses(WireStruct, frozen=True):
     # Of all devices that answered, and of the voters, which the round's witnesses must span.
     fleet_counts: LocationCounts = MAX_LOCATION_COUNTS
     voter_counts: LocationCounts = MAX_LOCATION_COUNTS
+    # No wave since the newest revocation has accounted for all rounds without the revoked devices.
+    has_uncovered_revocation: bool = False
 
 
 def hash_witness(device_id: str) -> int:

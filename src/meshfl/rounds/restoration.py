@@ -99,6 +99,7 @@ class Restorer:
         "_has_reported",
         "_has_revoked_voters",
         "_has_timer",
+        "_has_uncovered_revocation",
         "_has_unreachable_rounds",
         "_is_comparison_outdated",
         "_is_filter_pending",
@@ -162,6 +163,7 @@ class Restorer:
         self._is_new_disk = replica.head.number < 0 and platform.archive.is_empty()
         # As of the newest comparison, which a new holder or a revocation can outdate.
         self._has_unreachable_rounds = self._is_comparison_outdated = False
+        self._has_uncovered_revocation = False
         # At the root: a revoked device took part in the newest comparison, and the number of
         # revoked devices at the newest one that accounted for all rounds without any of them.
         self._has_revoked_voters, self._covered_revoked_count = False, 0
@@ -180,15 +182,19 @@ class Restorer:
     def _may_miss_last_copy(self) -> bool:
         """Return whether a revocation may have left a version only on a node that is cut off.
 
-        That node has not received the revocation and stays ready, so the root is unready for it.
+        That node has not received the revocation and stays ready, so the proposer is unready for
+        it. So is each custodian until an epoch has committed the revocation, or without a proposer.
         """
-        if not (self._tree.is_root and self._has_quorum()):
+        revoked, head = self._port.get_revoked_devices(), self._replica.head
+        if len(revoked) == self._covered_revoked_count or not head.record.clusters:
             return False
-        revoked = self._port.get_revoked_devices()
-        if len(revoked) == self._covered_revoked_count:
+        if self._tree.is_root and self._has_quorum():
+            is_uncovered = self._has_uncovered_revocation or self._has_unreachable_rounds
+        elif self._platform.archive.is_custodian(self._device_id):
+            is_uncovered = self._has_uncovered_revocation and not self._has_quorum()
+        else:
             return False
-        is_outdated = self._has_revoked_voters or self._replica.head.roster.intersect(revoked)
-        return is_outdated or self._has_unreachable_rounds
+        return is_uncovered or head.roster.intersect(revoked)
 
     def _may_lack_versions(self) -> bool:
         has_fetched = self._pass is not None and self._pass.model_bytes > 0
@@ -243,10 +249,13 @@ class Restorer:
             lacking = replace(lacking, has_unreachable_rounds=True)
             witness_filter = encode_filter(int.from_bytes(witness_filter) | ALL_OLDER_WITNESSES)
         self._has_revoked_voters = has_revoked_voters
+        revoked_count = len(self._port.get_revoked_devices())
         if has_revoked_voters:
             self._schedule_request()
         elif not lacking.has_unreachable_rounds:
-            self._covered_revoked_count = len(self._port.get_revoked_devices())
+            self._covered_revoked_count = revoked_count
+        if revoked_count != self._covered_revoked_count:
+            lacking = replace(lacking, has_uncovered_revocation=True)
         if has_all_voters or has_field_links:
             self.routes.finish_settling()
         self.handle_filter(witness_filter, head.number)
@@ -256,6 +265,7 @@ class Restorer:
         self, lacking: LackingWitnesses, witness_filter: bytes | None, head_epoch: int
     ) -> None:
         self._has_unreachable_rounds = lacking.has_unreachable_rounds
+        self._has_uncovered_revocation = lacking.has_uncovered_revocation
         archive = self._platform.archive
         if archive.is_custodian(self._device_id):
             archive.set_fleet_counts(lacking.fleet_counts, lacking.voter_counts)
@@ -321,7 +331,7 @@ class Restorer:
         if isinstance(request, RestoreRequest):
             coverage = archive.build_coverage(device_id)
             return replace(archive.read_versions(device_id, request), coverage=coverage)
-        if self._may_miss_last_copy():
+        if self._tree.is_root and self._may_miss_last_copy():
             # A returning holder polls for the revocation. It may never have left the routes.
             self._invalidate_comparison()
         if device_id in request.successor_ids:
