@@ -8,6 +8,7 @@ import pytest
 from openpyxl import Workbook
 
 from meshfl.errors import InputError
+from meshfl.readings.fleet import open_fleet
 from tests.readings.exports import UTC, ZURICH, build_rows, import_csv, import_file, run_import
 
 START = "2024-02-20T00:00Z"
@@ -428,3 +429,20 @@ def test_equal_numbered_parts_are_no_totals(tmp_path, name):
 
 def test_a_padded_and_wrapped_header_keeps_its_unit(tmp_path):
     assert import_loads(tmp_path, build_hours(' "Load\n(W)"', [2000, 1000])) == [2, 1]
+
+
+@pytest.mark.parametrize(
+    ("zone", "offset_minutes", "step_seconds"),
+    [("Asia/Kolkata", 330, 1800), ("Asia/Kathmandu", 345, 900), ("Asia/Tokyo", 540, 3600)],
+)
+def test_hourly_loads_keep_their_local_hours(tmp_path, zone, offset_minutes, step_seconds):
+    loads = [1, 5, 2, 7] * 12
+    (tmp_path / "a.csv").write_text(build_hours("kW", loads))
+    run_import(tmp_path / "a.csv", "-o", tmp_path / "fleet", "--time-zone", zone)
+    series = open_fleet(tmp_path / "fleet").load_series([0])
+    assert series.step_seconds == step_seconds
+    start = np.datetime64(START[:-1], "s").astype(int) - 60 * offset_minutes
+    assert series.first_step * step_seconds == start
+    expected = np.repeat(loads, 3600 // step_seconds)
+    second_day = slice(86_400 // step_seconds, series.values.shape[1])
+    assert series.values[0, second_day].tolist() == expected[second_day].tolist()

@@ -1,12 +1,15 @@
 """The data-quality summary of an import."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
+from statistics import median_low
 
 import numpy as np
+from numpy.typing import NDArray
 
 from meshfl.readings.importing.records import Meter, RawReadings
-from meshfl.readings.series import DAY_SECONDS, choose_step, measure_interval
+from meshfl.readings.series import DAY_SECONDS, STEP_CHOICES_SECONDS, choose_step, measure_interval
 from meshfl.readings.time_zones import format_timestamp
 
 SPIKE_RATIO = 50
@@ -64,7 +67,7 @@ def summarize_import(
         reading_count=sum(map(len, series)),
         first_timestamp=first,
         last_timestamp=last,
-        step_seconds=step_seconds,
+        step_seconds=_align_step(step_seconds, series),
         time_zone=time_zone,
         coverage=covered_steps / len(meters) / (last // step_seconds - first // step_seconds + 1),
         reading_counts=dict(+readings.counts),
@@ -72,6 +75,18 @@ def summarize_import(
         meters_by_finding=dict(meters_by_finding),
         notes=readings.notes,
     )
+
+
+def _align_step(step_seconds: int, series: list[NDArray[np.int64]]) -> int:
+    """Return a divisor of `step_seconds` at whose multiples the intervals of `series` start.
+
+    Steps are aligned to UTC, but the hours of a zone such as UTC+5:30 are not. A node repeats each
+    reading of up to an hour over its steps.
+    """
+    # Timestamps may be under a minute late.
+    phases = [int(np.median(times % step_seconds)) // 60 * 60 for times in series]
+    aligned = math.gcd(step_seconds, median_low(phases))
+    return aligned if step_seconds <= 3600 and aligned in STEP_CHOICES_SECONDS else step_seconds
 
 
 def _list_findings(meter: Meter, interval: int, step_seconds: int) -> list[str]:
