@@ -13,9 +13,8 @@ the device's state, and are discarded there.
 Ignoring every exception of a handler was rejected. A handler may have changed half of its state, and votes are
 decoded only when they are merged, so the error can arise in a later message of an innocent neighbor.
 
-An update that decodes, but has another length than the model's, still restarts the device that merges it. The
-receiver's own model is no reference, since it lags behind a change of `horizon`. The same holds for other content
-that decodes and is false, which is outside the fault model.
+An update that decodes, but has [another length](wrong-length-update.md), is dropped. Other content that decodes and is
+false is outside the fault model.
 
 **Cost.** Each such encoding is decoded once more. Messages within a node are not checked.
 

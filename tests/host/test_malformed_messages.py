@@ -1,16 +1,15 @@
 """Messages that match the wire schema, but hold a malformed encoding."""
 
-import numpy as np
 import pytest
 
 from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.host.host import Host
 from meshfl.learning.aggregation import ModelAggregation
-from meshfl.learning.codec import encode_updates
 from meshfl.learning.registry import load_model
 from meshfl.protocol.answers import ClusterSum, CollectAnswer, Survey
 from meshfl.protocol.archive_messages import RestoreRequest, WitnessGroup
+from meshfl.protocol.history import Candidate
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.messages import ForkNotice
 from meshfl.protocol.records import Bundle
@@ -23,8 +22,10 @@ from meshfl.protocol.round_messages import (
 )
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.votes import Votes
+from meshfl.simulator.light_fleet import UPDATE_BYTES, LightAggregation, LightWorkload
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, plan_fleet, wait_until_served
+from tests.rounds.support import list_events
 
 BUNDLE = Bundle(b"\0", None, None)
 
@@ -89,17 +90,33 @@ def test_a_message_that_only_the_device_can_decode_is_discarded(monkeypatch, bui
     assert counters.invalid_messages == 1
 
 
-@pytest.mark.parametrize(
-    "update",
-    [
-        b"\0",
-        pytest.param(
-            encode_updates(np.ones((1, 2), np.float32), quantize=False)[0],
-            marks=pytest.mark.xfail(strict=True, reason="only a merge finds a wrong length"),
-        ),
-    ],
-)
-def test_a_malformed_update_is_refused(update):
+def test_a_malformed_update_is_refused():
     aggregation = ModelAggregation(load_model(FleetSettings(fleet_id="fleet")))
     with pytest.raises(ProtocolError, match="malformed Reply"):
-        check_message(build_reply(sums=(ClusterSum(0, 1, update=update),)), aggregation)
+        check_message(build_reply(sums=(ClusterSum(0, 1, update=b"\0"),)), aggregation)
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("faulty_index", range(7))
+def test_an_update_of_the_wrong_length_is_dropped_without_a_restart(
+    monkeypatch, profile, faulty_index
+):
+    compute_updates, merge_updates = LightWorkload.compute_updates, LightAggregation.merge_updates
+
+    def lengthen_update(workload, devices, *arguments):
+        updates = zip(devices, compute_updates(workload, devices, *arguments), strict=True)
+        return [bytes(device == faulty_index) + update for device, update in updates]
+
+    def merge_equal_lengths(aggregation, updates):
+        if set(map(len, updates)) != {len(updates[0])}:
+            raise ValueError("updates must have one size")
+        return bytes(len(updates[0]) - UPDATE_BYTES) + merge_updates(aggregation, updates)
+
+    monkeypatch.setattr(LightWorkload, "compute_updates", lengthen_update)
+    monkeypatch.setattr(LightAggregation, "merge_updates", merge_equal_lengths)
+    links = [(index, index + 1) for index in range(6)]
+    with Simulation(plan_fleet(7, 7, profile, links=links)) as simulation:
+        wait_until_served(simulation, 3, 100)
+    # Two updates of different lengths do not show which is wrong, so one more may be dropped.
+    assert min(event.update_count for event in list_events(simulation, Candidate)) >= 5
+    assert not any(outcome.device_error_count for outcome in simulation.outcomes.values())

@@ -101,6 +101,8 @@ def test_an_update_of_another_size_is_left_out():
     parts = [ClusterSum(0, 1, 0, 1, 1, update + bytes(4)), ClusterSum(0, 5, 0, 5, 1, update)]
     assert merge_sums(parts, workload.aggregation) == ClusterSum(0, 6, 0, 5, 1, update)
     assert merge_sums([*parts, parts[1]], workload.aggregation).update_count == 10
+    parts = [*[ClusterSum(0, 1, 0, 1, 1, update)] * 3, ClusterSum(0, 2, 0, 2, 1, update + bytes(4))]
+    assert merge_sums(parts, workload.aggregation).update_count == 3
 
 
 @pytest.mark.parametrize("method_name", ["compute_updates", "refine_updates"])
