@@ -92,6 +92,14 @@ def test_a_partition_of_release_0_3_keeps_its_upper_bound_for_the_first_models_t
     assert list_first_counts(run_epochs(head, range(10), [range(900, 1000), ()])) == [110, 10]
 
 
+def test_devices_that_missed_the_survey_do_not_keep_a_count_high():
+    entries = build_entry("c0", 11, 790), build_entry("c1", 989, 10)
+    absent = range(800, 1000)
+    head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=absent)
+    epochs = run_epochs(head, [*range(10), 999], [range(700, 1000), absent, absent])
+    assert list_first_counts(epochs) == [111, 11, 11]
+
+
 def revoke_members(revoked, answering):
     """Return the next entry of a cluster of the devices 0 to 9."""
     head = build_head([0] * 10 + [1] * 30, build_entry("c0", 10), build_entry("c1", 30))

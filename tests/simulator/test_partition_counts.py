@@ -1,10 +1,15 @@
 """The record of a new partition counts each device once, in the cluster that it then holds."""
 
 import pytest
+from msgspec.structs import replace
 
 from benchmarks.fault_campaign import limit_roll_calls
+from meshfl.clustering.choices import apply_choices
 from meshfl.clustering.member_entries import count_serving_members
+from meshfl.device.device import Device
 from meshfl.protocol.history import Save, WaveEnd
+from meshfl.protocol.member_table import UNKNOWN
+from meshfl.protocol.records import encode_indexes
 from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
 from meshfl.simulator.minorities import MinorityCheck
 from tests.support.simulated_fleet import (
@@ -138,4 +143,53 @@ def test_a_revocation_that_restores_a_majority_gives_a_version_within_one_interv
         for index in members[4:]:
             simulation.revoke_device(index)
         assert cluster_id in {e.event.cluster_id for e in collect_entries(simulation, 900, Save)}
+    check_promises(simulation)
+
+
+def test_a_partition_of_release_0_3_with_unsurveyed_devices_gets_exact_counts(monkeypatch):
+    absent = list(range(85, 100))
+
+    def build_released_record(*arguments):
+        """Release 0.3 left all devices unlabeled, and counted the surveyed ones in each cluster."""
+        record = apply_choices(*arguments)
+        return replace(
+            record,
+            clusters=tuple(
+                replace(e, uncertain_count=85 - e.member_count) for e in record.clusters
+            ),
+            unsurveyed=encode_indexes(absent),
+            member_table=bytes([UNKNOWN] * 100),
+        )
+
+    monkeypatch.setattr("meshfl.device.choice.apply_choices", build_released_record)
+    pool = compute_signature_pool()
+    control_signatures(monkeypatch, [*pool[1][:10], *pool[0][:90]])
+    with start_simulation(LightFleet(100, 1)) as simulation:
+        set_running(simulation, absent, False)
+        run_until_partition(simulation)
+        # The upgrade restarts all devices.
+        for is_running in (False, True):
+            set_running(simulation, list(range(85)), is_running)
+        simulation.run_for(40)
+        counts = get_recorded_counts(simulation)
+        assert sorted(counts.values()) == [10, 75]
+        assert {e.event.cluster_id for e in collect_entries(simulation, 2, Save)} == counts.keys()
+        set_running(simulation, absent, True)
+        simulation.run_for(8)
+        assert get_recorded_counts(simulation) == get_true_counts(simulation)
+
+
+def test_a_partition_follows_once_a_third_of_the_signatures_end_their_delay(monkeypatch):
+    refresh_signature = Device.refresh_signature
+
+    def delay_signature(device):
+        device.port.call_later(
+            0 if device.port.index % 3 else 300, lambda: refresh_signature(device)
+        )
+
+    monkeypatch.setattr(Device, "refresh_signature", delay_signature)
+    with start_simulation(LightFleet(60, 3, round_interval_seconds=900)) as simulation:
+        simulation.run_for(360)
+        assert all(status.serving for status in simulation.get_statuses().values())
+        assert get_recorded_counts(simulation) == get_true_counts(simulation)
     check_promises(simulation)
