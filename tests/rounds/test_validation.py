@@ -2,6 +2,7 @@ import pytest
 
 from meshfl.protocol.answers import ClusterSum, Comparison, ValidationResult, Witness
 from meshfl.protocol.records import ClusterEntry, Version
+from meshfl.protocol.round_messages import ValidationScope
 from meshfl.rounds.selection import CandidateSet
 from meshfl.rounds.witnesses import has_enough_witnesses, select_witnesses
 
@@ -40,3 +41,21 @@ def test_validation_picks_the_model_to_commit(losses, best_loss, expected):
     witnesses = tuple(Witness(f"m{i}", i, True) for i in range(3))
     candidate_set.add_result(ValidationResult(0, witnesses, 1, losses), (0, 1, 2))
     assert candidate_set.selection == expected
+
+
+@pytest.mark.parametrize("scored_count", [1, 2])
+def test_a_sample_of_under_three_members_is_repeated_with_a_larger_quota(scored_count):
+    entry = ClusterEntry(Version("c1", 2, 1, b"head hash"), 100)
+    candidate_set = CandidateSet(entry, ClusterSum(0, 100, 0, 100), b"head", [b"candidate"])
+    witnesses = tuple(Witness(f"m{i}", i, True) for i in range(3))
+    quota = candidate_set.build_group(ValidationScope.SAMPLE).quota
+    small_result = ValidationResult(0, witnesses, scored_count, (1.0, 0.9))
+    candidate_set.add_result(small_result, (0, 1, 2))
+    assert candidate_set.is_open
+    assert candidate_set.build_group(ValidationScope.SAMPLE).quota > quota
+    candidate_set.add_result(ValidationResult(0, witnesses, 40, (40.0, 60.0)), (0, 1, 2))
+    assert not candidate_set.is_open and candidate_set.selection.model == b"head"
+    # No wider scope has more members, so this result is final.
+    candidate_set.build_group(ValidationScope.MEMBERS)
+    candidate_set.add_result(small_result, (0, 1, 2))
+    assert not candidate_set.is_open

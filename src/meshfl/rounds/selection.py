@@ -21,7 +21,9 @@ from meshfl.rounds.witnesses import has_enough_witnesses
 
 # Members that validate each candidate. More cost a longer validation wave.
 SAMPLE_SIZE = 12
-# From a cluster's third validation wave in a row, each sample is this many times as large.
+# A sample in which fewer members validated is repeated, if that many sent an update.
+MIN_SCORED_COUNT = 3
+# Each repetition of a sample is this many times as large.
 SAMPLE_GROWTH_FACTOR = 4
 # Blends differ from the candidate by about 1%, which takes more members to see. Those of a large
 # cluster can be far from the root, and it gains nothing from blends.
@@ -81,7 +83,7 @@ class CandidateSet:
         baseline = () if self.head_model is None else (self.head_model,)
         model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
         # Outdated routes can fail a sample of one size again and again.
-        growth = SAMPLE_GROWTH_FACTOR ** max(0, self.attempt_count - 1)
+        growth = SAMPLE_GROWTH_FACTOR**self.attempt_count
         self.attempt_count, self.scope = self.attempt_count + 1, scope
         member_count = self.total.member_count
         has_close_choice = len(self.candidates) > 1 and member_count < LARGE_CLUSTER_SIZE
@@ -100,8 +102,9 @@ class CandidateSet:
         is_scored = result.scored_count + result.failed_count > 0
         self.is_open = bool(self.candidates) and self.selection is None and not is_scored
         has_failed = self.selection is None and result.failed_count > result.scored_count
-        if has_failed and self.scope == ValidationScope.SAMPLE:
-            # The members nearest to the root may share one faulty node.
+        is_too_small = 0 < result.scored_count < MIN_SCORED_COUNT <= self.total.update_count
+        if (has_failed or is_too_small) and self.scope == ValidationScope.SAMPLE:
+            # The members nearest to the root may share one faulty node, or be unrepresentative.
             self.is_open = True
         elif has_failed:
             self.stall_reason = (
