@@ -16,3 +16,7 @@ in each collect wave, and growth is measured in signatures.
 
 **Tests.** `tests/clustering/test_uniform_fleets.py`, and `test_first_signatures_start_a_survey_although_they_are_no_outliers` in
 `tests/simulator/test_small_clusters.py`.
+
+**A related report.** In release 0.3.0, 24 devices of two kinds once formed one cluster when their histories were posted in turn. With
+this fix, that did not repeat in 3 runs on real nodes, nor in 84 sequences of `plan_partition` over all pairs of 8 kinds.
+`test_two_kinds_whose_signatures_arrive_in_turn_get_two_clusters` covers it.

@@ -122,3 +122,19 @@ visits only the smaller parts.
 The same echo lists versions for `export`. The client cannot know which witnesses it missed, but a chain's
 rounds are consecutive, so it checks them against each head. Refusing to export without a quorum was tried
 and dropped: one surviving witness must be enough.
+
+## The index has no bound (open)
+
+**Found by** the profile above; it has no script. In a simulation of `LightFleet(600, 6, 3, round_interval_seconds=0)` with
+`churn_per_hour=0.05`, every fourth or fifth version has a new list of witnesses. Preferring the devices that are witnesses already does not
+help, since the sample moves with the tree, and few devices form many combinations (one run each):
+
+| Saved versions | 150 | 300 | 600 | 900 |
+|---|---|---|---|---|
+| Distinct lists | 37 | 74 | 143 | 199 |
+| With previous witnesses first | 55 | 104 | 235 | 327 |
+
+Merging old lists was rejected on paper: each device of the union would have to fetch all of their versions. A bound needs an
+index that stays on disk, and digests that are updated in place. That was not built.
+
+**Test.** `test_the_witness_index_stops_growing_under_churn` in `tests/rounds/test_index_growth.py` is an expected failure.

@@ -138,3 +138,19 @@ def test_first_signatures_start_a_survey_although_they_are_no_outliers(monkeypat
         report_changes(list(range(8, 13)))
         simulation.run_for(8)
         assert sorted(group_members(simulation).values()) == [list(range(7)), list(range(7, 13))]
+
+
+@pytest.mark.parametrize("pause_seconds", [0.002, 0.02, 1.5])
+def test_two_kinds_whose_signatures_arrive_in_turn_get_two_clusters(monkeypatch, pause_seconds):
+    first, second, *_ = compute_signature_pool()
+    signatures = [None] * 24
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(24, 1)) as simulation:
+        simulation.run_for(2)
+        for index, signature in enumerate([*first[:12], *second[:12]]):
+            signatures[index] = signature
+            report_changes([index])
+            simulation.run_for(pause_seconds)
+        simulation.run_for(8)
+        expected = [list(range(12)), list(range(12, 24))]
+        assert sorted(group_members(simulation).values()) == expected
