@@ -6,6 +6,7 @@ import pytest
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
 from meshfl.protocol.history import WaveEnd
+from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (
     list_roots,
@@ -223,3 +224,24 @@ def test_links_are_silent_once_the_neighbors_of_a_restarted_device_have_answered
         sent_bytes = list_sent_bytes(simulation)
         simulation.run_for(120)
         assert list_sent_bytes(simulation) == sent_bytes
+
+
+@pytest.mark.parametrize("is_parent_link_healed", [True, False])
+@pytest.mark.parametrize("cut_seconds", [2000, 2050, 2100])
+def test_a_device_that_missed_a_lower_round_interval_catches_up_within_3_rounds(
+    cut_seconds, is_parent_link_healed
+):
+    with create_simulation([*combinations(range(5), 2), (0, 5), (1, 5)]) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(30)
+        specs = (host.specs[index] for index, host in get_device_hosts(simulation).items())
+        leaf = next(spec for spec in specs if len(spec.neighbors) == 2)
+        parent = get_device(simulation, leaf.index).waves.position.parent
+        [other] = set(leaf.neighbors) - {parent}
+        set_cut_links(simulation, [(leaf.index, parent), (leaf.index, other)])
+        directive = SetSettings((("round_interval_seconds", 10.0),))
+        simulation.issue_directive(get_node(simulation, parent), directive)
+        simulation.run_for(cut_seconds)
+        assert get_lag(simulation, leaf.index) > 100
+        set_cut_links(simulation, [(leaf.index, other if is_parent_link_healed else parent)])
+        wait_until(simulation, lambda: get_lag(simulation, leaf.index) <= 1, 3 * 10)

@@ -295,6 +295,23 @@ def test_a_child_that_was_dropped_in_a_shortened_pause_returns_in_the_next_early
         wait_until_served(simulation, 5, 30)
 
 
+def test_a_child_follows_early_rounds_through_an_outage_of_its_parent_link_alone(monkeypatch):
+    plan = plan_fleet(20)
+    leaf, *other_leaves = list_leaves(plan)
+    with Simulation(plan) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(5)
+        drop_packets(monkeypatch, lambda link: link == {leaf, plan.placement.uplinks[leaf, 0]})
+        restart_device(simulation, other_leaves[0])
+        simulation.run_for(250)
+        assert list_served_rounds(simulation) == {4}
+        monkeypatch.undo()
+        restart_device(simulation, other_leaves[1])
+        wait_until_served(simulation, 5, 30)
+    waves = [entry.event for entry in simulation.entries if isinstance(entry.event, WaveEnd)]
+    assert [wave.reply_count for wave in waves if wave.kind == "collect"][-2:] == [19, 20]
+
+
 def test_a_device_whose_parent_has_lost_its_join_repeats_it(monkeypatch):
     plan = plan_fleet(20)
     leaf = list_leaves(plan)[0]

@@ -5,7 +5,8 @@ An idle field link is silent, so nothing else would use it. A link may lead to a
 - This device has restarted, so the neighbor may wait for a parent that has forgotten it. One pass
   suffices: such a child checks in before the next regular round, and is listed after an early one.
 - It is *required*: a signed change has created it, so the neighbor may know neither the link nor
-  this address. That holds whenever the neighbor is unheard in this boot, or the link is down.
+  this address. That holds whenever the neighbor is unheard in this boot, or the link is down. So is
+  a link that is down after the round interval has fallen, which the neighbor may not know.
 - A census has listed the neighbor as absent. A root does so while it has no quorum, and after a
   round that preceded its announced time.
 
