@@ -25,6 +25,8 @@ class Surveyor:
 
     def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
         membership = self._membership
+        if request.needs_summary and not self.is_ready():
+            return Survey(pending_count=1)
         totals = summary = None
         if request.needs_summary and (signature := membership.enter_survey()):
             summary = summarize_signature(signature, self._device_id, len(head.roster))
@@ -44,13 +46,14 @@ class Surveyor:
 def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
     if len(parts) == 1:
         return parts[0]
-    outlier_count = refreshed_count = missing_count = 0
+    outlier_count = refreshed_count = missing_count = pending_count = 0
     totals: dict[int, tuple[int, float, float]] = {}
     summaries = []
     for part in parts:
         outlier_count += part.outlier_count
         refreshed_count += part.refreshed_count
         missing_count += part.missing_count
+        pending_count += part.pending_count
         if part.totals:
             for cluster_index, new in part.totals.items():
                 old = totals.get(cluster_index)
@@ -62,4 +65,6 @@ def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:
     summary = summaries[0] if summaries else None
     if len(summaries) > 1:
         summary = merge_summaries(summaries, is_compact)
-    return Survey(outlier_count, refreshed_count, totals or None, summary, missing_count)
+    return Survey(
+        outlier_count, refreshed_count, totals or None, summary, missing_count, pending_count
+    )

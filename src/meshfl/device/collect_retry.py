@@ -1,14 +1,15 @@
-"""Decides when the proposer repeats a collect wave, because a relay died with a cluster's sum.
+"""Decides when the proposer repeats a collect wave that had a quorum.
 
-Each sum is sent once, so the orphans of that relay do not send theirs again in the same wave.
-Members keep their update for the epoch, so a repeated wave needs no training.
+- A relay died with a cluster's sum. Each sum is sent once, so its orphans do not send theirs again
+  in the same wave. Members keep their update for the epoch, so a repeated wave needs no training.
+- A fleet's first survey timed out, and fewer signatures are pending than in any earlier attempt.
 """
 
-from collections.abc import Sequence
+import math
 
 from meshfl.consensus.majority import count_required_members
 from meshfl.consensus.quorum import Tally
-from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.records import Epoch
 
 # Bounds the time for which clusters that fail in turn delay the others.
@@ -21,12 +22,18 @@ class CollectRetry:
         self._retry_count = 0
         # The indexes of the clusters that had their majority in the previous collect wave.
         self._complete_indexes: set[int] = set()
+        self._min_pending_count = math.inf
 
-    def is_needed(self, head: Epoch, sums: Sequence[ClusterSum], tally: Tally) -> bool:
+    def is_needed(self, head: Epoch, answer: CollectAnswer, tally: Tally) -> bool:
         """Record a collect wave after `head`, and return whether to repeat it.
 
         A cluster that has lost its majority for good causes one retry, in one epoch.
         """
+        if not head.partition:
+            pending_count = answer.survey.pending_count if answer.survey else 0
+            if has_progress := 0 < pending_count < self._min_pending_count:
+                self._min_pending_count = pending_count
+            return has_progress
         entries = head.record.clusters
         if head.hash != self._head_hash:
             self._head_hash, self._retry_count = head.hash, 0
@@ -36,7 +43,7 @@ class CollectRetry:
                 if entry.head.version == head.number or entry.answered_count is None
             }
         expected_indexes = self._complete_indexes
-        member_counts = {total.cluster_index: total.member_count for total in sums}
+        member_counts = {total.cluster_index: total.member_count for total in answer.sums}
         self._complete_indexes = {
             index
             for index, entry in enumerate(entries)
