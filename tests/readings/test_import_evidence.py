@@ -446,3 +446,46 @@ def test_hourly_loads_keep_their_local_hours(tmp_path, zone, offset_minutes, ste
     expected = np.repeat(loads, 3600 // step_seconds)
     second_day = slice(86_400 // step_seconds, series.values.shape[1])
     assert series.values[0, second_day].tolist() == expected[second_day].tolist()
+
+
+def build_quarters(header, row):
+    return build_table(header, [(15 * index, row) for index in range(8)])
+
+
+@pytest.mark.parametrize(
+    ("title", "header", "row", "expected"),
+    [
+        ("", "Usage (kW-hr)", "2", {8}),
+        ("", "Energy (kW hours)", "2", {8}),
+        ("", "usage_kw_hr", "2", {8}),
+        ("", "Whr", "2000", {8}),
+        ("", "Meter,Load MW hour ending", "a,2", {2000}),
+        ("Consumption (kWh) 2025\n", "F1,F2", "2,2", {8}),
+        ("Load (MW) - 31.01.2025,,\n", "F1,F2", "2,2", {2000}),
+        ("", "Channel,Value", "1.29.0 kWh,2", {8}),
+        ("Unit,kW,MW,kWh\n", "F1,F2,F3", "2,2,2", {2, 2000, 8}),
+        ("Unit,W,V\nType,avg,avg\n", "Power,Voltage", "2000,230", {2}),
+        ("", "MPRN,Read Value,Read Type", "a,2,Active Export Interval (kW)", {-2}),
+        ("", "Meter,Value,Remark", "a,2,Export hall", {2}),
+    ],
+)
+def test_a_stated_unit_or_direction_applies(tmp_path, title, header, row, expected):
+    assert set(import_loads(tmp_path, title + build_quarters(header, row))) == expected
+
+
+@pytest.mark.parametrize(
+    "title", ["Load in MW and MVAr", "Total (kWh),2025", "Load in kW, totals in MWh"]
+)
+def test_a_title_with_an_uncertain_unit_needs_the_flag(tmp_path, title):
+    text = f"{title}\n" + build_quarters("F1,F2", "2,2")
+    with pytest.raises(InputError, match="--unit"):
+        import_loads(tmp_path, text)
+    assert set(import_loads(tmp_path, text, "--unit MW")) == {2000}
+
+
+def test_a_column_that_says_only_export_needs_a_flag(tmp_path):
+    text = build_hours("Meter,kW,Remark", ["a,2,Export"])
+    with pytest.raises(InputError, match="--channel-column"):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, "--channel-column Remark") == [-2]
+    assert import_loads(tmp_path, text, "--ignore-column Remark") == [2]

@@ -12,7 +12,7 @@ from meshfl.readings.cells import NULL_PATTERN, encode_text
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.importing.units import find_declared_unit
+from meshfl.readings.importing.units import find_declared_unit, names_other_quantity
 from meshfl.readings.importing.vocabulary import TIMESTAMP_NAMES, fold_name
 from meshfl.readings.tables import TableFile, open_table, split_line
 
@@ -94,7 +94,24 @@ def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list
         title_lines = file.read(table.header_offset).decode().splitlines()
         file.seek(table.data_offset)
         first_line = io.TextIOWrapper(file, "utf-8", newline="").readline()
-    return replace(_merge_unit_row(table, first_line), allows_short_rows=True), title_lines
+    table = _merge_unit_row(table, first_line)
+    for line in [line for line in title_lines if _has_column_units(table, line)]:
+        cells = split_line(line, table.delimiter or ",")
+        table = _append_units(table, [cell if _names_unit(cell) else "" for cell in cells])
+        title_lines.remove(line)
+    return replace(table, allows_short_rows=True), title_lines
+
+
+def _names_unit(cell: str) -> bool:
+    is_symbol = len(fold_name(cell)) <= len("kvarh")
+    return is_symbol and bool(find_declared_unit(cell) or names_other_quantity(f"({cell})"))
+
+
+def _has_column_units(table: TableFile, line: str) -> bool:
+    """Return whether the title `line` gives the columns different units."""
+    cells = split_line(line, table.delimiter or ",")
+    units = set(filter(_names_unit, cells))
+    return len(cells) == len(table.names) and len(units) > 1 and any(map(find_declared_unit, units))
 
 
 def _merge_unit_row(table: TableFile, line: str) -> TableFile:
@@ -102,9 +119,13 @@ def _merge_unit_row(table: TableFile, line: str) -> TableFile:
     cells = split_line(line, table.delimiter or ",")
     if re.search(r"\d\d|\b\d", line) or not any(map(find_declared_unit, cells)):
         return table
+    return replace(_append_units(table, cells), data_offset=table.data_offset + len(line.encode()))
+
+
+def _append_units(table: TableFile, cells: list[str]) -> TableFile:
     units = dict(enumerate(cell.strip("()[]") for cell in cells))
     names = [f"{name} ({units[i]})" if units.get(i) else name for i, name in enumerate(table.names)]
-    return replace(table, names=names, data_offset=table.data_offset + len(line.encode()))
+    return replace(table, names=names)
 
 
 def _sample_columns(table: TableFile) -> list[list[str]]:

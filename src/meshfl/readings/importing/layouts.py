@@ -83,7 +83,7 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
         values = ValueColumns(list(times.offsets))
     else:
         values = take_value_columns(columns, device is not None, options)
-    title_units = list(filter(None, map(_find_title_unit, title_lines)))
+    title_units = [unit for line in title_lines for unit in _find_title_units(line)]
     remarks = [cell for index in columns.names for cell in columns.get_sample(index)[:1]]
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
     numeric = columns.find_by_content(lambda cell: re.fullmatch(r"[-+]?[\d.,]+", cell))
@@ -112,15 +112,21 @@ def _refuse_row_numbers(columns: Columns, device: int, times: TimeColumns) -> No
 
 
 def _find_direction_columns(columns: Columns) -> list[int]:
-    """Return the columns in which some rows say import and others export."""
-    return [
-        index
-        for index in columns.find_by_content(
-            lambda cell: not re.fullmatch(r"\w?[-\d,]*\.?\d*", cell)
-        )
-        if {Direction.IMPORT, Direction.EXPORT}
-        <= set(map(find_direction, columns.get_sample(index)))
-    ]
+    """Return the columns whose rows say import or export, or name an export with its unit."""
+    indexes = []
+    for index in columns.find_by_content(lambda cell: not re.fullmatch(r"\w?[-\d,]*\.?\d*", cell)):
+        cells = columns.get_sample(index)
+        outflows = [cell for cell in cells if find_direction(cell) not in (None, Direction.IMPORT)]
+        has_both = {Direction.IMPORT, Direction.EXPORT} <= set(map(find_direction, cells))
+        if has_both or any(map(find_remark_unit, outflows)):
+            indexes.append(index)
+        elif all(map(vocabulary.names_only_export, cells)):
+            raise InputError(
+                f"{columns.table.display_name}: column {columns.names[index]!r} says "
+                f"{cells[0]!r}; pass it as --channel-column to import negative load, or as "
+                "--ignore-column"
+            )
+    return indexes
 
 
 def _find_unit_columns(columns: Columns) -> list[int]:
@@ -134,9 +140,18 @@ def _find_unit_columns(columns: Columns) -> list[int]:
     ]
 
 
-def _find_title_unit(line: str) -> UnitMention | None:
-    # "Contracted power (kW);6" states an amount.
-    return None if re.search(r"(?i)wh?\W+\d[\d.,]*\W*$", line) else find_remark_unit(line)
+def _find_title_units(line: str) -> list[UnitMention]:
+    # "Contracted power (kW);6" states an amount, and "Total (kWh);2025" may.
+    number = re.search(r"(?i)wh?(\W+)(\d[\d.,]*)\W*$", line)
+    if number and not re.fullmatch(r"(\d\d?\.){0,2}20\d\d,*", number[2]):
+        return []
+    text, other_count = re.subn(r"(?i)\b([km]?varh?|[km]vah?|reactive)\b", "", line)
+    is_certain = not (other_count or (number and re.search(r"[:;,=|\t]", number[1])))
+    if (mention := find_remark_unit(text)) is None:
+        return []
+    parts = filter(None, map(find_remark_unit, re.split(r"[;,|\t]| and | or ", text)))
+    others = [part for part in parts if part.unit != mention.unit]
+    return [mention._replace(is_explicit=mention.is_explicit and is_certain), *others]
 
 
 def _states_end_labels(line: str) -> bool:

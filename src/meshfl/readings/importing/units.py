@@ -32,6 +32,10 @@ _SPELLED_UNIT = re.compile(
     r"(?:(k)ilo|(m)ega|(?<![a-z]))[ -]?watt(?:s?[ _-]?(hours?|stunden?|heures?|ora|uur)|s?)",
     re.IGNORECASE,
 )
+# As in "kW-h", "Whr" and "kW hours", but not in "MW hour ending".
+_HOUR_SUFFIX = re.compile(
+    r"(?i)(?<![^\W_])([km]?w)[\s.·*_-]?h(?:rs?|ours?)?(?![^\W_]|.(?:end|begin|start))"
+)
 _CYRILLIC_UNIT = re.compile(r"\b[кМ]?Вт([ .·*-]?ч)?\b")
 _LATIN_LETTERS = str.maketrans("кМВч", "kMWh", "т")
 # A symbol is a word, follows a lowercase word as in "energyWh", or has a prefix and ends the text.
@@ -62,7 +66,7 @@ def find_unit_symbol(text: str) -> re.Match[str] | None:
     """Return the symbol of `find_unit`, matched in `text` with every unit spelled as a symbol."""
     text = _CYRILLIC_UNIT.sub(lambda match: match[0].translate(_LATIN_LETTERS), text)
     text = _SPELLED_UNIT.sub(lambda m: f" {m[1] or m[2] or ''}w{'h' if m[3] else ''} ", text)
-    text = re.sub(r"(?i)\b([km]?w)[\s.·*-]h\b", r"\1h", text)
+    text = _HOUR_SUFFIX.sub(r"\1h", text)
     text = re.sub(r"(?i)(?<![^\W_])k[\s_](?=wh\b)", "k", text)
     # Energy per hour is power.
     text = re.sub(r"(?i)wh\s*/\s*h\b", "w", text)
@@ -77,7 +81,10 @@ def _rank_symbol(symbol: re.Match[str]) -> tuple[bool, int, int]:
 
 def find_declared_unit(text: str) -> Unit | None:
     """Return the unit of a remark such as "Values in kWh", but not of "6 kW" or "EUR/kWh"."""
-    is_amount = re.search(r"\d\s*[km]?wh?\b", text, re.IGNORECASE)
+    # An OBIS code such as 1.8.0 is no number.
+    is_amount = re.search(
+        r"\d(?<!\b[12]\.\d\.\d)(?<!\b[12]\.29\.\d)\s*[km]?wh?\b", text, re.IGNORECASE
+    )
     return None if is_amount or names_other_quantity(text) else find_unit(text)
 
 
