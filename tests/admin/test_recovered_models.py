@@ -1,15 +1,15 @@
 """The model that `meshfl recover` begins a cluster at, if the newest disk lacks it."""
 
 import shutil
+from collections import Counter
 
 import pytest
 
 from meshfl import api
-from meshfl.admin.recovered_policy import recover_policy
 from meshfl.host.archive import read_model, read_newest_epoch
 from meshfl.node.storage.data_directory import read_identity
 from meshfl.node.storage.export import open_snapshot
-from meshfl.protocol.policy import Rollback
+from meshfl.protocol.records import compute_hash
 from tests.support.commands import run_command, run_json
 from tests.support.running_fleet import post_next_reading
 from tests.support.waiting import wait_until
@@ -57,7 +57,7 @@ def read_head(fleet, node):
 
 @pytest.mark.parametrize("has_pending_rollback", [False, True])
 def test_a_repeated_recovery_takes_a_newer_model_unless_it_was_rolled_back(
-    create_fleet, tmp_path, monkeypatch, has_pending_rollback
+    create_fleet, tmp_path, has_pending_rollback
 ):
     fleet, other_nodes = create_fleet(5, 5), range(1, 5)
     fleet.start_all()
@@ -72,15 +72,14 @@ def test_a_repeated_recovery_takes_a_newer_model_unless_it_was_rolled_back(
     newest = max((read_head(fleet, node) for node in other_nodes), key=lambda head: head.version)
     for node in other_nodes:
         shutil.move(fleet.get_directory(node) / "data", tmp_path / str(node))
-    with monkeypatch.context() as patch:
-        if has_pending_rollback:
-            rollback = Rollback(older.cluster_id, older.version)
-            patch.setattr(
-                "meshfl.admin.recovery.recover_policy",
-                lambda *arguments: recover_policy(*arguments).set_rollback(rollback),
-            )
+    if has_pending_rollback:
+        fleet.start_node(0)
+        fleet.get_device_id(0)
+        target = "--cluster", older.cluster_id, "--version", older.version
+        run_command("fleet", "rollback", *target, "--wait", 0, "--state", fleet.state)
+        fleet.stop_node(0)
+    for _ in range(2):
         run_json("recover", "--state", fleet.state)
-    run_json("recover", "--state", fleet.state)
     for node in other_nodes:
         shutil.move(tmp_path / str(node), fleet.get_directory(node) / "data")
     [cluster] = run_json("recover", "--state", fleet.state)["clusters"]
@@ -105,3 +104,99 @@ def test_a_freeze_after_a_lost_horizon_change_waits_for_a_model(create_fleet, re
     client = fleet.get_client(2)
     wait_until(lambda: client.get_fleet().clusters[0].frozen)
     wait_until(lambda: any(device.serving for device in client.list_devices()), 30)
+
+
+def wait_for_frozen_model(fleet, node):
+    api.set_frozen(fleet.state, True)
+    client = fleet.get_client(node)
+    wait_until(lambda: client.get_fleet().clusters[0].frozen)
+    return client.get_fleet().clusters[0].model_hash
+
+
+@pytest.mark.parametrize("change", ["horizon", "rollback"])
+def test_a_repeated_recovery_continues_the_newest_disk(create_fleet, tmp_path, change):
+    fleet, other_nodes = create_fleet(5, 5), range(1, 5)
+    fleet.start_all()
+    first = wait_until(api.connect_fleet(fleet.state).list_versions)[0]
+    fleet.stop_node(0)
+    if change == "horizon":
+        assert run_command("fleet", "set", "horizon=8", "--state", fleet.state).exit_code == 0
+    else:
+        api.roll_back_cluster(fleet.state, "c1", first.version)
+    for node in other_nodes:
+        post_next_reading(fleet.get_client(node), fleet.get_device_id(node))
+    fleet.wait_for_new_version(*other_nodes)
+    wait_until(lambda: fleet.get_client(1).get_fleet().clusters[0].model_hash != first.model_hash)
+    expected = wait_for_frozen_model(fleet, 1)
+    fleet.kill_nodes(*other_nodes)
+    for node in other_nodes:
+        shutil.move(fleet.get_directory(node) / "data", tmp_path / str(node))
+    for _ in range(2):
+        run_json("recover", "--state", fleet.state)
+    for node in other_nodes:
+        shutil.move(tmp_path / str(node), fleet.get_directory(node) / "data")
+    run_json("recover", "--state", fleet.state)
+    assert read_head(fleet, 0).model_hash.hex() == expected
+
+
+def test_a_freeze_keeps_a_recovered_model_of_a_changed_horizon(create_fleet):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    assert run_command("fleet", "set", "horizon=8", "--state", fleet.state).exit_code == 0
+    fleet.wait_for_new_version(0, 1, 2)
+    fleet.kill_nodes(0, 1, 2)
+    run_json("recover", "--state", fleet.state)
+    expected, client = read_head(fleet, 0).model_hash.hex(), fleet.get_client(0)
+    fleet.start_node(0)
+    device_id = fleet.get_device_id(0)
+    for _ in range(8):
+        wait_until(lambda: post_next_reading(client, device_id))
+    run_command("fleet", "freeze", "--wait", 0, "--state", fleet.state)
+    for node in 1, 2:
+        fleet.start_node(node)
+    wait_until(lambda: client.get_fleet().clusters[0].frozen)
+    assert wait_until(lambda: client.list_devices()[0].serving).model_hash == expected
+
+
+def test_a_recovery_keeps_member_counts_and_a_frozen_cluster_without_survivors(create_fleet):
+    fleet = create_fleet(24, 8, "regional")
+    fleet.start_all()
+    api.set_frozen(fleet.state, True)
+    client = fleet.get_client(0)
+    wait_until(lambda: client.get_fleet().clusters[0].frozen)
+    clusters = client.get_fleet().clusters
+    counts = Counter(device.cluster_id for device in client.list_devices())
+    assert len(clusters) > 1
+    fleet.kill_nodes(*range(8))
+    for node in range(1, 8):
+        shutil.rmtree(fleet.get_directory(node) / "data")
+    run_json("recover", "--state", fleet.state)
+    with open_snapshot(fleet.get_directory(0) / "data") as store:
+        epoch = read_newest_epoch(store)
+    expected_counts = [counts[cluster.cluster_id] for cluster in clusters]
+    assert [entry.member_count for entry in epoch.record.clusters] == expected_counts
+    for node in range(8):
+        fleet.start_node(node)
+        number = wait_until(client.get_fleet).epoch
+        wait_until(lambda number=number: client.get_fleet().epoch > number + 3)
+
+    def count_served_models():
+        devices = (d for node in range(8) for d in fleet.get_client(node).list_devices())
+        return Counter(device.serving and device.serving.model_hash for device in devices)
+
+    expected = Counter({cluster.model_hash: cluster.member_count for cluster in clusters})
+    wait_until(lambda: count_served_models() == expected)
+
+
+def test_the_highest_versions_can_be_downloaded(create_fleet, monkeypatch):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    fleet.kill_nodes(0, 1, 2)
+    monkeypatch.setattr("meshfl.admin.recovery.compute_first_epoch", lambda *_: 2**53 - 10**12)
+    run_json("recover", "--state", fleet.state)
+    fleet.start_all()
+    saved = wait_until(
+        lambda: [v for v in api.connect_fleet(fleet.state).list_versions() if v.version > 10**15]
+    )[0]
+    path = f"/v1/fleet/versions/{saved.cluster_id}/{saved.version}/model"
+    assert compute_hash(fleet.get_client(0).send_request("GET", path)).hex() == saved.model_hash

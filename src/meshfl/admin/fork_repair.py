@@ -4,10 +4,12 @@ import logging
 import tempfile
 import time
 from collections.abc import Sequence
+from functools import cache
 from pathlib import Path
 
 from pyroaring import AbstractBitMap
 
+from meshfl.admin.recovered_models import format_cluster_prefix
 from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.admin.survivors import Survivor
 from meshfl.client.status import format_names
@@ -17,7 +19,7 @@ from meshfl.host import archive
 from meshfl.node.files import sync_directory, sync_trees
 from meshfl.node.storage.backup import copy_database
 from meshfl.node.storage.data_directory import STATE_FILE, open_store
-from meshfl.protocol.records import Epoch
+from meshfl.protocol.records import Epoch, Version, get_cluster_number
 
 COPY_PREFIX = "forked-"
 
@@ -34,6 +36,7 @@ def select_newest_epoch(
             "no data directory holds the fleet's clusters; pass a surviving one with --data-dir, "
             "or start a new fleet with `meshfl init`"
         )
+    survivors = _omit_outdated_recoveries(survivors, generations)
     fleet_id = max(survivors, key=lambda survivor: survivor.epoch.number).fleet_id
     survivors = [survivor for survivor in survivors if survivor.fleet_id == fleet_id]
     heads = {survivor.epoch for survivor in survivors}
@@ -86,6 +89,38 @@ def discard_forked_chain(survivor: Survivor, generations: Sequence[Generation]) 
     with open_store(data_directory / STATE_FILE, survivor.identities[STATE_FILE]) as store:
         store.write_batch(dict.fromkeys(archive.list_keys_after(store, max_valid_version)))
     logger.warning("the versions of the forked chain are kept in %s", copy_directory)
+
+
+def _omit_outdated_recoveries(
+    survivors: Sequence[Survivor], generations: Sequence[Generation]
+) -> list[Survivor]:
+    """Omit the disks of a generation without versions, if another is ahead of its source epoch.
+
+    That recovery lacked the newest disk, so its clusters, policy and models may be outdated.
+    """
+    epochs = {(survivor.fleet_id, survivor.epoch) for survivor in survivors}
+    by_fleet_id = {generation.fleet_id: generation for generation in generations}
+
+    @cache
+    def is_outdated(fleet_id: str, heads: tuple[Version, ...]) -> bool:
+        generation = by_fleet_id[fleet_id]
+        if (source := generation.source) is None:
+            return False
+        prefix = format_cluster_prefix(generation)
+        first_heads = [(prefix + get_cluster_number(head.cluster_id), 0) for head in source.heads]
+        if [(head.cluster_id, head.round) for head in heads] != first_heads:
+            return False
+        return is_outdated(source.fleet_id, source.heads) or any(
+            epoch.number > source.number and not _is_superseded(epoch, source)
+            for other_fleet_id, epoch in epochs
+            if other_fleet_id == source.fleet_id
+        )
+
+    return [
+        survivor
+        for survivor in survivors
+        if not is_outdated(survivor.fleet_id, tuple(e.head for e in survivor.epoch.record.clusters))
+    ]
 
 
 def _get_source(generations: Sequence[Generation], fleet_id: str) -> SourceEpoch | None:

@@ -52,9 +52,10 @@ from meshfl.admin.survivors import (
 )
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
+from meshfl.protocol.archive_messages import MAX_VERSION
+from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import (
-    WITNESS_COUNT,
     ClusterEntry,
     Epoch,
     Version,
@@ -65,8 +66,6 @@ from meshfl.protocol.records import (
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
 # fleet-wide restarts, each of which skips up to a million numbers.
 EPOCH_STRIDE = 10**12
-# JSON clients represent integers exactly up to this value. It allows about 9,000 recoveries.
-MAX_EPOCH = 2**53 - 1
 # 2026-01-01. Microseconds since then have at most the 15 digits that spreadsheets keep, until 2057.
 CLOCK_ORIGIN_UNIX_SECONDS = 1_767_225_600
 
@@ -197,7 +196,7 @@ def compute_first_epoch(highest_known_epoch: int, unix_seconds: float) -> int:
     """
     clock_microseconds = int(unix_seconds - CLOCK_ORIGIN_UNIX_SECONDS) * 10**6
     first_epoch = max(highest_known_epoch, clock_microseconds) + EPOCH_STRIDE
-    if first_epoch + EPOCH_STRIDE > MAX_EPOCH:
+    if first_epoch + EPOCH_STRIDE > MAX_VERSION:
         raise InputError(
             f"no epoch numbers remain above {highest_known_epoch}; "
             "start a new fleet with `meshfl init`"
@@ -257,20 +256,29 @@ def build_first_epoch(
     generations = operator.registry.generations
     entries, models, clusters = [], [], []
     cluster_ids = decode_partition(partition).cluster_ids
-    for cluster_id, entry in zip(cluster_ids, previous.record.clusters, strict=True):
-        head = entry.head
+    roster = BitMap(index for devices in voters.values() for index in devices)
+    table = _restrict_member_table(previous.member_table, roster)
+    for cluster_index, cluster_id in enumerate(cluster_ids):
+        head = previous.record.clusters[cluster_index].head
         source_version, model_hash = None, b""
         if keeps_models and (source := select_source(head, policy, survivors, generations)):
             source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)
-        # The member count restarts at its minimum, and grows to the members that answer.
-        entries.append(ClusterEntry(Version(cluster_id, model_hash=model_hash), WITNESS_COUNT))
+        version = Version(cluster_id, model_hash=model_hash)
+        entries.append(ClusterEntry(version, table.count(cluster_index)))
         clusters.append(RecoveredCluster(cluster_id, head.cluster_id, source_version, head.version))
-    roster = (index for devices in voters.values() for index in devices)
     exceptions = (
         c.cluster_id for c in clusters if c.previous_cluster_id in policy.freeze_exceptions
     )
     policy = replace(policy, freeze_exceptions=tuple(exceptions), rollbacks=())
-    epoch = build_epoch(generation.first_epoch, roster, partition, tuple(entries), policy=policy)
+    epoch = build_epoch(
+        generation.first_epoch, roster, partition, tuple(entries), policy=policy, member_table=table
+    )
     return epoch, models, clusters
+
+
+def _restrict_member_table(table: bytes, roster: BitMap) -> bytes:
+    """Keep the known labels of `roster`. Any other device is counted once it asks to join."""
+    labels = enumerate(table.ljust(roster.max() + 1, bytes([UNKNOWN])))
+    return bytes(label if i in roster and label != UNKNOWN else UNCOUNTED for i, label in labels)

@@ -15,7 +15,8 @@ from meshfl.protocol.witness_digests import PairDigest
 # These bound the disk reads for one request, and the size of its reply.
 MAX_RESTORE_COUNT = 64
 MAX_LISTED_COUNT = 128
-MAX_VERSION = (1 << 48) - 1
+# JSON clients represent integers exactly up to this value. It allows about 9,000 recoveries.
+MAX_VERSION = (1 << 53) - 1
 # A VersionQuery that may have missed a holder is repeated for this long.
 QUERY_TIMEOUT_SECONDS = 60.0
 

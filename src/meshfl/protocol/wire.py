@@ -11,7 +11,7 @@ MAX_CLUSTER_COUNT = 64
 MAX_DOMAIN_COUNT = WITNESS_COUNT + 1
 NO_DEVICE = -1
 
-Count = Annotated[int, Meta(ge=0, lt=1 << 48)]
+Count = Annotated[int, Meta(ge=0, lt=1 << 53)]
 ClusterIndex = Annotated[int, Meta(ge=0, lt=MAX_CLUSTER_COUNT)]
 ClusterMask = Annotated[int, Meta(ge=0)]
 TreeId = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]

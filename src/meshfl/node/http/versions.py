@@ -53,7 +53,7 @@ class VersionHandlers:
         self._mesh_semaphore = asyncio.Semaphore(MAX_MESH_QUERY_COUNT)
 
     def build_routes(self) -> list[web.RouteDef]:
-        model_path = "/v1/fleet/versions/{cluster_id:[^/]{1,64}}/{version:[0-9]{1,14}}/model"
+        model_path = "/v1/fleet/versions/{cluster_id:[^/]{1,64}}/{version:[0-9]{1,16}}/model"
         return [
             web.get("/v1/versions", self._list_node_versions),
             web.get("/v1/fleet/versions", self._list_fleet_versions),

@@ -1,0 +1,13 @@
+# A recovery dropped a frozen cluster
+
+Found by an independent test of the operator's tools (`recover_drops_frozen_cluster`). With under 3
+surviving members, it ended with its freeze before the lost nodes had rejoined.
+
+**Cause.** The rule that ends a frozen cluster of under 3 members took the new roster for the whole
+fleet.
+
+**Fix.** Such a cluster stays until it has saved a version or is resumed. Meanwhile its members serve
+local forecasts.
+
+**Test.** `test_a_recovery_keeps_member_counts_and_a_frozen_cluster_without_survivors` in
+`tests/admin/test_recovered_models.py`.
