@@ -1,6 +1,7 @@
 # A recovery dropped a frozen cluster
 
-Found by an independent test of the operator's tools (`recover_drops_frozen_cluster`). With under 3
+Found by an independent test of the operator's tools (`recover_drops_frozen_cluster`,
+`recover_dissolves_frozen_cluster`). With under 3
 surviving members, it ended with its freeze before the lost nodes had rejoined.
 
 **Cause.** The rule that ends a frozen cluster of under 3 members took the new roster for the whole

@@ -4,6 +4,10 @@
 class MeshflError(Exception):
     """An expected failure. The command line prints the message without a traceback."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickle without `__init__`, whose parameters differ from `args` in some subclasses."""
+        return type(self).__new__, (type(self), *self.args), vars(self)
+
 
 class InputError(MeshflError):
     """A file, option or request is invalid. The message names the cause and the fix."""

@@ -36,6 +36,13 @@ def test_a_clean_stop_excuses_no_missing_witness_before_it():
     assert get_rules(verify_entries(entries)) == {"too_few_witnesses"}
 
 
+def test_an_archive_keeps_the_witnesses_of_a_model_in_each_boot():
+    history = build_history()
+    reduced = list(reduce_persist_events(history, []))
+    assert any(isinstance(e.event, events.Persist) and e.event.model_hashes for e in reduced)
+    assert list(reduce_persist_events(history * 2, [])) == reduced * 2
+
+
 def write_archive(path, entries):
     reduced = reduce_persist_events([entry for entry in entries if entry.node == "node-1"], [])
     path.write_bytes(encode_results(FleetSettings(fleet_id="fleet"), merge_entries(reduced, 2), {}))

@@ -57,22 +57,31 @@ def find_possible_witnesses(
 
 
 def reduce_persist_events(entries: Sequence[Entry], versions: Iterable[Version]) -> Iterator[Entry]:
-    unrecorded = find_possible_witnesses(entries, versions)
+    witnesses = find_possible_witnesses(entries, versions)
+    recorded: dict[str, BitMap] = defaultdict(BitMap)
     accepted_hashes: dict[int, str | None] = {}
     for entry in entries:
         event = entry.event
+        if isinstance(event, Boot):
+            # The boot may belong to another generation, whose evidence is checked separately.
+            recorded.clear()
+            accepted_hashes.clear()
         if not isinstance(event, Persist):
             yield entry
             continue
         groups = defaultdict(list)
         for device in entry.devices:
-            new_hashes = tuple(name for name in event.model_hashes if device in unrecorded[name])
+            new_hashes = tuple(
+                name
+                for name in event.model_hashes
+                if device in witnesses[name] and device not in recorded[name]
+            )
             if new_hashes or event.accepted_hash not in (None, accepted_hashes.get(device)):
                 groups[new_hashes].append(device)
             accepted_hashes[device] = event.accepted_hash
         for new_hashes, devices in groups.items():
             for model_hash in new_hashes:
-                unrecorded[model_hash] -= BitMap(devices)
+                recorded[model_hash].update(devices)
             yield replace(entry, devices=devices, event=replace(event, model_hashes=new_hashes))
 
 
