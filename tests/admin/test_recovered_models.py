@@ -25,6 +25,8 @@ def test_a_rolled_back_model_is_taken_from_an_older_disk(
     fleet.wait_for_new_version(0, 1, 2)
     api.set_frozen(fleet.state, True)
     run_command("backup", fleet.get_entry(1).config, "--output", tmp_path / "backup")
+    with pytest.raises(api.InputError, match="has no version 0"):
+        api.roll_back_cluster(fleet.state, "c1", 0)
     api.roll_back_cluster(fleet.state, "c1", first.version)
     wait_until(lambda: fleet.get_client(0).list_devices()[0].serving.model_hash == first.model_hash)
     for node in range(3):

@@ -489,3 +489,16 @@ def test_a_column_that_says_only_export_needs_a_flag(tmp_path):
         import_loads(tmp_path, text)
     assert import_loads(tmp_path, text, "--channel-column Remark") == [-2]
     assert import_loads(tmp_path, text, "--ignore-column Remark") == [2]
+
+
+@pytest.mark.parametrize(
+    "cell", ["2024-02-19 23:59:59.999999", '"19.02.2024 23:59:59,9"', "1708387199999"]
+)
+def test_a_time_is_rounded_to_seconds(tmp_path, cell):
+    assert import_csv(tmp_path, f"time,kW\n{cell},1\n", UTC) == build_rows("export", START, 15, [1])
+
+
+def test_a_meter_without_import_keeps_its_export_in_two_layouts(tmp_path):
+    first = build_hours("Meter,Import kW,Export kW", ["a,,1", "b,3,0"])
+    second = build_table("Meter,IMPORT kW,EXPORT kW", [(60, "a,,2"), (120, "b,4,0")])
+    assert import_tables(tmp_path, [first, second]) == [-1, -2, 3, 4]

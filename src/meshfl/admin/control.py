@@ -114,7 +114,8 @@ def roll_back_cluster(
     """Run `meshfl fleet rollback`. Raise MeshflError if no reachable device has `version`."""
 
     def build_directive(fleet: FleetInfo, *_: object) -> Directive:
-        if not 0 < version <= (newest := _find_cluster(fleet, cluster_id).version):
+        newest = _find_cluster(fleet, cluster_id).version
+        if not 0 < version <= newest:
             raise InputError(f"{cluster_id} has no version {version}; its newest is {newest}")
         return Rollback(cluster_id, version)
 

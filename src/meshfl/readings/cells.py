@@ -97,7 +97,9 @@ def parse_instant(table: TableFile, text: str) -> datetime:
     )
 
 
-def cast_instants(column: pa.Array, zone: str | None = "UTC") -> NDArray[np.int64]:
+def cast_instants(
+    column: pa.Array, zone: str | None = "UTC", *, rounds_to_nearest: bool = False
+) -> NDArray[np.int64]:
     """Return Unix seconds of timestamps or ISO 8601 text, or raise pyarrow.ArrowInvalid.
 
     Text must have offsets, unless `zone` is None: then it must have none.
@@ -107,7 +109,9 @@ def cast_instants(column: pa.Array, zone: str | None = "UTC") -> NDArray[np.int6
         for part in (column[:1], column):
             column = part.cast(pa.string()).cast(pa.timestamp("us", zone))
     ticks = np.asarray(column.cast(pa.int64()).fill_null(NO_TIMESTAMP))
-    return np.where(ticks == NO_TIMESTAMP, ticks, ticks // _UNITS_PER_SECOND[column.type.unit])
+    tick_rate = _UNITS_PER_SECOND[column.type.unit]
+    seconds = (ticks + tick_rate // 2 if rounds_to_nearest else ticks) // tick_rate
+    return np.where(ticks == NO_TIMESTAMP, ticks, seconds)
 
 
 def parse_instants(table: TableFile, column: pa.Array) -> NDArray[np.int64]:

@@ -61,7 +61,8 @@ def find_incomplete_intervals(
         for key, meter in group.items():
             if len(meter.loads):
                 times[index, _get_direction(key, subtracted)].append(meter.timestamps)
-    has_export = any(direction == Direction.EXPORT for _, direction in times)
+    directions = {direction for _, direction in times}
+    has_export, has_only_export = Direction.EXPORT in directions, directions == {Direction.EXPORT}
     incomplete = []
     for index in range(len(groups)):
         imports, exports, net_loads = (
@@ -70,7 +71,8 @@ def find_incomplete_intervals(
         )
         # `net_channels` decides for a group with both directions, whose rows may take turns.
         lone_imports = imports if has_export and not len(exports) else imports[:0]
-        lone_exports = exports[:0] if len(imports) else np.setdiff1d(exports, net_loads)
+        lacks_import = not (len(imports) or has_only_export)
+        lone_exports = np.setdiff1d(exports, net_loads) if lacks_import else exports[:0]
         incomplete.append(np.union1d(lone_imports, lone_exports))
     return incomplete
 

@@ -3,7 +3,7 @@
 import re
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 
 import numpy as np
 import pyarrow as pa
@@ -15,7 +15,7 @@ from meshfl.readings.importing.records import Clock, RawReadings
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.tables import TableFile
 
-_TIME = r"(\d{1,2})[:h](\d\d)(?::(\d\d)(?:[.,]\d+)?)?\s*(?:([ap])\.?m\.?)?"
+_TIME = r"(\d{1,2})[:h](\d\d)(?::(\d\d(?:[.,]\d+)?))?\s*(?:([ap])\.?m\.?)?"
 _ZONE = r"(?:utc|gmt)?\s*[+-]\d\d?(?::?\d\d)?|z|utc|gmt"
 _TIMESTAMP_PATTERN = re.compile(
     rf"(?P<date>.{{5,40}}?)(?:(?:t|[\s,:_]+)(?P<time>{_TIME})\s*"
@@ -38,6 +38,8 @@ _DATE_FORMATS = ("%Y %m %d", "%d %b %Y", "%d %b %y", "%b %d %Y", "%Y %b %d")
 _SPREADSHEET_EPOCH_DAYS = 25_569
 # 0001-01-03 to 9999-12-29, in which a placeholder date can be localized and then set aside.
 _DATETIME_RANGE = (-62_135_424_000, 253_402_041_600)
+# A time that a spreadsheet has stored as a fraction of a day can be 00:14:59.999.
+_cast_rounded_instants = partial(cast_instants, rounds_to_nearest=True)
 
 
 def parse_time_of_day(text: str) -> int | None:
@@ -45,10 +47,11 @@ def parse_time_of_day(text: str) -> int | None:
     match = re.fullmatch(_TIME, text.lower())
     if not match:
         return None
-    hours, minutes, seconds = (int(part or 0) for part in match.groups()[:3])
+    hours, minutes = int(match[1]), int(match[2])
+    seconds = float((match[3] or "0").replace(",", "."))
     if match[4]:
         hours = hours % 12 + 12 * (match[4] == "p")
-    total = hours * 3600 + minutes * 60 + seconds
+    total = hours * 3600 + minutes * 60 + int(seconds + 0.5)
     return total if minutes < 60 and seconds < 60 and total <= DAY_SECONDS else None
 
 
@@ -112,14 +115,14 @@ class TimestampParser:
     def _cast_column(self, column: pa.Array) -> tuple[NDArray[np.int64], Clock]:
         """Convert typed timestamps and uniform ISO 8601 text without a Python loop."""
         if pa.types.is_timestamp(column.type) and not column.type.tz:
-            return cast_instants(column), Clock.LOCAL
+            return _cast_rounded_instants(column), Clock.LOCAL
         if pa.types.is_timestamp(column.type) and column.type.tz[0].isalpha():
             self._readings.declared_zones.add(column.type.tz)
-            return cast_instants(column), Clock.UTC
+            return _cast_rounded_instants(column), Clock.UTC
         samples, _ = encode_text(column[:: len(column) // 100 + 1])
         if {self._parse_cached(text)[1] for text in samples} == {Clock.UTC}:
-            return cast_instants(column), Clock.UTC
-        return cast_instants(column, None), Clock.LOCAL
+            return _cast_rounded_instants(column), Clock.UTC
+        return _cast_rounded_instants(column, None), Clock.LOCAL
 
     def _parse_text(self, text: str) -> tuple[int, Clock]:
         if not text:
@@ -135,7 +138,7 @@ class TimestampParser:
                 "is not a valid date and time; correct it, or pass --timestamp-column, "
                 "--day-first or --month-first",
             )
-        if time == DAY_SECONDS:
+        if time == DAY_SECONDS and match["time"].startswith("24"):
             self.end_of_day_example = self.end_of_day_example or text
         if not (match["utc"] or match["offset"]):
             return date + time, Clock.LOCAL_REPEATED if match["occurrence"] == "b" else Clock.LOCAL
@@ -208,7 +211,7 @@ def _parse_date(text: str) -> int | None:
 def _parse_serial_number(text: str) -> tuple[int, Clock] | None:
     """Parse Unix seconds or milliseconds (2001 to 2033), or a spreadsheet's day number."""
     if re.fullmatch(r"1\d{9}(\d{3}|\.\d+)?", text):
-        return int(text[:10]), Clock.UTC
+        return int(text[:10]) + (text[10:].lstrip(".") >= "5"), Clock.UTC
     if re.fullmatch(r"[3-5]\d{4}([.,]\d+)?", text):
         days = float(text.replace(",", ".")) - _SPREADSHEET_EPOCH_DAYS
         return round(days * DAY_SECONDS), Clock.LOCAL
