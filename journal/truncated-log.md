@@ -15,7 +15,7 @@ complete database. Such a log is now ignored.
 **Cost.** A commit of readings writes each page twice, and takes 0.8 to 1.7 ms instead of 0.2 to 0.6 (medians of 300,
 three alternating runs, a busy virtual machine). A commit of the state writes one more page.
 
-**Left.** The state's counter is not synced, since its commits are on a round's critical path. After a power loss
-together with a truncation, it is an unmarked old disk.
+**Later.** This left two gaps: [the state's unsynced counter](unsynced-state-counter.md), and
+[posts without a checkpoint](commit-without-checkpoint.md).
 
 **Test.** `tests/node/test_store_crashes.py` truncates both logs at every frame.

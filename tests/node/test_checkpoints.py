@@ -3,16 +3,19 @@
 import errno
 import os
 import random
+import re
 import subprocess
 import sys
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import suppress
 
+import numpy as np
 import pytest
 
 from meshfl.node.storage.data_directory import READINGS_FILE, READINGS_LOG_BYTES, open_directory
 from meshfl.node.storage.pages import PAGE_BYTES
-from meshfl.node.storage.store import UnavailableStoreError
+from meshfl.node.storage.store import SqliteStore, UnavailableStoreError, UncertainWriteError
+from meshfl.readings.log import MAX_CHUNK_READINGS, READING_TYPE, ReadingLog
 from tests.node.test_store_crashes import (
     SECTOR_BYTES,
     apply_batch,
@@ -29,6 +32,7 @@ from tests.node.test_write_ahead_log import (
     flip_bit,
     list_frame_offsets,
     read_rows,
+    skip_checkpoints,
 )
 from tests.support.sqlite_writes import intercept_writes
 from tests.support.tracing import require_strace
@@ -38,20 +42,32 @@ import os, pathlib, sys
 from meshfl.node.storage.data_directory import Identity, open_directory
 with open_directory(pathlib.Path(sys.argv[1]), Identity("fleet", "node-0")) as stores:
     for number in range(61):
-        stores.readings.write_batch({b"row/%d" % number: b"value"})
+        getattr(stores, sys.argv[2]).write_batch({b"row/%d" % number: b"value"})
         os.write(1, b"returned")
     os._exit(0)
 """
 
 
-def test_a_commit_syncs_the_log_and_then_the_database_once(tmp_path):
+def trace_commits(directory, store_name):
     require_strace()
     command = ["strace", "-y", "-e", "trace=write,pwrite64,fsync,fdatasync", sys.executable]
     trace = subprocess.run(
-        [*command, "-c", WRITER, tmp_path], capture_output=True, text=True, check=True
+        [*command, "-c", WRITER, directory, store_name], capture_output=True, text=True, check=True
     ).stderr
+    return trace.split('"returned"')[1:-1]
+
+
+def test_a_commit_of_the_state_syncs_the_log_and_then_the_counter(tmp_path):
+    commits = trace_commits(tmp_path, "state")
+    assert len(commits) == 60
+    for commit in commits:
+        calls = re.findall(r"(sync|pwrite64)\(\d+<[^>]*state.sqlite-(\w+)>", commit)
+        assert calls[-3:] == [("sync", "wal"), ("pwrite64", "commits"), ("sync", "commits")]
+
+
+def test_a_commit_syncs_the_log_and_then_the_database_once(tmp_path):
     sync_counts = Counter()
-    for commit in trace.split('"returned"')[1:-1]:
+    for commit in trace_commits(tmp_path, "readings"):
         calls = [line for line in commit.splitlines() if READINGS_FILE in line]
         log_calls = [call for call in calls if f"{LOG_NAME}>" in call]
         database_calls = [call for call in calls if f"{READINGS_FILE}>" in call]
@@ -69,7 +85,7 @@ def test_damage_to_a_checkpointed_log_changes_no_row(tmp_path, has_backup):
     generator, rows = random.Random(0), {}
     with open_directory(tmp_path / "live", IDENTITY) as stores:
         for number in range(5):
-            stores.readings.are_checkpoints_paused = has_backup and number < 4
+            skip_checkpoints(stores.readings, has_backup and number < 4)
             stores.readings.write_batch(batch := draw_batch(generator))
             rows = apply_batch(rows, batch)
         files = read_files(tmp_path / "live")
@@ -90,11 +106,11 @@ def test_a_damaged_log_is_salvaged_after_an_interrupted_checkpoint(tmp_path):
     with open_directory(tmp_path / "live", IDENTITY) as stores:
         stores.readings.write_batch(rows)
     with open_directory(tmp_path / "live", IDENTITY) as stores:
-        stores.readings.are_checkpoints_paused = True
+        skip_checkpoints(stores.readings)
         for key in rows:
             rows[key] = b"\1" * 3000
             stores.readings.write_batch({key: rows[key]})
-        stores.readings.are_checkpoints_paused = False
+        skip_checkpoints(stores.readings, False)
         with record_crashes(tmp_path / "live") as crashes:
             stores.readings.write_batch({})
     for files in crashes:
@@ -107,6 +123,8 @@ def test_a_damaged_log_is_salvaged_after_an_interrupted_checkpoint(tmp_path):
 @pytest.mark.parametrize("does_disk_recover", [False, True])
 def test_a_failed_sync_of_the_database_loses_nothing(tmp_path, monkeypatch, does_disk_recover):
     def discard_unsynced_pages(descriptor):
+        if not os.path.samefile(descriptor, stores.readings.path):
+            return
         os.pwrite(descriptor, synced_content, 0)
         os.ftruncate(descriptor, len(synced_content))
         raise OSError(errno.EIO, "simulated failure")
@@ -114,16 +132,21 @@ def test_a_failed_sync_of_the_database_loses_nothing(tmp_path, monkeypatch, does
     rows = {b"row/0": random.Random(1).randbytes(2 * READINGS_LOG_BYTES)}
     with open_directory(tmp_path, IDENTITY) as stores:
         synced_content = stores.readings.path.read_bytes()
-        monkeypatch.setattr(os, "fdatasync", discard_unsynced_pages)
+        skip_checkpoints(stores.readings)
         stores.readings.write_batch(rows)
-        with pytest.raises(UnavailableStoreError, match="simulated failure"):
-            stores.readings.write_batch({b"row/refused": b"value"})
+        skip_checkpoints(stores.readings, False)
+        monkeypatch.setattr(os, "fdatasync", discard_unsynced_pages)
+        for key in (b"reverted", b"row/refused"):
+            with pytest.raises(UnavailableStoreError, match="simulated failure"):
+                stores.readings.write_batch({key: b"value"})
         assert dict(stores.readings.scan_prefix(b"row/")) == rows
         monkeypatch.undo()
         if does_disk_recover:
             stores.readings.write_batch({b"other": b"value"})
             (tmp_path / LOG_NAME).unlink()
     assert read_rows(tmp_path) == rows
+    with open_directory(tmp_path, IDENTITY) as stores:
+        assert stores.readings.read_value(b"reverted") is None
     assert not any(tmp_path.glob("corrupt-*"))
 
 
@@ -139,12 +162,27 @@ def test_a_full_disk_leaves_the_database_file_consistent(tmp_path, caplog, free_
     directory = tmp_path / "live"
     old_rows = {b"row/%d" % number: b"\1" * 900 for number in range(8)}
     new_rows = dict.fromkeys(old_rows, b"\2" * 3000)
-    with ExitStack() as stack, open_directory(directory, IDENTITY) as stores:
+    with open_directory(directory, IDENTITY) as stores:
         # After these commits, the log has space for the next one.
         for _ in range(40):
             stores.readings.write_batch(old_rows)
-        stack.enter_context(limit_free_space(directory, free_page_count * PAGE_BYTES))
-        stores.readings.write_batch(new_rows)
+        with (
+            limit_free_space(directory, free_page_count * PAGE_BYTES),
+            pytest.raises(UnavailableStoreError, match="full"),
+        ):
+            content = stores.readings.path.read_bytes()
+            stores.readings.write_batch(new_rows)
+        assert stores.readings.path.read_bytes() == content
+        assert read_rows(restore_files(tmp_path / "copy", read_files(directory))) == old_rows
+    # An earlier release has left a commit in the log, for which the database has no space.
+    with SqliteStore(directory / READINGS_FILE) as store:
+        store.start_counting_commits()
+        store.write_batch(new_rows)
+        directory = restore_files(tmp_path / "killed", read_files(directory))
+    with (
+        limit_free_space(directory, free_page_count * PAGE_BYTES),
+        open_directory(directory, IDENTITY),
+    ):
         snapshots = [read_files(directory)]
     assert f"keep {LOG_NAME}" in caplog.text
     with limit_free_space(directory, 0):
@@ -158,9 +196,9 @@ def test_a_full_disk_leaves_the_database_file_consistent(tmp_path, caplog, free_
 def test_a_reserved_page_is_not_taken_for_a_checkpointed_one(tmp_path):
     rows = {b"row/%d" % number: b"\1" * 3000 for number in range(6)}
     with open_directory(tmp_path / "live", IDENTITY) as stores:
-        stores.readings.are_checkpoints_paused = True
+        skip_checkpoints(stores.readings)
         stores.readings.write_batch(rows)
-        stores.readings.are_checkpoints_paused = False
+        skip_checkpoints(stores.readings, False)
         with record_crashes(tmp_path / "live") as crashes:
             stores.readings.write_batch(batch := {b"row/5": b"\2" * 3000})
     log = crashes[-1][LOG_NAME]
@@ -194,16 +232,75 @@ def test_a_damaged_redundant_log_needs_no_free_space(tmp_path, monkeypatch, capl
             assert copies == [damaged_log] * (can_copy_log and "wrong checksum" in caplog.text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the log holds such a commit")
-@pytest.mark.parametrize("condition", ["backup", "full disk"])
-def test_a_commit_without_a_checkpoint_survives_a_truncated_log(tmp_path, condition):
-    def refuse_database_write(descriptor, _):
-        if condition == "full disk" and os.path.samefile(descriptor, stores.readings.path):
+def test_a_split_that_is_reverted_during_a_read_repeats_no_reading(tmp_path):
+    readings = np.zeros(MAX_CHUNK_READINGS + 1, READING_TYPE)
+    readings["timestamp_us"] = np.arange(len(readings))
+    with SqliteStore(tmp_path / READINGS_FILE) as store:
+        log = ReadingLog(store)
+        store.write_batch(previous_rows := log.build_chunk_rows(0, readings[1:]))
+        store.write_batch(split_rows := log.build_chunk_rows(0, readings[:1]))
+        newest_run = next(runs := log.read_backward(0, 0, len(readings)))
+        store.write_batch(dict.fromkeys(split_rows) | previous_rows)
+        assert np.array_equal(np.concatenate([*runs, newest_run]), readings[1:])
+
+
+def test_a_commit_during_a_backup_survives_a_truncated_log(tmp_path):
+    generator, rows = random.Random(0), {}
+    with open_directory(tmp_path / "live", IDENTITY) as stores:
+        stores.readings.is_log_restart_paused = True
+        for _ in range(20):
+            previous_log = (tmp_path / "live" / LOG_NAME).read_bytes()
+            stores.readings.write_batch(batch := draw_batch(generator))
+            rows, files = apply_batch(rows, batch), read_files(tmp_path / "live")
+            assert files[LOG_NAME].startswith(previous_log)
+            for log in (b"", previous_log):
+                assert read_rows(restore_files(tmp_path / "copy", files | {LOG_NAME: log})) == rows
+    assert len(previous_log) > READINGS_LOG_BYTES
+
+
+def test_each_level_of_free_space_acknowledges_only_what_survives_a_truncated_log(tmp_path):
+    generator, rows, directory = random.Random(0), {}, tmp_path / "live"
+    with open_directory(directory, IDENTITY) as stores:
+        for number in range(40):
+            stores.readings.write_batch({b"other": b"%d" % number})
+        for number in range(32):
+            batch = {b"row/%d" % number: generator.randbytes(generator.choice([100, 3000, 20_000]))}
+            with limit_free_space(directory, number % 8 * 2048), suppress(UnavailableStoreError):
+                stores.readings.write_batch(batch)
+                rows |= batch
+            files = read_files(directory)
+            for log in (b"", files[LOG_NAME]):
+                assert read_rows(restore_files(tmp_path / "copy", files | {LOG_NAME: log})) == rows
+    assert 0 < len(rows) < 32
+
+
+@pytest.mark.parametrize("is_log_writable", [True, False])
+@pytest.mark.parametrize("written_page_count", range(4))
+def test_a_commit_without_a_checkpoint_is_refused(tmp_path, written_page_count, is_log_writable):
+    """A full copy-on-write file system also refuses to overwrite a page."""
+
+    def refuse_write(descriptor, _):
+        is_database = os.path.samefile(descriptor, store.path)
+        write_counts[is_database] += 1
+        if write_counts[True] > written_page_count and (is_database or not is_log_writable):
             raise OSError(errno.ENOSPC, "full")
 
-    with open_directory(tmp_path / "live", IDENTITY) as stores:
-        stores.readings.are_checkpoints_paused = condition == "backup"
-        with intercept_writes(refuse_database_write):
-            stores.readings.write_batch(rows := {b"row/0": b"value"})
-        files = read_files(tmp_path / "live")
-    assert read_rows(restore_files(tmp_path / "crashed", files | {LOG_NAME: b""})) == rows
+    directory, write_counts = tmp_path / "live", Counter()
+    rows = {b"row/0": b"old", b"row/1": b"old"}
+    batch = {b"row/0": b"new", b"row/1": None, b"row/2": b"\1" * 20_000}
+    with open_directory(directory, IDENTITY) as (_, store):
+        store.write_batch(rows)
+        with intercept_writes(refuse_write):
+            with pytest.raises(UnavailableStoreError, match="full") as error:
+                store.write_batch(batch)
+            assert (error.type is UncertainWriteError) != is_log_writable
+            files = read_files(directory)
+            with pytest.raises(UnavailableStoreError, match="full") as error:
+                store.write_batch({b"row/3": b"refused"})
+            assert error.type is UnavailableStoreError and read_files(directory) == files
+        rows = rows if is_log_writable else apply_batch(rows, batch)
+        assert dict(store.scan_prefix(b"row/")) == rows
+        assert read_rows(restore_files(tmp_path / "copy", files)) == rows
+        store.write_batch(batch := {b"row/4": b"accepted"})
+        files = read_files(directory) | {LOG_NAME: b""}
+    assert read_rows(restore_files(tmp_path / "copy", files)) == rows | batch

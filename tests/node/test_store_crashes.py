@@ -28,6 +28,7 @@ from tests.node.test_write_ahead_log import (
     flip_bit,
     list_frame_offsets,
     read_rows,
+    skip_checkpoints,
     write_killed_directory,
 )
 from tests.support.sqlite_writes import intercept_writes
@@ -111,7 +112,7 @@ def test_a_crash_at_each_write_of_a_commit_loses_nothing(tmp_path, caplog, commi
     generator, rows = random.Random(0), {}
     with open_directory(tmp_path / "live", IDENTITY) as stores:
         for number in range(10):
-            stores.readings.are_checkpoints_paused = number % commits_per_checkpoint > 0
+            skip_checkpoints(stores.readings, number % commits_per_checkpoint > 0)
             with record_crashes(tmp_path / "live") as crashes:
                 stores.readings.write_batch(batch := draw_batch(generator))
                 stores.state.write_batch({b"number": b"%d" % number})
@@ -132,7 +133,7 @@ def test_a_power_loss_with_any_unsynced_sectors_loses_nothing(tmp_path):
     generator, rows = random.Random(1), {}
     with open_directory(tmp_path / "live", IDENTITY) as stores:
         for _ in range(40):
-            stores.readings.are_checkpoints_paused = generator.random() < 0.5
+            skip_checkpoints(stores.readings, generator.random() < 0.5)
             old = read_files(tmp_path / "live")
             stores.readings.write_batch(batch := draw_batch(generator))
             new = read_files(tmp_path / "live")
@@ -245,13 +246,23 @@ def test_a_state_that_lost_commits_is_reported_and_votes_as_empty(tmp_path, capl
     assert caplog.text.count("state.sqlite lacks its last") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the state's counter file is not synced")
 def test_a_state_whose_log_is_truncated_after_a_power_loss_votes_as_empty(tmp_path):
     directory, _ = write_killed_directory(tmp_path, 8)
     for name in ("state.sqlite-wal", "state.sqlite-commits"):
         os.truncate(directory / name, 0)
     with open_directory(directory, IDENTITY) as stores:
         assert read_states(stores.state)[0][0].is_empty
+
+
+def test_a_damaged_counter_of_the_state_is_reported_once(tmp_path, caplog):
+    directory, _ = write_killed_directory(tmp_path, 8)
+    with open_directory(directory, IDENTITY) as stores:
+        assert not read_states(stores.state)[0][0].is_empty
+    flip_bit(directory / "state.sqlite-commits", 7)
+    for _ in range(2):
+        with open_directory(directory, IDENTITY) as stores:
+            assert read_states(stores.state)[0][0].is_empty
+    assert caplog.text.count("state.sqlite may lack acknowledged commits") == 1
 
 
 FAILING_WRITER = """

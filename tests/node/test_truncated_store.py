@@ -17,6 +17,7 @@ from meshfl.node.storage.data_directory import (
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.archive_messages import ArchivedVersion
 from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
+from tests.node.test_write_ahead_log import skip_checkpoints
 
 IDENTITY = Identity("fleet", "node-0")
 MODELS = {number: random.Random(number).randbytes(1500) for number in range(1, 35)}
@@ -77,7 +78,7 @@ def test_the_log_of_a_truncated_or_deleted_store_is_salvaged(
     stopped_directory, tmp_path, caplog, file_name, size_bytes
 ):
     with open_directory(stopped_directory, IDENTITY) as stores:
-        stores.readings.are_checkpoints_paused = True
+        skip_checkpoints(stores.readings)
         write_rounds(stores, LOGGED_ROUNDS)
         directory = shutil.copytree(stopped_directory, tmp_path / "killed")
     if size_bytes is None:

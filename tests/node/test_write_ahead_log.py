@@ -18,17 +18,22 @@ COUNT_NAME = "readings.sqlite-commits"
 RESTART_COMMIT_INDEX = 48
 
 
+def skip_checkpoints(store, are_skipped=True):
+    """Leave commits in the log only, as earlier releases did."""
+    store._run_checkpoint = lambda: are_skipped or type(store)._run_checkpoint(store)
+
+
 def write_killed_directory(tmp_path, commit_count):
     """Return the files of a node that was killed after its last commit, and the rows.
 
-    Its checkpoints were paused, as during a backup, so that only the logs hold the newest commits.
+    Its checkpoints were skipped, so that only the logs hold the newest commits.
     """
     generator, rows = random.Random(0), {}
     format_directory(tmp_path / "live", IDENTITY, [0], build_epoch(0, range(3)), [b"model"])
     with open_directory(tmp_path / "live", IDENTITY) as stores:
         for number in range(commit_count):
             batch = {b"row/%d" % number: generator.randbytes(100), b"row/count": b"%4d" % number}
-            stores.readings.are_checkpoints_paused = number != RESTART_COMMIT_INDEX
+            skip_checkpoints(stores.readings, number != RESTART_COMMIT_INDEX)
             stores.readings.write_batch(batch)
             stores.state.write_batch(batch)
             rows |= batch

@@ -54,7 +54,7 @@ def test_copy_is_consistent_while_the_log_is_restarted(tmp_path, monkeypatch):
     def copy_then_write(source, target):
         copy_file(source, target)
         # The node notices the copy only after two attempts.
-        store.are_checkpoints_paused = len(written_keys) >= 40 and is_being_copied(store.path)
+        store.is_log_restart_paused = len(written_keys) >= 40 and is_being_copied(store.path)
         for _ in range(10):
             written_keys.append(b"%04d" % len(written_keys))
             store.write_batch({written_keys[-1]: bytes(5000)})

@@ -132,7 +132,7 @@ class Node:
                 self.request_stop(self._build_revocation_error())
             self.credentials.reload_certificate()
             for store in self._stores:
-                store.are_checkpoints_paused = is_being_copied(store.path)
+                store.is_log_restart_paused = is_being_copied(store.path)
             await self.store_changes()
             self._change_store.release_memory()
             next(scrub_steps, None)

@@ -193,7 +193,8 @@ class ReadingLog:
             timestamps = pending["timestamp_us"]
             pending = _sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
         for chunk_start_us, chunk in self._iterate_chunks(slot, stop_us):
-            readings = _clip_readings(chunk, start_us, stop_us)
+            # If a split is reverted between two scans, the next chunk overlaps this one.
+            readings, stop_us = _clip_readings(chunk, start_us, stop_us), chunk_start_us
             if len(pending) and pending["timestamp_us"][-1] >= chunk_start_us:
                 index = pending["timestamp_us"].searchsorted(chunk_start_us)
                 readings = _merge_readings(readings, pending[index:])

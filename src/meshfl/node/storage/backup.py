@@ -3,7 +3,7 @@
 A checkpoint changes only pages that are in the write-ahead log. A copy of the database followed by
 one of the log is therefore consistent, unless the log was restarted meanwhile, which changes its
 header. A busy node restarts its log more often than a large store can be copied, so a backup locks
-the log, and the node pauses its checkpoints when it next sees that lock.
+the log, and the node pauses the restarts when it next sees that lock.
 """
 
 import fcntl

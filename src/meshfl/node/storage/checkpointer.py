@@ -33,36 +33,53 @@ class Checkpointer:
         self._unsynced_frame_count = 0
         # SQLite then takes the log for redundant, although it holds the only durable copy.
         self.has_sync_failed = False
+        self.has_checkpoint_failed = False
 
-    def run_checkpoint(self) -> bool:
-        """Return whether all commits are durable in the database file. The log must be synced."""
-        with suppress(sqlite3.DatabaseError, OSError):
+    def run_checkpoint(self, *, is_restart_paused: bool) -> None:
+        """Make all commits durable in the database file, or raise. The log must be synced."""
+        self.has_checkpoint_failed = True
+        self._retry_failed_sync()
+        self.allow_log_restart()
+        self.log_reader.executescript("BEGIN; SELECT 1 FROM sqlite_master")
+        self.reserve_pages(self._connection)
+        [result] = self._connection.execute("PRAGMA wal_checkpoint(FULL)")
+        is_busy, frame_count, self._unsynced_frame_count = result
+        self._sync_database()
+        if is_busy:
+            raise TimeoutError("a read blocks the checkpoint")
+        if frame_count * FRAME_BYTES >= self._max_log_bytes and not is_restart_paused:
             self.allow_log_restart()
-            self.log_reader.executescript("BEGIN; SELECT 1 FROM sqlite_master")
-            if not self.reserve_pages():
-                return False
-            [result] = self._connection.execute("PRAGMA wal_checkpoint(FULL)")
-            is_busy, frame_count, self._unsynced_frame_count = result
-            self._sync_database()
-            if frame_count * FRAME_BYTES >= self._max_log_bytes:
-                self.allow_log_restart()
-            return not is_busy
+        self.has_checkpoint_failed = False
+
+    def prepare_checkpoint(self) -> bool:
+        """Return whether SQLite may run a checkpoint of its own."""
+        with suppress(sqlite3.DatabaseError, OSError):
+            self.reserve_pages(self._connection)
+            return not self.has_checkpoint_failed
         return False
 
-    def reserve_pages(self) -> bool:
-        """Extend the database file to its committed size. Unless this returns True, a checkpoint
-        must not run: it would overwrite pages, and fail to append those that took over their rows.
+    def reserve_pages(self, connection: sqlite3.Connection) -> None:
+        """Extend the database file to the size that `connection` sees, or raise.
+
+        A checkpoint would otherwise overwrite pages, and fail to append those that took over their
+        rows.
         """
-        with suppress(sqlite3.DatabaseError, OSError):
-            [(page_count,)] = self._connection.execute("PRAGMA page_count")
-            offset = os.fstat(self._descriptor).st_size
+        [(page_count,)] = connection.execute("PRAGMA page_count")
+        offset = initial_size = os.fstat(self._descriptor).st_size
+        try:
             while offset < page_count * PAGE_BYTES:
                 offset += os.pwrite(self._descriptor, RESERVED_PAGE[offset % PAGE_BYTES :], offset)
-            return True
-        return False
+        except OSError:
+            os.ftruncate(self._descriptor, initial_size)
+            raise
 
-    def retry_failed_sync(self) -> None:
-        """Call this before each write, which could restart the log. Raise OSError to forbid it."""
+    def allow_log_restart(self) -> None:
+        self.log_reader.rollback()
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+    def _retry_failed_sync(self) -> None:
         if not self.has_sync_failed:
             return
         # After a failed fsync, the kernel takes the pages for clean, or drops them.
@@ -72,12 +89,6 @@ class Checkpointer:
                 file.seek((page_number - 1) * PAGE_BYTES)
                 file.write(page)
         self._sync_database()
-
-    def allow_log_restart(self) -> None:
-        self.log_reader.rollback()
-
-    def close(self) -> None:
-        os.close(self._descriptor)
 
     def _sync_database(self) -> None:
         try:

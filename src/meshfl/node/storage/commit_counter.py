@@ -1,8 +1,8 @@
 """Detects acknowledged commits that are missing from a store.
 
 A write-ahead log that was damaged, truncated or deleted leaves a valid, older database. So each
-commit stores its number in a row, and afterwards in a file beside the database. That file may lag
-the row, and exceeds it only if commits were lost.
+commit stores its number in a row, and afterwards in a file beside the database. That file lags
+the row only until the commit is acknowledged, and exceeds it only if commits were lost.
 """
 
 import os
@@ -12,7 +12,7 @@ from contextlib import suppress
 from io import BytesIO
 from pathlib import Path
 
-from meshfl.node.files import PRIVATE_FILE_MODE, copy_owner, sync_directory, sync_path
+from meshfl.node.files import PRIVATE_FILE_MODE, copy_owner, sync_directory, write_file
 from meshfl.node.storage.pages import PageImage
 
 COMMIT_COUNT_KEY = b"node/commit-count"
@@ -45,8 +45,11 @@ class CommitCounter:
         self._database_path, self._path = database_path, get_counter_path(database_path)
         self._descriptor: int | None = None
         stored_count = int.from_bytes(stored_row or b"")
-        self.commit_count = max(read_counter_file(database_path), stored_count)
+        file_count = read_counter_file(database_path)
+        self.commit_count = max(file_count, stored_count)
         self.lost_commit_count = self.commit_count - stored_count
+        # Then any number of commits may be lost. Without a file, the database is a plain copy.
+        self.is_file_damaged = not file_count and self._path.exists()
 
     def build_next_row(self) -> dict[bytes, bytes]:
         return {COMMIT_COUNT_KEY: (self.commit_count + 1).to_bytes(8)}
@@ -55,14 +58,19 @@ class CommitCounter:
         """Call this after a commit with `build_next_row()` is durable. It never fails."""
         self.commit_count += 1
         count = self.commit_count.to_bytes(8)
+        content = _FILE_FORMAT.pack(count, zlib.crc32(count))
         with suppress(OSError):
             if self._descriptor is None:
-                self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, PRIVATE_FILE_MODE)
-                copy_owner(self._database_path, self._path)
-            os.pwrite(self._descriptor, _FILE_FORMAT.pack(count, zlib.crc32(count)), 0)
+                if not self._path.exists():
+                    # An empty file, as after a crash or on a full disk, would count as damaged.
+                    write_file(self._path, content, PRIVATE_FILE_MODE)
+                    copy_owner(self._database_path, self._path)
+                    sync_directory(self._path.parent)
+                    return
+                self._descriptor = os.open(self._path, os.O_WRONLY)
+            os.pwrite(self._descriptor, content, 0)
             if sync_file:
-                sync_path(self._path)
-                sync_directory(self._path.parent)
+                os.fdatasync(self._descriptor)
 
     def close(self) -> None:
         if self._descriptor is not None:

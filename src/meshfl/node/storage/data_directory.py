@@ -16,7 +16,7 @@ from meshfl.host.backups import mark_backup
 from meshfl.host.store import Store
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_file, sync_directory
 from meshfl.node.files import lock_directory as lock_directory
-from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, read_counter_file
+from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, get_counter_path, read_counter_file
 from meshfl.node.storage.repair import (
     QUARANTINE_PREFIX,
     finish_repair,
@@ -180,6 +180,14 @@ def open_store(
             store.checkpoint_each_commit(READINGS_LOG_BYTES)
         if lost_commit_count := store.start_counting_commits():
             _accept_lost_commits(store, lost_commit_count)
+        elif store.is_counter_damaged and read_states(store)[0]:
+            logger.error(
+                "%s is damaged, so %s may lack acknowledged commits; "
+                "the node rejoins as from a backup",
+                *(get_counter_path(path), path.name),
+            )
+            quarantine_log(path)
+            mark_backup(store)
         cleanup.pop_all()
     return store
 

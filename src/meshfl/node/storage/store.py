@@ -88,8 +88,8 @@ class SqliteStore:
         self.path = path
         self._connections: list[sqlite3.Connection] = []
         self._has_schema = False
-        # While this is true, writes only append to the log, so that the files can be copied.
-        self.are_checkpoints_paused = False
+        # While this is true, the log is only appended to, so that the files can be copied.
+        self.is_log_restart_paused = False
         self._checkpointer: Checkpointer | None = None
         self._chunk_counts: ChunkCounts | None = None
         self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
@@ -132,7 +132,7 @@ class SqliteStore:
         if self._commit_counter:
             self._commit_counter.close()
         checkpointer, self._checkpointer = self._checkpointer, None
-        if checkpointer and (checkpointer.has_sync_failed or not checkpointer.reserve_pages()):
+        if checkpointer and not checkpointer.prepare_checkpoint():
             logger.warning(
                 "cannot checkpoint %s; keep %s, which holds the only copy of the last commits",
                 *(self.path, get_log_path(self.path).name),
@@ -189,11 +189,10 @@ class SqliteStore:
     def write_batch(self, batch: WriteBatch) -> None:
         if not self._has_schema:
             self._initialize_file()
-        self._retry_failed_sync()
+        self._retry_failed_checkpoint()
         batch = {**self._deferred_rows, **batch}
-        if self._commit_counter:
-            batch |= self._commit_counter.build_next_row()
-        with self._translate_errors():
+        with translate_os_errors(self.path), self._translate_errors():
+            previous_rows = self._read_previous_rows(batch) if self._checkpointer else {}
             try:
                 self._commit_batch(batch)
             except sqlite3.OperationalError as error:
@@ -204,12 +203,13 @@ class SqliteStore:
                     self._checkpointer.allow_log_restart()
                     return self.write_batch(batch)
                 raise
+        self._record_commit(sync_file=not self._checkpointer)
+        try:
+            self._run_checkpoint()
+        except UnavailableStoreError as error:
+            self._revert_commit(previous_rows, error)
+            raise
         self._deferred_rows.clear()
-        is_checkpoint_missing = self._checkpointer is not None and (
-            self.are_checkpoints_paused or not self._checkpointer.run_checkpoint()
-        )
-        if self._commit_counter:
-            self._commit_counter.record_commit(sync_file=is_checkpoint_missing)
         if self._chunk_counts:
             # The commit is durable, so it must not be reported as failed.
             with suppress(sqlite3.DatabaseError):
@@ -228,6 +228,11 @@ class SqliteStore:
         self._commit_counter = CommitCounter(self.path, self.read_value(COMMIT_COUNT_KEY))
         return self._commit_counter.lost_commit_count
 
+    @property
+    def is_counter_damaged(self) -> bool:
+        """Whether `start_counting_commits` was unable to notice lost commits."""
+        return self._commit_counter is not None and self._commit_counter.is_file_damaged
+
     def write_or_defer_batch(self, batch: WriteBatch) -> None:
         """If the disk refuses `batch`, make it part of the next successful write."""
         self._deferred_rows.update(batch)
@@ -237,8 +242,8 @@ class SqliteStore:
     def checkpoint_each_commit(self, max_log_bytes: int) -> None:
         """Let a write return only once it is in the database file, so that its log is expendable.
 
-        While checkpoints are paused or fail, the commit counter is synced instead. A log that has
-        reached `max_log_bytes` is restarted, and truncated to that size.
+        A write that this file refuses is reverted. A log that has reached `max_log_bytes` is
+        restarted, and truncated to that size.
         """
         with translate_os_errors(self.path), self._translate_errors():
             self._checkpointer = Checkpointer(self.path, self._connect, max_log_bytes)
@@ -250,11 +255,11 @@ class SqliteStore:
             query = "SELECT * FROM pragma_freelist_count, pragma_page_count"
             [(free_page_count, page_count)] = self._writer.execute(query)
             if 2 * free_page_count > page_count:
-                self._retry_failed_sync()
+                self._retry_failed_checkpoint()
                 if self._checkpointer:
                     self._checkpointer.allow_log_restart()
                 self._writer.executescript("VACUUM")
-                if not self._checkpointer or self._checkpointer.reserve_pages():
+                if not self._checkpointer or self._checkpointer.prepare_checkpoint():
                     self._writer.executescript("PRAGMA wal_checkpoint(TRUNCATE)")
 
     def verify_content(self) -> None:
@@ -318,15 +323,41 @@ class SqliteStore:
             self._writer.rollback()
 
     def _commit_batch(self, batch: WriteBatch) -> None:
-        is_automatic = not (self.are_checkpoints_paused or self._checkpointer)
+        if self._commit_counter:
+            batch = {**batch, **self._commit_counter.build_next_row()}
+        is_automatic = not (self.is_log_restart_paused or self._checkpointer)
         page_count = DEFAULT_CHECKPOINT_PAGE_COUNT if is_automatic else 0
         with self._writer:
             if page_count != self._applied_page_count:
                 self._writer.execute(f"PRAGMA wal_autocheckpoint={page_count}").fetchall()
                 self._applied_page_count = page_count
-            if len(batch) > MAX_STATEMENT_ROWS:
-                self._writer.execute("BEGIN")
+            if self._checkpointer or len(batch) > MAX_STATEMENT_ROWS:
+                self._writer.executescript("BEGIN")
             _insert_rows(self._writer, batch)
+            if self._checkpointer:
+                self._checkpointer.reserve_pages(self._writer)
+
+    def _record_commit(self, *, sync_file: bool) -> None:
+        if self._commit_counter:
+            self._commit_counter.record_commit(sync_file=sync_file)
+
+    def _read_previous_rows(self, batch: WriteBatch) -> WriteBatch:
+        """Return the batch that reverts `batch`."""
+        rows: dict[bytes, bytes | None] = dict.fromkeys(batch)
+        keys = iter(batch)
+        while chunk := list(islice(keys, MAX_STATEMENT_ROWS)):
+            query = f"{SELECT_ROWS} WHERE key IN ({','.join('?' * len(chunk))})"
+            for key, checksum, value in self._writer.execute(query, chunk).fetchall():
+                self._check_row(key, checksum, value)
+                rows[key] = value
+        return rows
+
+    def _revert_commit(self, previous_rows: WriteBatch, cause: UnavailableStoreError) -> None:
+        try:
+            self._commit_batch(previous_rows)
+        except (sqlite3.DatabaseError, OSError):
+            raise UncertainWriteError(str(cause)) from None
+        self._record_commit(sync_file=True)
 
     def _remove_failed_commit(self) -> None:
         """SQLite leaves a commit whose fsync failed in the log, and would use it after a crash."""
@@ -342,10 +373,15 @@ class SqliteStore:
         except OSError as error:
             raise UncertainWriteError(f"cannot use {self.path}: {error.strerror}") from None
 
-    def _retry_failed_sync(self) -> None:
+    def _retry_failed_checkpoint(self) -> None:
+        """Until this succeeds, a write could restart a log that is needed, or only lengthen it."""
+        if self._checkpointer and self._checkpointer.has_checkpoint_failed:
+            self._run_checkpoint()
+
+    def _run_checkpoint(self) -> None:
         if self._checkpointer:
-            with translate_os_errors(self.path):
-                self._checkpointer.retry_failed_sync()
+            with translate_os_errors(self.path), self._translate_errors():
+                self._checkpointer.run_checkpoint(is_restart_paused=self.is_log_restart_paused)
 
     def _verify_neighbors(self, key: bytes) -> None:
         """A search for `key` is right if the two index entries between which it ends are."""
