@@ -1,25 +1,52 @@
 from itertools import pairwise
 
+import pytest
+
+from meshfl.protocol.mesh_messages import LinkStall
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, plan_fleet, run_to_round, set_running
 
-DEVICE_COUNT = 120
+DEVICE_COUNT, MOVED_COUNT = 120, 20
 
 
-def test_a_subtree_that_leaves_between_waves_is_no_longer_counted_on_its_former_path():
-    moved_count = 20
-    with Simulation(
-        plan_fleet(DEVICE_COUNT, links=list(pairwise(range(DEVICE_COUNT))))
-    ) as simulation:
-        run_to_round(simulation, 3)
-        simulation.run_for(60)
+class Line:
+    """An idle line of devices. `child` of `parent` has a subtree of MOVED_COUNT devices."""
+
+    def __init__(self, simulation):
+        self._simulation = simulation
         hosts = simulation.get_hosts().values()
         devices = {index: device for host in hosts for index, device in host._devices.items()}
-        [root] = list_roots(simulation)
-        top = next(d for d in devices.values() if d.waves.measure_subtree()[0] == moved_count)
-        parent = top.waves.position.parent
-        # The beacon of a child that has joined another parent has this effect.
-        devices[parent].waves.remove_child(top.port.index)
-        set_running(simulation, parent, True)
-        simulation.run_for(30)
-        assert devices[root].waves.measure_subtree()[0] == DEVICE_COUNT - moved_count
+        [self._root] = (devices[index] for index in list_roots(simulation))
+        top = next(d for d in devices.values() if d.waves.measure_subtree()[0] == MOVED_COUNT)
+        self.child, self.parent = top.port.index, devices[top.waves.position.parent]
+
+    def count_at_root(self):
+        # Makes the simulator read the host's new deadline.
+        set_running(self._simulation, self.parent.port.index, True)
+        self._simulation.run_for(30)
+        return self._root.waves.measure_subtree()[0]
+
+
+@pytest.fixture
+def line():
+    plan = plan_fleet(DEVICE_COUNT, links=list(pairwise(range(DEVICE_COUNT))))
+    with Simulation(plan) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        yield Line(simulation)
+
+
+@pytest.mark.parametrize("is_reply_due", [False, True])
+def test_a_subtree_that_leaves_is_no_longer_counted_on_its_former_path(line, is_reply_due):
+    waves = line.parent.waves
+    waves.is_open = waves.is_own_answer_pending = is_reply_due
+    # The beacon of a child that has joined another parent has this effect.
+    waves.remove_child(line.child)
+    assert line.count_at_root() == DEVICE_COUNT - MOVED_COUNT
+
+
+def test_a_subtree_is_not_counted_while_its_link_is_stalled(line):
+    line.parent.tree.handle_link_stall(line.child, LinkStall(True))
+    assert line.count_at_root() == DEVICE_COUNT - MOVED_COUNT
+    line.parent.tree.handle_link_stall(line.child, LinkStall(False))
+    assert line.count_at_root() == DEVICE_COUNT
