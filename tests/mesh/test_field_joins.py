@@ -8,12 +8,14 @@ import pytest
 
 from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.checker.verify import verify_entries
+from meshfl.device.device import Device
 from meshfl.device.join_retry import JoinRelay
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.history import Serve, WaveEnd
+from meshfl.protocol.history import Commit, Serve, WaveEnd
+from meshfl.protocol.round_messages import FreshnessReply
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -231,6 +233,22 @@ def test_a_first_survey_keeps_an_answer_whose_link_fails_as_it_is_sent(monkeypat
     assert failed_links
     kinds = [wave.kind for wave in waves if wave.reply_count > 1]
     assert kinds[:3] == ["collect", "choice", "propose"]
+
+
+def test_the_choice_wave_replaces_the_markers_that_many_devices_have_lost(monkeypatch):
+    plan, receive_message = plan_line(160), Device.receive_message
+    leaves = list_leaves(plan)
+
+    def drop_first_markers(device, source, message):
+        is_lost = isinstance(message, FreshnessReply) and isinstance(device._task, CollectTask)
+        if not (is_lost and device.port.index in leaves):
+            receive_message(device, source, message)
+
+    monkeypatch.setattr(Device, "receive_message", drop_first_markers)
+    with Simulation(plan) as simulation:
+        wait_until_served(simulation, 1, 200)
+    commits = [entry for entry in simulation.entries if isinstance(entry.event, Commit)]
+    assert sum(len(c.devices) for c in commits if c.event.epoch == 1 and c.event.cluster_id) == 160
 
 
 def measure_retry_share(monkeypatch, seed):

@@ -248,7 +248,7 @@ class WaveParticipant(ChainPeer):
         self.replica.follow_head(request.header, source)
         if request.header.head_epoch < self.replica.head.number:
             self.tree.announce_head()
-        self.replica.freshness.set_deferring(isinstance(task, VotingTask))
+        self.replica.freshness.set_deferring(isinstance(task, (VotingTask, ChoiceTask)))
         if not self.replica.is_confirmed:
             self.replica.request_marker(request.header, type(request) is Collect)
         self.waves.own_cluster_mask = self.membership.cluster_mask

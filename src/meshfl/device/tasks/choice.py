@@ -25,6 +25,7 @@ class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
         return not self.request.is_anonymous
 
     def take_final_answers(self) -> Sequence[Answer]:
+        self.replica.freshness.set_deferring(False)
         parts, self.parts, head = self.parts, (), self.replica.head
         may_answer = self.state in ANSWERING_STATES and head.hash == self.request.header.head_hash
         self.state = TRANSITIONS[self.state, ANSWER_TAKEN]
