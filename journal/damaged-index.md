@@ -18,7 +18,6 @@ now runs inside a transaction that creates a table and is rolled back.
 **Cost.** The start time grows with the stores; see [the node reference](../docs/node.md#data-directory). Reading a
 device's newest chunk takes 17 to 29 µs instead of 11 to 17 (three alternating runs, 128,000 rows, a busy machine).
 
-**Left.** If a page's cell count or child pointer is damaged while the node runs, reads can miss rows until the scrub
-or the next start finds it. Only a checksum per page would close that, and Python's SQLite has none.
+**Later.** A damaged cell count or child pointer [still hid rows](hidden-state-rows.md) from a running node.
 
 **Test.** `tests/node/test_flipped_bits.py`.

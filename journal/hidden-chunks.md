@@ -16,6 +16,6 @@ rows of a scan are counted too.
 **Cost.** One number per device in memory, two more queries per scan, and one per commit of chunks.
 Reading a chunk takes 78 µs instead of 28 (medians of 300, one run, 36 chunks per device).
 
-**Left.** `state.sqlite` deletes rows, so there only the scrub or the next start finds such damage.
+**Later.** [Counts by key range](hidden-state-rows.md) replaced these, and cover `state.sqlite` too.
 
 **Test.** `tests/node/test_chunk_counts.py` flips bits in each index page's cell count and rightmost child pointer.

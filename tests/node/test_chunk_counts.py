@@ -3,8 +3,8 @@
 import pytest
 
 from meshfl.errors import CorruptStoreError
-from meshfl.node.storage.chunk_counts import ChunkCounts
 from meshfl.node.storage.data_directory import open_directory
+from meshfl.node.storage.key_counts import KeyCounts
 from meshfl.node.storage.pages import INDEX_INTERIOR, INDEX_LEAF, PAGE_BYTES
 from meshfl.readings.log import MAX_CHUNK_READINGS, ReadingLog
 from meshfl.readings.posted import build_entries
@@ -57,9 +57,9 @@ def test_chunks_that_are_committed_during_a_scan_are_no_damage(tmp_path, monkeyp
     def commit_and_check(*arguments):
         monkeypatch.undo()
         write_chunks(store)
-        return ChunkCounts.is_range_complete(*arguments)
+        return KeyCounts.is_range_complete(*arguments)
 
     with open_directory(tmp_path, IDENTITY) as (_, store):
         log = ReadingLog(store)
-        monkeypatch.setattr(ChunkCounts, "is_range_complete", commit_and_check)
+        monkeypatch.setattr(KeyCounts, "is_range_complete", commit_and_check)
         assert len(log.read_readings(0)) == READING_COUNT

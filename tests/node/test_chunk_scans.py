@@ -1,4 +1,4 @@
-"""Each scan counts all chunks of its slot, so a long history must take few scans."""
+"""Each scan is verified with further queries, so a long history must take few scans."""
 
 from unittest.mock import patch
 

@@ -125,15 +125,6 @@ def test_a_store_of_any_size_is_verified_at_the_start(tmp_path):
         assert len(stores.readings.scan_prefix(b"row/")) == len(rows)
 
 
-@pytest.mark.xfail(strict=True, reason="pages have no checksum, so only the scrub finds this")
-def test_a_running_store_raises_instead_of_answering_from_a_damaged_cell_count(tmp_path):
-    with SqliteStore(tmp_path / READINGS_FILE) as store:
-        store.write_batch({b"row/%d" % number: b"value" for number in range(3)})
-    flip_bit(store.path, (pages.INDEX_ROOT_PAGE - 1) * PAGE_BYTES + 4)
-    with SqliteStore(store.path) as store, suppress(CorruptStoreError):
-        assert len(store.scan_prefix(b"row/")) == 3
-
-
 @pytest.mark.parametrize("is_counted", [True, False])
 def test_a_flipped_bit_in_a_log_outdates_at_most_the_row_that_holds_it(tmp_path, is_counted):
     """Earlier releases counted no commits, and a damaged last one there counts as interrupted."""

@@ -1,7 +1,6 @@
 """A crash at every write of a commit and of a repair, every level of free space, and I/O errors."""
 
 import errno
-import io
 import os
 import random
 import shutil
@@ -18,7 +17,6 @@ from meshfl.node.storage.backup import back_up_directory
 from meshfl.node.storage.data_directory import READINGS_FILE, open_directory
 from meshfl.node.storage.export import open_snapshot
 from meshfl.node.storage.pages import PAGE_BYTES
-from meshfl.node.storage.salvage import SalvagedRows
 from meshfl.node.storage.store import UnavailableStoreError
 from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
 from tests.node.test_write_ahead_log import (
@@ -308,16 +306,3 @@ def test_later_commits_leave_a_quarantined_store_unchanged(damaged):
         files = read_files(quarantine_directory)
         stores.readings.write_batch({b"row/new": b"value"})
     assert COUNT_NAME in files and read_files(quarantine_directory) == files
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a read error may be transient")
-def test_a_salvage_skips_a_permanently_unreadable_page(tmp_path):
-    class FailingFile(io.BytesIO):
-        def read(self, byte_count):
-            if self.tell() == 0:
-                raise OSError(errno.EIO, "unreadable sector")
-            return super().read(byte_count)
-
-    with open_directory(tmp_path, IDENTITY) as (_, store):
-        store.write_batch({b"row/0": b"value"})
-    assert SalvagedRows(store.path, FailingFile(store.path.read_bytes()))[b"row/0"] == b"value"

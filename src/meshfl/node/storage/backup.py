@@ -7,7 +7,6 @@ the log, and the node pauses the restarts when it next sees that lock.
 """
 
 import fcntl
-import shutil
 import tempfile
 import time
 from contextlib import ExitStack, suppress
@@ -20,6 +19,7 @@ from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
 from meshfl.node.storage.log_damage import find_log_damage
 from meshfl.node.storage.repair import find_current_file, open_intact_store
+from meshfl.node.storage.unreadable_pages import copy_readable_pages
 from meshfl.node.storage.write_ahead_log import LOG_HEADER_BYTES, get_log_path, is_database_empty
 
 # Attempts end when both limits are passed. A node looks for the lock every 2 s.
@@ -74,19 +74,20 @@ def copy_database(database_path: Path, copy_directory: Path) -> None:
     # The counter is copied first, so that it does not exceed the copy's commits.
     with suppress(FileNotFoundError):
         counter_path = get_counter_path(database_path)
-        shutil.copyfile(counter_path, copy_directory / counter_path.name)
+        copy_readable_pages(counter_path, copy_directory / counter_path.name)
     with ExitStack() as stack:
         with suppress(FileNotFoundError):
             fcntl.flock(stack.enter_context(log_path.open("rb")), fcntl.LOCK_SH)
         while attempt_count < MIN_COPY_ATTEMPT_COUNT or time.monotonic() < deadline:
             attempt_count += 1
             revision = _read_revision(database_path)
-            shutil.copyfile(database_path, copy_directory / database_path.name)
+            copy_path = copy_directory / database_path.name
+            unreadable_count = copy_readable_pages(database_path, copy_path)
             (copy_directory / log_path.name).unlink(missing_ok=True)
             with suppress(FileNotFoundError):
-                shutil.copyfile(log_path, copy_directory / log_path.name)
-            if _read_revision(database_path) == revision and not _is_torn_copy(
-                copy_directory / database_path.name, database_path
+                unreadable_count += copy_readable_pages(log_path, copy_directory / log_path.name)
+            if _read_revision(database_path) == revision and (
+                unreadable_count or not _is_torn_copy(copy_path, database_path)
             ):
                 return
     raise StorageError(f"{database_path} changes too often to be copied; stop its node first")
@@ -110,8 +111,8 @@ def _is_torn_copy(copy_path: Path, database_path: Path) -> bool:
 
 
 def _read_revision(database_path: Path) -> bytes | int:
-    """Return the log's header, or the database's modification time if there is none."""
-    with suppress(FileNotFoundError), get_log_path(database_path).open("rb") as log:
+    """Return the log's header, or the database's modification time if none is readable."""
+    with suppress(OSError), get_log_path(database_path).open("rb") as log:
         if header := log.read(LOG_HEADER_BYTES):
             return header
     return database_path.stat().st_mtime_ns

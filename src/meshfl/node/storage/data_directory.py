@@ -23,6 +23,7 @@ from meshfl.node.storage.repair import (
     open_intact_store,
     quarantine_log,
     replace_store,
+    replace_unreadable_files,
 )
 from meshfl.node.storage.salvage import SalvagedRows, salvage_rows
 from meshfl.node.storage.store import (
@@ -110,7 +111,6 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
         state = stack.enter_context(open_store(state_path, identity))
         generations = _read_generations(state)
         readings = stack.enter_context(open_store(readings_path, identity, generations))
-        readings.start_counting_chunks()
         if read_identity(readings) and not read_identity(state):
             logger.error(
                 "%s was damaged, emptied or deleted; the node rejoins without votes, "
@@ -118,6 +118,7 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
                 state_path,
             )
         for store in (state, readings):
+            store.start_counting_keys()
             if read_identity(store) != identity:
                 store.write_or_defer_batch({IDENTITY_KEY: json.encode(identity)})
         yield Stores(state, readings)
@@ -157,6 +158,7 @@ def open_store(
         for file_path in (path, get_log_path(path)):
             with suppress(OSError):
                 file_path.chmod(file_path.stat().st_mode & PRIVATE_FILE_MODE)
+        replace_unreadable_files(path)
         if is_log_truncated(path):
             logger.warning(
                 "%s ends inside a frame: a write was interrupted, or the file was truncated",

@@ -18,6 +18,7 @@ from meshfl.node.files import PRIVATE_DIRECTORY_MODE, copy_owner, sync_directory
 from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.log_damage import find_log_damage
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
+from meshfl.node.storage.unreadable_pages import copy_readable_pages, has_read_error
 from meshfl.node.storage.write_ahead_log import get_log_path, is_database_empty
 
 QUARANTINE_PREFIX = "corrupt-"
@@ -97,6 +98,40 @@ def replace_store(
     return finish_repair(path)
 
 
+def replace_unreadable_files(path: Path) -> None:
+    """Replace each file of the store that has unreadable pages with a copy that has zeros there.
+
+    The originals are set aside. A crash leaves either form of each file, so it loses nothing.
+    """
+    paths = path, get_log_path(path), get_counter_path(path)
+    if not (failing_paths := list(filter(has_read_error, paths))):
+        return
+    staging_directory = _get_staging_directory(path)
+    try:
+        staging_directory.mkdir(PRIVATE_DIRECTORY_MODE)
+        damaged_paths = []
+        for file_path in failing_paths:
+            if copy_readable_pages(file_path, copy_path := staging_directory / file_path.name):
+                shutil.copymode(file_path, copy_path)
+                copy_owner(file_path, copy_path)
+                sync_path(copy_path)
+                damaged_paths.append(file_path)
+        if not damaged_paths:
+            return
+        (original_directory := staging_directory / "original").mkdir(PRIVATE_DIRECTORY_MODE)
+        # The node goes on writing the other files, so links would not preserve them.
+        for file_path in filter(Path.exists, set(paths) - set(damaged_paths)):
+            sync_path(shutil.copyfile(file_path, original_directory / file_path.name))
+        _link_files(damaged_paths, original_directory)
+        directory = _quarantine_directory(original_directory, path.parent)
+        for file_path in damaged_paths:
+            (staging_directory / file_path.name).replace(file_path)
+        sync_directory(path.parent)
+        logger.error("replaced the unreadable files of %s; the original is in %s", path, directory)
+    finally:
+        shutil.rmtree(staging_directory, ignore_errors=True)
+
+
 def finish_repair(path: Path) -> Path | None:
     """Complete or undo a repair, if any. Return the quarantine directory, if this creates it."""
     staging_directory = _get_staging_directory(path)
@@ -104,7 +139,9 @@ def finish_repair(path: Path) -> Path | None:
         shutil.rmtree(staging_directory, ignore_errors=True)
         return None
     sync_directory(path.parent)
-    directory = _quarantine_directory(staging_directory) if staging_directory.exists() else None
+    directory = None
+    if staging_directory.exists():
+        directory = _quarantine_directory(staging_directory, path.parent)
     # The old log must go first. The counter stays, so that lost commits are reported.
     for sidecar_path in set(path.parent.glob(f"{path.name}-*")) - {get_counter_path(path)}:
         sidecar_path.unlink()
@@ -127,7 +164,7 @@ def quarantine_log(path: Path) -> None:
         if log_path.stat().st_size:
             staging_directory.mkdir(PRIVATE_DIRECTORY_MODE)
             sync_path(shutil.copyfile(log_path, staging_directory / log_path.name))
-            _quarantine_directory(staging_directory)
+            _quarantine_directory(staging_directory, path.parent)
     except OSError:
         shutil.rmtree(staging_directory, ignore_errors=True)
 
@@ -154,9 +191,9 @@ def _link_files(paths: Iterable[Path], directory: Path) -> None:
     sync_directory(directory)
 
 
-def _quarantine_directory(directory: Path) -> Path:
+def _quarantine_directory(directory: Path, data_directory: Path) -> Path:
     timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
     name = f"{QUARANTINE_PREFIX}{timestamp}-{secrets.token_hex(4)}"
-    quarantine_directory = directory.rename(directory.with_name(name))
-    sync_directory(directory.parent)
+    quarantine_directory = directory.rename(data_directory / name)
+    sync_directory(data_directory)
     return quarantine_directory

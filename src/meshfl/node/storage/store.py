@@ -22,8 +22,9 @@ from meshfl.node.files import (
     sync_path,
 )
 from meshfl.node.storage.checkpointer import Checkpointer
-from meshfl.node.storage.chunk_counts import ChunkCounts
 from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, CommitCounter, find_commit_count
+from meshfl.node.storage.key_counts import KEY_SUFFIX_BOUND as KEY_SUFFIX_BOUND
+from meshfl.node.storage.key_counts import KeyCounts, split_range
 from meshfl.node.storage.pages import compute_checksum, is_row_intact
 from meshfl.node.storage.statements import (
     ARE_NEIGHBORS_INTACT,
@@ -44,8 +45,8 @@ from meshfl.node.storage.write_ahead_log import (
 
 # One step of a scrub ends at either limit.
 SCRUB_ROW_COUNT, SCRUB_BYTES = 256, 1 << 20
-# Sorts after the remainder of any key of up to 1,024 bytes.
-KEY_SUFFIX_BOUND = b"\xff" * 1025
+# A commit can become visible between a read and its verification, but only once.
+MAX_READ_ATTEMPT_COUNT = 3
 # SQLite allows 32,766 parameters in a statement.
 MAX_STATEMENT_ROWS = 10_000
 # SQLite's default for wal_autocheckpoint.
@@ -91,7 +92,7 @@ class SqliteStore:
         # While this is true, the log is only appended to, so that the files can be copied.
         self.is_log_restart_paused = False
         self._checkpointer: Checkpointer | None = None
-        self._chunk_counts: ChunkCounts | None = None
+        self._key_counts: KeyCounts | None = None
         self._applied_page_count = DEFAULT_CHECKPOINT_PAGE_COUNT
         self._deferred_rows: dict[bytes, bytes | None] = {}
         self._commit_counter: CommitCounter | None = None
@@ -147,10 +148,9 @@ class SqliteStore:
             checkpointer.close()
 
     def read_value(self, key: bytes) -> bytes | None:
-        value = dict(self._select_rows("WHERE key = ?", key)).get(key)
-        if value is None and self._has_schema:
-            self._verify_neighbors(key)
-        return value
+        # A search can miss a key in a damaged index, which a scan notices.
+        rows = list(self._select_rows("WHERE key = ?", key))
+        return dict(rows or self.scan_range(key, key + b"\0", 1)).get(key)
 
     def scan_prefix(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
         return self.scan_range(prefix, prefix + KEY_SUFFIX_BOUND, sys.maxsize)
@@ -168,18 +168,19 @@ class SqliteStore:
             return []
         self._verify_neighbors(stop if descending else start)
         query = SCAN_DESCENDING if descending else SCAN_ASCENDING
-        previous_rows = None
-        while (rows := self._run_scan(query, start, stop, row_count, key_suffix)) != previous_rows:
-            if not self._chunk_counts or key_suffix or not row_count:
+        attempt_count = 0
+        while attempt_count < MAX_READ_ATTEMPT_COUNT:
+            counts = self._key_counts
+            rows = self._run_scan(query, start, stop, row_count, key_suffix)
+            if not counts or not row_count:
                 return rows
             bounds = start, stop
             if len(rows) == row_count:
                 bounds = (rows[-1][0], stop) if descending else (start, rows[-1][0] + b"\0")
             with self._translate_errors():
-                if self._chunk_counts.is_range_complete(self._reader, *bounds, len(rows)):
+                if counts.is_range_complete(self._reader, *bounds, key_suffix, len(rows)):
                     return rows
-            # If a concurrent commit added the missing chunk, the next scan differs.
-            previous_rows = rows
+            attempt_count = attempt_count + 1 if counts is self._key_counts else 0
         raise CorruptStoreError(f"{self.path} has an index that lacks entries")
 
     def scan_backward(self, start: bytes, stop: bytes, row_count: int) -> list[tuple[bytes, bytes]]:
@@ -210,18 +211,17 @@ class SqliteStore:
             self._revert_commit(previous_rows, error)
             raise
         self._deferred_rows.clear()
-        if self._chunk_counts:
+        if self._key_counts:
             # The commit is durable, so it must not be reported as failed.
             with suppress(sqlite3.DatabaseError):
-                self._chunk_counts.record_keys(self._writer, batch)
+                self._key_counts = self._key_counts.record_keys(
+                    self._writer, [*batch, COMMIT_COUNT_KEY]
+                )
 
-    def start_counting_chunks(self) -> None:
-        """Let a scan raise CorruptStoreError if the index has lost a chunk of its slots."""
+    def start_counting_keys(self) -> None:
+        """Let reads and writes raise CorruptStoreError if the index loses keys from now on."""
         with self._translate_errors():
-            connection = self._reader
-            if not self._has_schema:
-                connection = _connect_empty_store(threading.get_ident())
-            self._chunk_counts = ChunkCounts(connection)
+            self._key_counts = split_range(self._reader) if self._has_schema else KeyCounts()
 
     def start_counting_commits(self) -> int:
         """Return how many counted commits the store has lost. Counting adds a page to a commit."""
@@ -325,6 +325,10 @@ class SqliteStore:
     def _commit_batch(self, batch: WriteBatch) -> None:
         if self._commit_counter:
             batch = {**batch, **self._commit_counter.build_next_row()}
+        if self._key_counts:
+            if (counts := self._key_counts.prepare_batch(self._writer, batch)) is None:
+                raise CorruptStoreError(f"{self.path} has an index that lacks entries")
+            self._key_counts = counts
         is_automatic = not (self.is_log_restart_paused or self._checkpointer)
         page_count = DEFAULT_CHECKPOINT_PAGE_COUNT if is_automatic else 0
         with self._writer:
