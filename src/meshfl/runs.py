@@ -254,7 +254,7 @@ class RunRequest:
         self.rounds = rounds
         self.seed = arguments.get("seed", 0)
         self.node_count = arguments.get("node_count")
-        self.churn_per_hour = arguments.get("churn_per_hour", 0.0)
+        self.churn_per_hour = float(arguments.get("churn_per_hour", 0.0))
         self.replay_steps = arguments.get("replay_steps", 0)
         _check_minimum(1, rounds=rounds, node_count=self.node_count)
         _check_minimum(0, seed=self.seed, replay_steps=self.replay_steps)

@@ -202,3 +202,22 @@ def test_the_highest_versions_can_be_downloaded(create_fleet, monkeypatch):
     )[0]
     path = f"/v1/fleet/versions/{saved.cluster_id}/{saved.version}/model"
     assert compute_hash(fleet.get_client(0).send_request("GET", path)).hex() == saved.model_hash
+
+
+def test_a_failed_rollback_does_not_hide_an_earlier_one(create_fleet, tmp_path):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    client, directory = fleet.get_client(0), fleet.get_directory(0) / "data"
+    first = wait_until(client.list_versions)[0]
+    post_next_reading(client, fleet.get_device_id(0))
+    wait_until(lambda: client.get_fleet().clusters[0].model_hash != first.model_hash)
+    wait_for_frozen_model(fleet, 0)
+    run_command("backup", fleet.get_entry(0).config, "--output", tmp_path / "backup")
+    api.roll_back_cluster(fleet.state, "c1", first.version)
+    with pytest.raises(api.MeshflError, match="no reachable device"):
+        api.roll_back_cluster(fleet.state, "c1", first.version - 1)
+    fleet.stop_node(0)
+    shutil.rmtree(directory)
+    shutil.move(tmp_path / "backup", directory)
+    run_json("recover", "--state", fleet.state)
+    assert read_head(fleet, 0).model_hash.hex() == first.model_hash

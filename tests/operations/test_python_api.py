@@ -1,6 +1,10 @@
 import runpy
+import subprocess
+import sys
+from decimal import Decimal
 from pathlib import Path
 
+import numpy as np
 import pytest
 from typer.main import get_command
 
@@ -9,6 +13,7 @@ from meshfl.api import InputError, generate_fleet, read_report, simulate_fleet
 from meshfl.cli.main import build_application
 from meshfl.node.config import read_config
 from tests.support.commands import run_command
+from tests.support.running_fleet import post_next_reading
 
 
 def test_simulate_fleet_equals_the_command(tmp_path):
@@ -24,6 +29,23 @@ def test_simulate_fleet_equals_the_command(tmp_path):
 def test_simulation_example_beats_persistence():
     report = runpy.run_path(Path(__file__).parents[2] / "examples/simulate_fleet.py")["report"]
     assert report.error.served < report.error.persistence
+
+
+def test_other_number_types_are_accepted(create_fleet, uniform_fleet):
+    assert simulate_fleet(uniform_fleet, rounds=1, churn_per_hour=np.float64(0.01)).rounds
+    fleet = create_fleet(3, 1)
+    fleet.start_all()
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    timestamp = post_next_reading(client, device_id, Decimal("1.5"))
+    assert client.get_forecast(device_id).origin == timestamp
+
+
+def test_an_argument_that_is_not_utf8_is_an_error(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.start_all()
+    command = [sys.executable, "-m", "meshfl", "forecast", b"Z\xfcrich", "--state", fleet.state]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 2 and "is not valid utf-8" in result.stderr
 
 
 def test_invalid_input_names_the_cause(tmp_path):

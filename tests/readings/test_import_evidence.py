@@ -502,3 +502,14 @@ def test_a_meter_without_import_keeps_its_export_in_two_layouts(tmp_path):
     first = build_hours("Meter,Import kW,Export kW", ["a,,1", "b,3,0"])
     second = build_table("Meter,IMPORT kW,EXPORT kW", [(60, "a,,2"), (120, "b,4,0")])
     assert import_tables(tmp_path, [first, second]) == [-1, -2, 3, 4]
+
+
+@pytest.mark.parametrize(("header", "cell"), [("UTC offset", "-05:00"), ("Time zone", "EST")])
+def test_a_column_of_zones_needs_the_clock(tmp_path, header, cell):
+    text = build_hours(f"Meter,kW,{header}", [f"a,2,{cell}"])
+    for zone in (UTC, ZURICH):
+        with pytest.raises(InputError, match="--clock-zone"):
+            import_csv(tmp_path, text, zone)
+    rows = import_csv(tmp_path, text, f"{ZURICH} --clock-zone Etc/GMT+5")
+    assert rows == build_rows("a", "2024-02-20T05:00Z", 60, [2])
+    assert import_csv(tmp_path, text.replace(cell, "Europe/Zurich"), ZURICH)

@@ -1,9 +1,9 @@
 """The policy of a new generation: that of the surviving epoch, and the directives that it lacks."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from meshfl.protocol.directive_targets import resolve_directive
-from meshfl.protocol.policy import LinkedDirective, Policy, SetFrozen
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, SetFrozen
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import FleetSettings
 
@@ -13,6 +13,7 @@ def recover_policy(
     directives: Mapping[int, LinkedDirective],
     settings: FleetSettings,
     first_epoch: int,
+    find_model: Callable[[str, int], bytes | None],
 ) -> Policy:
     """Return a policy that names the clusters as `previous` does."""
     policy = previous.record.policy
@@ -23,9 +24,15 @@ def recover_policy(
             break
         # A lost epoch may have renamed the clusters.
         renamed = resolve_directive(linked, previous.cluster_indexes)
+        earlier_policy = policy
         policy = policy.apply_directive(
             sequence, renamed, settings, previous.cluster_indexes, first_epoch
         )
+        if isinstance(rollback := renamed.directive, Rollback):
+            earlier = earlier_policy.get_rollback(rollback.cluster_id)
+            if earlier and not find_model(rollback.cluster_id, rollback.version):
+                # A rollback without a saved model fails, so the earlier one stays in effect.
+                policy = policy.set_rollback(earlier)
     return policy
 
 

@@ -19,6 +19,7 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -46,6 +47,7 @@ from meshfl.admin.survivors import (
     Survivor,
     adopt_surviving_changes,
     convert_directory,
+    find_saved_model,
     limit_models,
     list_devices,
     read_survivors,
@@ -127,7 +129,8 @@ def recover_fleet(
         first_epoch = compute_first_epoch(highest_epoch, time.time())
         directives = operator.registry.build_change_log().directives
         settings = operator.registry.nodes[0].config.settings
-        policy = recover_policy(newest_epoch, directives, settings, first_epoch)
+        find_model = partial(find_saved_model, survivors)
+        policy = recover_policy(newest_epoch, directives, settings, first_epoch, find_model)
         targets = {r.cluster_id: r.version for r in policy.rollbacks if r.state == "pending"}
         source = SourceEpoch(
             source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets

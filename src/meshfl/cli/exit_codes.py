@@ -18,6 +18,10 @@ def exit_on_error() -> Iterator[None]:
     except (MeshflError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(EXIT_ERROR)
+    except UnicodeEncodeError as error:
+        # Python keeps the undecodable bytes of an argument as surrogates, which no codec encodes.
+        print(f"error: {error.object[:80]!a} is not valid {error.encoding} text", file=sys.stderr)
+        sys.exit(EXIT_ERROR)
 
 
 @contextmanager

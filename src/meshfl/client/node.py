@@ -323,7 +323,8 @@ class NodeClient:
     def _send_readings(
         self, path: str, readings: Iterable[Reading | DeviceReading]
     ) -> ReadingReceipt:
-        body = msgspec.json.encode(list(readings), enc_hook=convert_reading_field)
+        encoder = msgspec.json.Encoder(enc_hook=convert_reading_field, decimal_format="number")
+        body = encoder.encode(list(readings))
         return self._request_json("POST", path, ReadingReceipt, body)
 
     def _get_json(self, path: str, body_type: type[Body]) -> Body:

@@ -86,6 +86,7 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
     title_units = [unit for line in title_lines for unit in _find_title_units(line)]
     remarks = [cell for index in columns.names for cell in columns.get_sample(index)[:1]]
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
+    zone_remark = zone_remark or _find_zone_cell(columns, options)
     numeric = columns.find_by_content(lambda cell: re.fullmatch(r"[-+]?[\d.,]+", cell))
     unused = sorted(set(numeric).difference(values.indexes, columns.find_by_content(is_date_like)))
     return Layout(table, times, values, device, channel, unit, title_units, zone_remark, unused)
@@ -138,6 +139,15 @@ def _find_unit_columns(columns: Columns) -> list[int]:
         )
         if any(map(find_remark_unit, columns.get_sample(index)))
     ]
+
+
+def _find_zone_cell(columns: Columns, options: ImportOptions) -> str | None:
+    """Describe a cell of a column of zones or offsets, unless all name the fleet's."""
+    for index in columns.find_by_name(r"(utc|gmt|tz|timezone)offset\w*|timezone|tz"):
+        for cell in columns.get_sample(index):
+            if cell != options.time_zone:
+                return f"time zone {cell}"
+    return None
 
 
 def _find_title_units(line: str) -> list[UnitMention]:
