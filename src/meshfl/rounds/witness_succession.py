@@ -59,7 +59,11 @@ class WitnessSuccession:
         self._listed_counts: Counter[int] = Counter()
         # The witnesses whose versions the running polls examine.
         self._suspect_ids: set[str] = set()
-        # The number of revoked devices when the running polls began; None if none runs.
+        # The witnesses that may be revoked, as of the start of those polls or their newest reply.
+        self._revoked_ids: set[str] = set()
+        # That reply found enough copies without them.
+        self._is_safe = False
+        # The number of revoked devices that the running polls account for; None if none runs.
         self._revoked_count: int | None = None
         self._location_revision = 0
         # A poll found fewer locations than the fleet has, so the next one visits all devices.
@@ -71,10 +75,10 @@ class WitnessSuccession:
         self._needs_quorum = False
 
     def check_revocations(self) -> bool:
-        """Start the polls if there is a new revocation or the fleet grew, and return whether."""
+        """Account for a new revocation or a grown fleet, and return whether there is one."""
         revoked_count = len(self._port.get_revoked_devices())
         if is_new := self._archive.needs_witness_poll(revoked_count) and self._is_poll_outdated():
-            self._start_polls()
+            self._update_polls()
         return is_new
 
     def probe_locations(self) -> None:
@@ -108,10 +112,29 @@ class WitnessSuccession:
             self._suspect_ids.update(key for key in device_ids if hash_witness(key) in due_hashes)
             self._start_polls()
 
+    def _update_polls(self) -> None:
+        """Running polls go on unless a further witness may be revoked or the locations changed.
+
+        If each revocation restarted them, frequent ones would outdate every reply.
+        """
+        revoked, archive = self._port.get_revoked_devices(), self._archive
+        if (
+            self._revoked_count is None
+            or self._location_revision != archive.location_revision
+            or not self._revoked_ids.issuperset(archive.list_possibly_revoked(revoked))
+        ):
+            self._start_polls()
+            return
+        self._revoked_count = len(revoked)
+        if self._is_safe:
+            self._record_result(is_finished=False)
+
     def _start_polls(self) -> None:
         revoked = self._port.get_revoked_devices()
+        self._revoked_ids, self._is_safe = set(), False
         if self._archive.needs_witness_poll(len(revoked)):
-            self._suspect_ids.update(self._archive.list_possibly_revoked(revoked))
+            self._revoked_ids.update(self._archive.list_possibly_revoked(revoked))
+            self._suspect_ids |= self._revoked_ids
         if self._archive.has_fleet_grown():
             self._suspect_ids.update(_list_device_ids(self._archive.list_groups()))
         self._location_revision, self._needs_broadcast = self._archive.location_revision, False
@@ -145,13 +168,12 @@ class WitnessSuccession:
     def _handle_reply(
         self, step_number: int, poll: WitnessPoll, groups: list[WitnessGroup], reply: RestoreReply
     ) -> None:
+        if step_number == self._step_number and self._is_poll_outdated():
+            # A former custodian is not told of revocations, and must not record an outdated result.
+            self._update_polls()
         if step_number != self._step_number:
             return
         revoked = self._port.get_revoked_devices()
-        if self._is_poll_outdated():
-            # A former custodian is not told of revocations, and must not record an outdated result.
-            self._start_polls()
-            return
         devices = {d.device_id: d for d in reply.devices if d.index not in revoked}
         self._successor_ids -= devices.keys()
         is_complete = (
@@ -180,6 +202,8 @@ class WitnessSuccession:
         indexes = dict.fromkeys(sorted(self._suspect_ids) if is_finished else (), NO_DEVICE)
         indexes |= {device_id: device.index for device_id, device in devices.items()}
         self._archive.set_witness_indexes(indexes)
+        self._revoked_ids -= devices.keys()
+        self._is_safe = is_safe
         if is_safe:
             self._record_result(is_finished=is_finished)
         if self._needs_quorum:

@@ -1,0 +1,65 @@
+"""Revocations that arrive while a witness poll is running."""
+
+from unittest.mock import Mock
+
+from pyroaring import BitMap
+
+from meshfl.host.witness_archive import WitnessArchive
+from meshfl.protocol.archive_messages import ArchivedVersion, PolledDevice, RestoreReply
+from meshfl.protocol.records import Version, compute_hash
+from meshfl.rounds.witness_succession import WitnessSuccession
+from meshfl.simulator.store import MemoryStore
+
+
+class Custodian:
+    """Device 0, which polls since device 2, one of 3 witnesses, has been revoked."""
+
+    def __init__(self):
+        self.archive, self.search, self.revoked = WitnessArchive(MemoryStore()), Mock(), BitMap()
+        version = Version("c1", 2, 1, compute_hash(b"model"))
+        self.archive.add_versions([ArchivedVersion(version, ("d0", "d1", "d2"), None, b"model")])
+        self.archive.set_witness_indexes({"d0": 0, "d2": 2})
+        self.archive.claim_custody("d0", 2)
+        port = Mock(index=0, get_revoked_devices=lambda: self.revoked)
+        platform = Mock(archive=self.archive, hop_seconds=0.065)
+        self.succession = WitnessSuccession(port, platform, self.search, lambda: True, Mock())
+        self.revoke_device(2)
+
+    def revoke_device(self, index):
+        self.revoked.add(index)
+        assert self.succession.check_revocations()
+
+    def answer_first_poll(self):
+        devices = tuple(PolledDevice(f"d{i}", i, i, i < 2, False) for i in (0, 1, 3))
+        _, handle_reply = self.search.start_search.call_args_list[0].args
+        handle_reply(RestoreReply(0, (), has_settled_root=True, devices=devices))
+
+    def is_ready(self):
+        return not self.archive.may_lack_copies(len(self.revoked))
+
+
+def test_revocations_of_other_devices_do_not_restart_a_poll():
+    custodian = Custodian()
+    for index in range(10, 20):
+        custodian.revoke_device(index)
+    assert not custodian.is_ready()
+    custodian.answer_first_poll()
+    assert custodian.is_ready() and custodian.archive.is_witness("d3")
+    assert custodian.search.start_search.call_count == 1
+
+
+def test_a_witness_that_is_revoked_before_its_reply_arrives_does_not_count():
+    custodian = Custodian()
+    custodian.revoke_device(1)
+    custodian.answer_first_poll()
+    assert not custodian.is_ready()
+
+
+def test_a_witness_that_is_revoked_after_its_reply_restarts_the_polls():
+    custodian = Custodian()
+    custodian.answer_first_poll()
+    custodian.archive.set_witness_indexes({"d3": 3})
+    custodian.revoke_device(10)
+    assert custodian.is_ready() and custodian.search.start_search.call_count == 1
+    custodian.revoke_device(1)
+    assert not custodian.is_ready() and custodian.search.start_search.call_count == 2
