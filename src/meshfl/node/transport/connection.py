@@ -1,10 +1,12 @@
 """Length-prefixed frames on one mutually authenticated TLS connection."""
 
 import asyncio
+import math
 import socket
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
+from time import monotonic
 from typing import Protocol, cast
 
 from meshfl.errors import ProtocolError
@@ -15,8 +17,10 @@ from meshfl.protocol.frames import MAX_FRAME_BYTES, MAX_MESSAGE_BYTES, is_fragme
 FRAMING_VERSION = 1
 # Framing version, frame kind, payload length.
 HEADER = struct.Struct(">BBI")
-# A peer that falls this far behind loses the connection, and catches up on the next one.
+# A peer that stays this far behind for this long loses the connection, and catches up on the next
+# one. With large models, the many device links to one peer can exceed any size at once.
 MAX_SEND_BUFFER_BYTES = max(64 << 20, 2 * MAX_FRAME_BYTES)
+DRAIN_TIMEOUT_SECONDS = 60.0
 
 
 class FrameKind(IntEnum):
@@ -80,6 +84,7 @@ class Connection(asyncio.Protocol):
         self.close_reason = "the connection was closed"
         self.is_refused = False
         self._max_buffer_bytes = MAX_SEND_BUFFER_BYTES
+        self._drain_deadline = math.inf
         self.closed = asyncio.Event()
         # Set by fault injection, for the rest of the connection's life.
         self.drops_output = self.drops_input = False
@@ -122,8 +127,19 @@ class Connection(asyncio.Protocol):
             if kind is FrameKind.HOST and is_fragment(payload):
                 # All fragments of a message are written at once.
                 self._max_buffer_bytes = MAX_SEND_BUFFER_BYTES + MAX_MESSAGE_BYTES
-            if self._transport.get_write_buffer_size() > self._max_buffer_bytes:
-                self.abort(f"the send buffer exceeded {self._max_buffer_bytes} bytes")
+            self._check_send_buffer()
+
+    def _check_send_buffer(self) -> None:
+        """Keepalives repeat this check while nothing else is sent."""
+        if self._transport.get_write_buffer_size() <= self._max_buffer_bytes:
+            self._drain_deadline = math.inf
+        elif self._drain_deadline == math.inf:
+            self._drain_deadline = monotonic() + DRAIN_TIMEOUT_SECONDS
+        elif monotonic() >= self._drain_deadline:
+            self.abort(
+                f"the send buffer exceeded {self._max_buffer_bytes} bytes "
+                f"for {DRAIN_TIMEOUT_SECONDS:.0f} s"
+            )
 
     def send_mtu_probe(self) -> None:
         """Fill one TCP segment. No later frame arrives if the path drops packets of that size."""
