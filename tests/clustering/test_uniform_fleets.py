@@ -18,8 +18,14 @@ def test_devices_that_are_too_few_for_a_cluster_do_not_split_the_others(outlier_
     assert len(decode_partition(plan_partition(summary, None)).cluster_ids) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a weather zone or a wide spread splits one kind of load")
-@pytest.mark.parametrize("seed", [3006, 3060])
+SPLIT_XFAIL = pytest.mark.xfail(
+    strict=True, reason="a weather zone or a wide spread splits one kind of load"
+)
+
+
+@pytest.mark.parametrize(
+    "seed", [3026, *(pytest.param(seed, marks=SPLIT_XFAIL) for seed in (3006, 3060))]
+)
 def test_a_random_uniform_fleet_gets_one_cluster(seed):
     tree, _, batch = draw_random_fleet(seed)
     assert len(set(cluster_devices(tree, compute_signatures(batch, seed)))) == 1

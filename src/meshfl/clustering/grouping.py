@@ -10,6 +10,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from itertools import combinations
 
 import numpy as np
 
@@ -34,6 +35,7 @@ from meshfl.clustering.parts import Part, PartBuilder, weight_weekly_blocks
 from meshfl.clustering.separation import (
     classify_supernodes,
     measure_daily_distance,
+    measure_gap_ratio,
     measure_radius,
     measure_separations,
 )
@@ -68,6 +70,16 @@ def _get_count(part: Part) -> float:
 
 def _is_constant(part: Part) -> bool:
     return bool(part.mean[UNCERTAINTY_INDEX] > MAX_UNCERTAINTY * RESOLUTION / 2)
+
+
+def _has_only_shallow_valleys(parts: list[Part]) -> bool:
+    """Among the many pairs that a uniform fleet tests, one can have a density valley by chance.
+
+    So a first partition needs one gap ratio that exceeds MIN_GAP_RATIO by more than a tie.
+    """
+    min_ratio = parameters.HYSTERESIS * parameters.MIN_GAP_RATIO
+    ratios = (measure_gap_ratio(*pair) for pair in combinations(parts, 2))
+    return all(ratio < min_ratio for ratio in ratios)
 
 
 class _Partitioner:
@@ -114,6 +126,10 @@ class _Partitioner:
         if self._device_count < parameters.SMALL_FLEET_DEVICES:
             self._add_spare_members(parts)
         parts = sorted(parts, key=_get_count, reverse=True)[: parameters.MAX_CLUSTER_COUNT]
+        if not (previous or is_continuum or self._has_final_cut()) and _has_only_shallow_valleys(
+            parts
+        ):
+            parts = [self._join_parts(*parts)]
         nodes, labels = self._label_supernodes(parts, is_continuum)
         return nodes, Grouping(labels, is_continuum, self._certify_cuts(parts))
 
@@ -239,6 +255,10 @@ class _Partitioner:
         labels = part_labels[find_nearest(self._nodes.centroids, self._nodes.centroids[rows])]
         labels[rows] = part_labels
         return self._nodes, labels
+
+    def _has_final_cut(self) -> bool:
+        bounds = (cut.upper_bound for cut, _ in self._cuts.values())
+        return any(bound < parameters.SEPARATED_CONDUCTANCE for bound in bounds)
 
     def _record_cut(self, cut: SweepCut, verdict: Verdict) -> None:
         self._cuts[cut.first.tobytes(), cut.second.tobytes()] = cut, verdict

@@ -56,6 +56,11 @@ def measure_separations(pairs: Sequence[tuple[Part, Part]]) -> Floats:
     return scores
 
 
+def measure_gap_ratio(first: Part, second: Part) -> float:
+    offsets = (first.mean - second.mean)[None, BEHAVIOR]
+    return _measure_gap_ratios(offsets, np.array([[first.covariance], [second.covariance]])).item()
+
+
 def measure_radius(part: Part) -> float:
     """Return the members' root mean square distance from their mean, in units of RESOLUTION."""
     return _compute_discounted_norm(part.spreads, part.mean[UNCERTAINTY_INDEX])
