@@ -11,8 +11,7 @@ names an index, so the vote that it relayed counted.
 **Fix.** The roster names each replaced device's incarnation, which makes a replacement an ordinary Paxos
 reconfiguration. An earlier incarnation does not vote on the successor of such a record, and a later one is not
 confirmed by it. The incarnations follow the bitmap in the roster's bytes, so they are hashed, stored and sent as deltas
-with it, and a roster without any has its former hash. Naming one boot of a node would fit the same rule: that boot is
-the incarnation.
+with it, and a roster without any has its former hash. [Named boots](two-running-copies.md) extend the rule to copies.
 
 | Rejected (on paper) | Why |
 |---|---|

@@ -1,17 +1,42 @@
-# Two running copies of a node fork the chain behind a cut (open)
+# Two running copies of a node forked the chain behind a cut
 
 **Found by** a review of the manual (N2), and reproduced by an independent test: `two_copies_of_node_fork_chain`.
 
 **Symptom.** A copy of a node started while the original was cut off. The cut then moved, so that each side had a
 majority with its copy. Both saved different models under the same names.
 
-**Cause.** An epoch confirms the copy without ending the original's confirmation, and a vote names an index, not a boot.
+**Cause.** An epoch confirmed the copy without ending the original's confirmation, and a vote names an index, not a boot.
 Both have one key, and so [one incarnation](replaced-key-votes.md). The duplicate detector needs a neighbor that reaches
 both.
 
-**Possible fix, not attempted.** The record could name the one boot of each node that may vote, as it names a replaced
-device's incarnation. After a blackout of 400,000 nodes, that adds about 3 MB to the record (computed, at 8 bytes per
-boot).
+**Fix.** The roster names one boot per node and incarnation. A record confirms no other, and ends the confirmation and
+the voucher of any other. A boot's claim travels with its request for a marker, so the epoch that confirmed it before
+still does. A claim from before the present name is ignored, so a dead boot cannot displace its successor.
 
-**Test.** `test_two_running_copies_of_a_voter_do_not_fork_the_chain` in `tests/consensus/test_copies.py` is a strict
-`xfail`.
+A node with at most K = ⌊n/256⌋ of the roster's n devices needs no name. Instead, a majority leaves up to K unnamed
+voters uncounted. Two such majorities share a named voter, or over 2K devices.
+
+**What no protocol prevents.** A copy that starts behind a cut has the disk and the messages of an original that
+restarted there after a blackout. Whatever quorum ends a blackout therefore also forms with copies, while the originals
+continue elsewhere. So a copy counts as an [old disk](unmarked-old-disks.md), with the same exact bound.
+
+**What is not prevented, by choice.** Over 2K devices of unnamed nodes that all run twice: over 3,124 of 400,000, or
+over 2 of 256. Both sides of the cut must then also be within that many devices of half the roster.
+
+| Rejected (on paper) | Why |
+|---|---|
+| A name for every node | 400,000 nodes add 7 MB to one proposal after a blackout, and 85 kB to each round under 5% churn per hour, against a radio budget of 20 kB (computed) |
+| A larger majority instead of any name | One node of three or five is too large for a margin |
+| The record lists only the restarted indexes | One record could confirm two copies, and a copy that skips it would stay confirmed |
+| Claims in the votes | A node whose disk or link misses the collect waves would never be confirmed |
+| A displaced boot halts | The operator may then stop the other copy, and would lose both |
+
+**Cost.** About 17 bytes of roster per named node (computed). Fleets of 256 or more equal nodes need a majority of 50.4%,
+and about 7 more bytes per vote set (computed). Two copies in one tree displace each other, with an early round each
+time, until a neighbor reaches both. If the named copy stops, the other counts as restarted after a crash.
+
+**Test.** In `tests/consensus/test_search.py`, the scopes `unnamed_copy`, `named_copy` and `sealed_original` each find a
+fork if one of the three parts of the rule is removed. Neither they nor `alternating_copies` and `copy_blackout` have a
+violation with it. `tests/simulator/test_replacements.py` and the fault campaign move cuts between two copies, and
+`tests/operations/test_copies.py` does so on real nodes. `tests/consensus/test_boots.py` covers the margin, and
+`tests/consensus/test_copies.py` the bound.

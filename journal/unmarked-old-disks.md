@@ -22,6 +22,11 @@ happens if a bare majority decided and its intact members are cut off. Two old d
 the bound down to a quarter. Here n is the size of the roster that the old disks name, which may be far below the
 present one.
 
+**Named boots leave no gap in this.** The names are part of the record, so the restoration rolls them back too. All of S
+is unconfirmed in both runs, and its first record names its new boots. Requiring the consent of the boots that the old
+record names would stop both runs, since a blackout ends those boots. A holder's voucher is state outside the disks, but
+a blackout erases it too. A second running copy is unconfirmed and may lack the first one's votes, so it counts in o.
+
 **Rejected.** Binding a directory to its inode: `cp -a` over the old files keeps the inode, and so do block snapshots. A
 limit on a disk's age: a long blackout looks the same. A quorum above 3n/4: each further old disk that it tolerates is
 one fewer dead device after a blackout.

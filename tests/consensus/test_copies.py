@@ -59,7 +59,25 @@ def test_unmarked_old_disks_behind_a_cut_do_not_fork_the_chain():
     assert not can_old_disks_fork(roster_size=5, old_count=2, empty_count=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vote names an index, not a boot")
+def can_copies_fork(roster_size, copy_count):
+    """The originals stay in a bare majority, and the copies start among the other voters."""
+    scenario, majority_count = Scenario(), roster_size // 2 + 1
+    scenario.start_fleet(roster_size)
+    originals = {index: scenario._replicas[index] for index in range(copy_count)}
+    scenario.restart_voters("same", *originals)
+    voters = [*originals, *range(majority_count, roster_size)]
+    is_decided = decide_record(scenario, "y", "first", voters)
+    scenario._replicas |= originals
+    commit_record(scenario, "x", "first", range(majority_count))
+    return is_decided
+
+
+@pytest.mark.parametrize("roster_size", range(3, 14))
+def test_running_copies_have_the_bound_of_old_disks(roster_size):
+    for count in range(roster_size // 2 + 2):
+        assert can_copies_fork(roster_size, count) == can_old_disks_fork(roster_size, count, 0)
+
+
 def test_two_running_copies_of_a_voter_do_not_fork_the_chain():
     scenario = Scenario()
     scenario.start_fleet(5)

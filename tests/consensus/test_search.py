@@ -21,6 +21,9 @@ from experiments import unsafe_consensus, unsafe_variants
         ("sealed_versions", {"sealed_version"}),
         ("unrecorded_key", {"majority"}),
         ("recorded_key", {"confirmed_successor"}),
+        ("unnamed_copy", {"majority"}),
+        ("named_copy", {"confirmed_successor"}),
+        ("sealed_original", {"confirmed_successor"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -40,6 +43,9 @@ def test_no_state_has_a_violation(scope, expected_outcomes):
         (unsafe_consensus.vouch_for_every_boot, "seal_reuse"),
         (unsafe_consensus.keep_replaced_vote, "recorded_key"),
         (unsafe_consensus.confirm_unrecorded_incarnation, "unrecorded_key"),
+        (unsafe_consensus.keep_other_boot_confirmed, "named_copy"),
+        (unsafe_consensus.confirm_every_boot, "unnamed_copy"),
+        (unsafe_consensus.vouch_beside_named_copy, "sealed_original"),
     ],
 )
 def test_seeded_bug_gives_a_fork(seed_bug, scope):

@@ -11,8 +11,19 @@ from meshfl.simulator.replacements import run_replacement
 from tests.support.simulated_fleet import collect_entries, get_newest_epoch, start_simulation
 
 
-def list_failed_rules(seed):
-    return [rule for rule, _ in run_replacement(SimulationOptions(seed, LINK_PROFILES["lan"]))]
+def list_failed_rules(seed, is_copy=False):
+    options = SimulationOptions(seed, LINK_PROFILES["lan"])
+    return [rule for rule, _ in run_replacement(options, is_copy)]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_moving_cuts_between_two_copies_give_no_fork(seed):
+    assert list_failed_rules(seed, is_copy=True) == []
+
+
+def test_a_copy_that_stays_confirmed_gives_a_fork():
+    with unsafe_consensus.keep_other_boot_confirmed():
+        assert any("epoch_fork" in list_failed_rules(seed, is_copy=True) for seed in range(12))
 
 
 @pytest.mark.parametrize("seed", range(12))

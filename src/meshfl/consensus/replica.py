@@ -5,6 +5,7 @@
     VOUCHED                a head that the seal does not list  UNCONFIRMED
     any                    assign_cluster with a fresh head    CONFIRMED
     CONFIRMED              a head with a later incarnation     UNCONFIRMED
+    CONFIRMED              a head that names another boot      UNCONFIRMED
 
 Any restart may have brought an old disk, so a replica starts UNCONFIRMED, or EMPTY on a blank disk.
 A record is fresh if it was created after this boot, which a marker proves (see
@@ -14,7 +15,8 @@ fresh record's epoch or to an older one.
 A replacement gives a device a higher *incarnation*, while the former one may still run. Each record
 names one incarnation per device, and is fresh only for that one. An earlier one has no vote on the
 record's successor, and a later one stays empty or unconfirmed. So two incarnations are never
-confirmed voters for the same epoch.
+confirmed voters for the same epoch. meshfl.consensus.boots extends this to two running copies of
+one incarnation.
 
 A version's number is that of the epoch that committed it. A replica serves only the head of its
 durable cluster, and only from `version_floor` on. So the served number never falls, across moves
@@ -29,23 +31,39 @@ replica's cluster. Omitting one for another replica only delays the confirmation
 """
 
 from meshfl.consensus.acceptor import NOTHING, WRITE, Acceptor, Ready
-from meshfl.consensus.quorum import VoterStatus
+from meshfl.consensus.boots import get_unnamed_limit
+from meshfl.consensus.quorum import VoterStatus, encode_vote
+from meshfl.protocol.boots import NamedBoot, NodeBoot
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import Epoch, Version, is_later_nonce
+from meshfl.protocol.round_messages import BootClaim
+from meshfl.protocol.votes import Votes
 
 # A new root may recover the record of a former one, so a replica keeps the markers of several.
 MAX_MARKER_COUNT = 4
+_UNNAMED_BOOT = NodeBoot(node_number=0, nonce=0, device_count=0)
 
 
 class ReplicaCore(Acceptor):
-    __slots__ = ("_markers", "_sealed_bound", "_sealed_hashes", "version_floor")
+    __slots__ = (
+        "_markers",
+        "_sealed_bound",
+        "_sealed_hashes",
+        "_sealed_nonce",
+        "boot",
+        "version_floor",
+    )
 
-    def __init__(self, index: int, state: DurableState, incarnation: int = 0) -> None:
+    def __init__(
+        self, index: int, state: DurableState, incarnation: int = 0, boot: NodeBoot = _UNNAMED_BOOT
+    ) -> None:
+        self.boot = boot
         super().__init__(index, state, incarnation)
         # The replies to this boot's requests, the newest first.
         self._markers: tuple[int, ...] = ()
         self._sealed_hashes: tuple[bytes, ...] = ()
         self._sealed_bound: int | None = None
+        self._sealed_nonce = 0
         # The device has served no higher version in another cluster or in an earlier boot.
         self.version_floor = 0
 
@@ -54,6 +72,18 @@ class ReplicaCore(Acceptor):
         if self.status is VoterStatus.CONFIRMED:
             return False
         return not any(is_later_nonce(marker, tree_id) for marker in self._markers)
+
+    def build_claim(self, head_number: int) -> BootClaim | None:
+        """Return the claim to send in a wave whose root has committed `head_number`, if any."""
+        boot, named = self.boot, self._get_named_boot(self.head)
+        # A quorum may need a vouched boot to be confirmed by a record with a smaller roster.
+        may_need_name = named is None and self.status is VoterStatus.VOUCHED
+        is_admitted = self._admits_boot(self.head) and not may_need_name
+        if is_admitted or self.status is VoterStatus.CONFIRMED:
+            return None
+        return BootClaim(
+            boot.node_number, self.incarnation, boot.nonce, boot.device_count, head_number
+        )
 
     def add_marker(self, marker: int) -> None:
         """Take a nonce that a root drew after this boot."""
@@ -69,7 +99,7 @@ class ReplicaCore(Acceptor):
 
         A bare majority would otherwise decide a record after which it has no quorum.
         """
-        is_spent = not (epoch.hash in self._sealed_hashes or self._is_fresh(epoch))
+        is_spent = not (self._is_sealed(epoch) or self._is_fresh(epoch))
         if self.status is VoterStatus.VOUCHED and is_spent:
             return VoterStatus.UNCONFIRMED
         return self.status
@@ -100,10 +130,13 @@ class ReplicaCore(Acceptor):
             return self.version_floor
         return max(self.version_floor, self.head.get_head(self.cluster_id).version)
 
-    def apply_voucher(self, hashes: tuple[bytes, ...], version_bound: int | None = None) -> None:
+    def apply_voucher(
+        self, hashes: tuple[bytes, ...], version_bound: int | None = None, boot_nonce: int = 0
+    ) -> None:
         """Take the contents of the seal on this boot's disk; see meshfl.consensus.seals."""
         if self.status is not VoterStatus.EMPTY:
             self._sealed_hashes, self._sealed_bound = hashes, version_bound
+            self._sealed_nonce = boot_nonce
             self._apply_seal()
 
     def get_servable_version(self) -> Version | None:
@@ -115,13 +148,40 @@ class ReplicaCore(Acceptor):
         return head if head.round and head.version >= self.version_floor else None
 
     def _is_fresh(self, epoch: Epoch) -> bool:
-        return epoch.incarnations.get(self.index, 0) == self.incarnation and any(
-            is_later_nonce(epoch.record.nonce, marker) for marker in self._markers
+        return (
+            epoch.incarnations.get(self.index, 0) == self.incarnation
+            and any(is_later_nonce(epoch.record.nonce, marker) for marker in self._markers)
+            and self._admits_boot(epoch)
         )
 
+    def _get_named_boot(self, epoch: Epoch) -> NamedBoot | None:
+        return epoch.boots.get((self.boot.node_number, self.incarnation))
+
+    def _admits_boot(self, epoch: Epoch) -> bool:
+        if (named := self._get_named_boot(epoch)) is None:
+            return self.boot.device_count <= get_unnamed_limit(len(epoch.roster))
+        return named.nonce == self.boot.nonce
+
+    def _names_other_boot(self, epoch: Epoch, nonce: int) -> bool:
+        named = self._get_named_boot(epoch)
+        return named is not None and named.nonce != nonce
+
+    def _is_sealed(self, epoch: Epoch) -> bool:
+        is_listed = epoch.hash in self._sealed_hashes
+        return is_listed and not self._names_other_boot(epoch, self._sealed_nonce)
+
+    def _build_grant(self, status: VoterStatus) -> Votes:
+        return Votes(encode_vote(self.index, status, self._get_named_boot(self.head) is None), 1)
+
     def _advance_head(self, epoch: Epoch) -> Ready:
+        # The roster's hash covers the incarnations and the boots.
+        is_changed = epoch.record.roster_hash != self.head.record.roster_hash
         ready = Acceptor._advance_head(self, epoch)
-        if epoch.incarnations and self.status is VoterStatus.CONFIRMED and self.is_replaced():
+        if (
+            is_changed
+            and self.status is VoterStatus.CONFIRMED
+            and (self.is_replaced() or self._names_other_boot(epoch, self.boot.nonce))
+        ):
             self._set_status(VoterStatus.UNCONFIRMED)
             self.cluster_id = None
         if self._sealed_hashes:
@@ -130,9 +190,9 @@ class ReplicaCore(Acceptor):
 
     def _apply_seal(self) -> None:
         if self.status is not VoterStatus.CONFIRMED:
-            is_listed = self.head.hash in self._sealed_hashes
-            self._set_status(VoterStatus.VOUCHED if is_listed else VoterStatus.UNCONFIRMED)
+            is_sealed = self._is_sealed(self.head)
+            self._set_status(VoterStatus.VOUCHED if is_sealed else VoterStatus.UNCONFIRMED)
             return
         if self._sealed_bound is not None and self.head.record.parent_hash in self._sealed_hashes:
             self.version_floor = self._sealed_bound
-        self._sealed_hashes, self._sealed_bound = (), None
+        self._sealed_hashes, self._sealed_bound, self._sealed_nonce = (), None, 0

@@ -147,7 +147,16 @@ class SealExchange:
             for index, replica in replicas.items()
             if (event := replica.core.get_abandonment())
         }
-        return Seal(0, NO_DEVICE, NO_DEVICE, devices, tuple(sorted(hashes)), bounds, abandoned)
+        return Seal(
+            0,
+            NO_DEVICE,
+            NO_DEVICE,
+            devices,
+            tuple(sorted(hashes)),
+            bounds,
+            abandoned,
+            self._boot_nonce,
+        )
 
     def _list_links(self) -> list[tuple[int, int]]:
         """Return one link to each peer, first those that need no handshake."""
@@ -214,7 +223,7 @@ class SealExchange:
         bounds = {i: bound for bound, data in seal.version_bounds for i in BitMap.deserialize(data)}
         for index in indexes:
             replica = self._devices[index].replica
-            replica.core.apply_voucher(seal.epoch_hashes, bounds.get(index))
+            replica.core.apply_voucher(seal.epoch_hashes, bounds.get(index), seal.boot_nonce)
             if index in seal.abandoned:
                 replica.core.abandon_record(seal.abandoned[index])
             replica.serve_head()

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from meshfl.protocol.archive_messages import Archive
+from meshfl.protocol.boots import NodeBoot
 from meshfl.protocol.policy import LinkedDirective, Policy
 from meshfl.protocol.settings import FleetSettings
 
@@ -122,5 +123,6 @@ class Platform:
     # By device index: the incarnations that this process runs, and the newest verified ones.
     own_incarnations: Mapping[int, int]
     incarnations: Mapping[int, int]
+    boot: NodeBoot
     # False while the node cannot load the model that the policy names.
     has_model: bool = True

@@ -152,6 +152,7 @@ def run_seed(seed: int, *, beyond_model: bool = False, **case_options: Any) -> C
     result = run_case(case.build_simulation())
     if has_replacement(case.options) and not beyond_model:
         result.failures += run_replacement(case.options)
+        result.failures += run_replacement(case.options, is_copy=True)
     if beyond_model:
         rules = {rule for rule, _ in result.failures} - {"exception", "device_error"}
         result.unpromised_rules = sorted(

@@ -59,6 +59,9 @@ class Revoke(Struct, frozen=True, tag=True):
 class SwitchIncarnation(Struct, frozen=True, tag=True):
     """Suspends the node's process and resumes the other, which first starts on a blank disk."""
 
+    # The other process starts on a copy of the disk instead, with the same incarnation.
+    is_copy: bool = False
+
 
 class PostChanges(Struct, frozen=True, tag=True):
     signed_changes: list[bytes]

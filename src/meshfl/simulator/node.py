@@ -39,6 +39,7 @@ from meshfl.simulator.events import (
 )
 from meshfl.simulator.plan import SimulationPlan
 from meshfl.simulator.process import SimulatedProcess
+from meshfl.simulator.store import MemoryStore
 
 # On radio each device reports these at its own time. One entry per window, stamped up to one hop
 # latency late, keeps the controller's serial work small.
@@ -166,7 +167,7 @@ class SimulatedNode:
             case SnapshotDisk():
                 self.disk.take_snapshot(event.snapshot_id)
             case SwitchIncarnation():
-                self._switch_incarnation()
+                self._switch_incarnation(event.is_copy)
             case SetBlockedPeers():
                 self._connections.set_blocked_peers(event.peers, self._time)
             case Enroll():
@@ -199,12 +200,15 @@ class SimulatedNode:
             self._time,
         )
 
-    def _switch_incarnation(self) -> None:
+    def _switch_incarnation(self, is_copy: bool) -> None:
         if self.process:
             self.process.suspend()
         suspended = self.disk, self.process
         (self.disk, self.process), self._suspended = self._suspended, suspended
-        self._incarnation = 1 - self._incarnation
+        if not is_copy:
+            self._incarnation = 1 - self._incarnation
+        elif self.process is None:
+            self.disk.store = MemoryStore(suspended[0].store.take_snapshot())
         self._connections.boot_count += 1
         if self.process is None:
             self._start_process(StartNode(self.number))

@@ -1,4 +1,4 @@
-"""A campaign's run with a replaced node whose old process never stops.
+"""A campaign's run with a replaced or copied node whose old process never stops.
 
 A simulated node has one process at a time. So the two processes take turns, each on one side of a
 moving cut, and neither side has a majority without the node.
@@ -27,7 +27,7 @@ def has_replacement(options: SimulationOptions) -> bool:
     return options.seed % SEED_STRIDE == SEED_STRIDE // 2 and options.profile.radio is None
 
 
-def run_replacement(options: SimulationOptions) -> list[tuple[str, str]]:
+def run_replacement(options: SimulationOptions, is_copy: bool = False) -> list[tuple[str, str]]:
     """Return the rule and the description of each failed check."""
     random = Random(f"{options.seed}/replacement")
     nodes = range(random.choice([3, 5, 7]))
@@ -45,7 +45,7 @@ def run_replacement(options: SimulationOptions) -> list[tuple[str, str]]:
             }
             cuts = ((a, b) for a, b in permutations(nodes, 2) if (a in side) != (b in side))
             simulation.apply_action(SetCuts(frozenset(cuts)))
-            simulation.switch_incarnation(replaced)
+            simulation.switch_incarnation(replaced, is_copy)
             simulation.run_for(random.uniform(1, 20))
         simulation.apply_action(SetCuts(frozenset()))
         # After an odd MOVE_COUNT, the new incarnation runs.
@@ -53,8 +53,12 @@ def run_replacement(options: SimulationOptions) -> list[tuple[str, str]]:
         is_live = liveness.run_until_live(LIVENESS_ROUND_COUNT)
         states = Counter((s.state, s.reason) for s in simulation.get_statuses().values())
     if has_forked(simulation.entries):
-        return [("epoch_fork", f"the two incarnations of node {replaced} forked the chain")]
-    return [] if is_live else [("stuck", f"after a replacement: {states.most_common(6)}")]
+        return [("epoch_fork", f"the two processes of node {replaced} forked the chain")]
+    return (
+        []
+        if is_live
+        else [("stuck", f"after a {'copy' if is_copy else 'replacement'}: {states.most_common(6)}")]
+    )
 
 
 def has_forked(entries: list[Entry]) -> bool:

@@ -170,17 +170,18 @@ class Simulation:
         self.device_count -= 1
         self.revoked_devices.add(index)
 
-    def switch_incarnation(self, node: int) -> None:
+    def switch_incarnation(self, node: int, is_copy: bool = False) -> None:
         """Replace `node`, or on later calls switch between its old and its new process.
 
         No node refuses the old one, as if it were behind relays that lack the signed change.
+        With `is_copy`, nothing is signed, and the new process starts on a copy of the old disk.
         """
-        if node not in self._replaced_nodes:
+        if not is_copy and node not in self._replaced_nodes:
             self._replaced_nodes.add(node)
             name, devices = format_node_name(node), self.plan.placement.node_ranges[node]
             change = CertificateRevocation(0, name, 1, True, devices=encode_indexes(devices))
             self._signer.sign_change(change)
-        self._send_event(self.time, node, SwitchIncarnation())
+        self._send_event(self.time, node, SwitchIncarnation(is_copy))
         self._network.update_node(StartNode(node), self.time)
         self._send_event(self.time, node, PostChanges(self.signed_changes.copy()))
 

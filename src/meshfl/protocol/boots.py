@@ -1,0 +1,24 @@
+"""The boots that a record names; meshfl.consensus.boots has the rules."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+# A node's number, and the incarnation of its devices.
+BootKey = tuple[int, int]
+
+
+class NodeBoot(NamedTuple):
+    """One process of a node."""
+
+    node_number: int
+    nonce: int
+    device_count: int
+
+
+class NamedBoot(NamedTuple):
+    nonce: int
+    # The first epoch that named it.
+    epoch_number: int
+
+
+NamedBoots = Mapping[BootKey, NamedBoot]
