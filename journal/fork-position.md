@@ -10,7 +10,7 @@ deleted them.
 **Fix.** Old disks fork the chain with a gap, so the position is the first gap that only one side lists. The lower bound
 remains where the lists show a fork by copies: that gap is the resolution, or the proposers already differ before it.
 
-**Cost.** For a fork by copies that is over 32 proposers old, no list holds the position; see
+**Cost.** For a fork by copies that is older than the list of proposers, no list holds the position; see
 [unreported-forks.md](unreported-forks.md).
 
 **Test.** `test_a_fork_by_old_disks_is_located_after_many_proposers_or_restarts` in `tests/consensus/test_forks.py`.

@@ -1,5 +1,6 @@
 from itertools import combinations
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from pyroaring import BitMap
@@ -8,11 +9,13 @@ from meshfl.consensus.events import ProposeRecord, Rival, StartPrepare, VotesRec
 from meshfl.consensus.forks import ForkState, assess_fork, is_conflicting
 from meshfl.consensus.proposer import Proposer
 from meshfl.consensus.quorum import NO_DEVICES, VoterStatus, encode_vote, merge_vote_sets
-from meshfl.protocol.lineage import MAX_SEGMENT_COUNT
+from meshfl.protocol.lineage import MAX_SEGMENT_COUNT, MIN_TRUNCATED_COUNT
 from meshfl.protocol.records import NO_BALLOT, build_epoch
 from meshfl.protocol.votes import Votes
 
 FIRST = build_epoch(0, range(4))
+# Shortens the list of proposers to its length in release 0.3.
+TRUNCATED_LINEAGE = patch("meshfl.protocol.lineage.MAX_SEGMENT_COUNT", MIN_TRUNCATED_COUNT)
 
 
 def extend_chain(head, count, nonce, roster=range(4), gap_length=0, **options):
@@ -20,6 +23,11 @@ def extend_chain(head, count, nonce, roster=range(4), gap_length=0, **options):
         number = head.number + 1 + gap_length
         head = build_epoch(number, roster, parent=head, nonce=nonce, **options)
     return head
+
+
+def measure_delta(head):
+    child = extend_chain(head, 1, nonce=1, continues_segment=True)
+    return len(child.build_successor_bundle(head).record)
 
 
 def create_record(proposer, head, voters, nonce, rival=None):
@@ -52,22 +60,20 @@ def test_two_records_conflict_exactly_if_neither_is_an_ancestor_of_the_other(see
             assert number == max(epoch.number for epoch in common)
 
 
+@TRUNCATED_LINEAGE
 def test_forks_by_old_disks_are_found_after_any_number_of_proposers():
     backup = extend_chain(FIRST, 5, nonce=1)
     head = extend_chain(backup, 3, nonce=1, gap_length=1000)
-    head = extend_chain(head, 10 * MAX_SEGMENT_COUNT, nonce=1)
+    head = extend_chain(head, 10 * MIN_TRUNCATED_COUNT, nonce=1)
     assert is_conflicting(head, extend_chain(FIRST, 3, nonce=2))
     assert is_conflicting(head, extend_chain(backup, 1, nonce=2, gap_length=1000))
     assert not is_conflicting(head, backup)
 
 
+@TRUNCATED_LINEAGE
 def test_a_full_lineage_adds_few_bytes_to_a_delta():
-    def measure_delta(head):
-        child = extend_chain(head, 1, nonce=1, continues_segment=True)
-        return len(child.build_successor_bundle(head).record)
-
-    head = extend_chain(FIRST, 2 * MAX_SEGMENT_COUNT, nonce=1, gap_length=700_000)
-    assert len(head.encoded_record) < 900 + 11 * MAX_SEGMENT_COUNT
+    head = extend_chain(FIRST, 2 * MIN_TRUNCATED_COUNT, nonce=1, gap_length=700_000)
+    assert len(head.encoded_record) < 900 + 11 * MIN_TRUNCATED_COUNT
     assert measure_delta(head) <= measure_delta(extend_chain(FIRST, 1, nonce=1)) + 16
 
 
@@ -103,10 +109,11 @@ def test_a_proposers_second_record_for_one_epoch_starts_another_segment():
 
 
 @pytest.mark.parametrize("gap_length", [0, 1000])
+@TRUNCATED_LINEAGE
 def test_a_fork_by_old_disks_is_located_after_many_proposers_or_restarts(gap_length):
     snapshot = extend_chain(FIRST, 12, nonce=1)
     head = extend_chain(snapshot, 2, nonce=1)
-    head = extend_chain(head, 3 * MAX_SEGMENT_COUNT, nonce=1, gap_length=gap_length)
+    head = extend_chain(head, 3 * MIN_TRUNCATED_COUNT, nonce=1, gap_length=gap_length)
     forked = extend_chain(snapshot, 1, nonce=2, gap_length=1000)
     assert is_conflicting(head, forked)
     resolution = extend_chain(head, 1, nonce=1, gap_length=5000, resolution_voter_count=3)
@@ -115,17 +122,32 @@ def test_a_fork_by_old_disks_is_located_after_many_proposers_or_restarts(gap_len
 
 
 @pytest.mark.parametrize("has_restart", [False, True])
+@TRUNCATED_LINEAGE
 def test_a_later_gap_is_not_taken_for_the_origin_of_a_fork_by_copies(has_restart):
     common = extend_chain(FIRST, 12, nonce=1)
-    winner = extend_chain(common, 2 * MAX_SEGMENT_COUNT + 5, nonce=1)
+    winner = extend_chain(common, 2 * MIN_TRUNCATED_COUNT + 5, nonce=1)
     winner = extend_chain(winner, 1, nonce=1, gap_length=5000, resolution_voter_count=3)
-    loser = extend_chain(common, 2 * MAX_SEGMENT_COUNT, nonce=2)
+    loser = extend_chain(common, 2 * MIN_TRUNCATED_COUNT, nonce=2)
     loser = extend_chain(loser, has_restart, nonce=2, gap_length=1000)
     assert loser.record.lineage.find_common_number(winner.record.lineage) <= common.number
 
 
-@pytest.mark.xfail(strict=True, reason="a record lists only its last 32 proposers")
-def test_a_fork_by_copies_is_found_after_many_proposers():
+@pytest.mark.parametrize("loser_count", [1, 2 * MIN_TRUNCATED_COUNT])
+def test_a_fork_by_copies_is_found_after_many_proposers(loser_count):
     common = extend_chain(FIRST, 12, nonce=1)
-    head = extend_chain(common, 2 * MAX_SEGMENT_COUNT, nonce=1)
-    assert is_conflicting(head, extend_chain(common, 1, nonce=2))
+    head, loser = extend_chain(common, 1000, nonce=1), extend_chain(common, loser_count, nonce=2)
+    assert is_conflicting(head, loser) and not is_conflicting(head, common)
+    assert loser.record.lineage.find_common_number(head.record.lineage) == common.number
+
+
+def test_a_truncated_lineage_that_grows_again_excludes_no_ancestor():
+    ancestor = extend_chain(FIRST, 3, nonce=1)
+    with TRUNCATED_LINEAGE:
+        truncated = extend_chain(ancestor, 2 * MIN_TRUNCATED_COUNT, nonce=1)
+    assert not is_conflicting(extend_chain(truncated, 5, nonce=1), ancestor)
+
+
+def test_the_longest_lineage_adds_under_600_bytes_to_a_delta():
+    head = extend_chain(build_epoch(700_000, range(4)), MAX_SEGMENT_COUNT + 1, nonce=1)
+    assert len(head.record.lineage.proposer_segments) == MAX_SEGMENT_COUNT
+    assert measure_delta(head) <= measure_delta(extend_chain(FIRST, 1, nonce=1)) + 600

@@ -176,6 +176,7 @@ def test_beyond_the_lineage_the_older_side_adopts_a_chain_with_another_table(
 ):
     monkeypatch.setattr("meshfl.protocol.lineage.MAX_SEGMENT_COUNT", 1)
     monkeypatch.setattr("meshfl.protocol.lineage.MAX_GAP_SEGMENT_COUNT", 1)
+    monkeypatch.setattr("meshfl.protocol.lineage.MIN_TRUNCATED_COUNT", 1)
     with start_fleet(profile, seed) as simulation:
         grow_roster(simulation, 3)
         cut_off_nodes(simulation, DISTRICT)

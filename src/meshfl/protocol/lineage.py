@@ -4,20 +4,20 @@ A chain is divided into segments, as Raft's log is into terms. A segment never b
 identifier is a hash of its first record's parent and nonce. A record is therefore an ancestor of a
 newer one exactly if the newer one lists the same segment at that record's number.
 
-Proposers change often, so their segments reach back only a limited time. A second list starts a
-segment only at a gap in the epoch numbers. Old disks always create a gap or a first record, so that
-list reveals their forks. Gaps are rare, so it can cover the life of a fleet.
+Proposers can change often, so their list may be truncated. A second list starts a segment only at a
+gap in the epoch numbers, which is rare. A quorum that needs old disks or unconfirmed copies creates
+a gap or a first record, so that list reveals their forks too.
 """
 
 import hashlib
 
 from msgspec import Struct
 
-# A segment takes up to 11 bytes of a whole record, and nothing of a delta unless it is new.
-# A shorter list is complete. Releases up to 0.3 also cut the gap segments to this length.
-MAX_SEGMENT_COUNT = 32
-# One fleet-wide restart per day for 11 years.
-MAX_GAP_SEGMENT_COUNT = 4096
+# One new proposer, and one fleet-wide restart, per day for 11 years. A segment takes 11 to 15 bytes
+# of a whole record, and about 1% of that in a delta.
+MAX_SEGMENT_COUNT = MAX_GAP_SEGMENT_COUNT = 4096
+# A shorter list is complete. Releases up to 0.3 truncated both lists to this length.
+MIN_TRUNCATED_COUNT = 32
 _ID_BITS = 31
 # The identifier for a generation's first record, and for the records of releases up to 0.2.0.
 _NO_SEGMENT = 0
@@ -88,7 +88,7 @@ def _find_segment_id(segments: tuple[Segment, ...], number: int) -> int | None:
     for parent_number, segment_id in reversed(segments):
         if parent_number < number:
             return segment_id
-    return _NO_SEGMENT if len(segments) < MAX_SEGMENT_COUNT else None
+    return _NO_SEGMENT if len(segments) < MIN_TRUNCATED_COUNT else None
 
 
 def _has_other_segment(segments: tuple[Segment, ...], number: int, segment_id: int) -> bool:
@@ -101,7 +101,7 @@ def _bound_common_number(
     """Return the first and last number of the newest shared segment; None if it was dropped."""
     if shared := set(first) & set(second):
         start = max(shared)[0] + 1
-    elif max(len(first), len(second)) < MAX_SEGMENT_COUNT:
+    elif max(len(first), len(second)) < MIN_TRUNCATED_COUNT:
         start = 0
     else:
         return None
