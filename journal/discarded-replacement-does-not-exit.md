@@ -1,15 +1,18 @@
-# The node of a discarded replacement keeps running (open)
+# The node of a discarded replacement kept running
 
 **Found by** an independent test of the operator's tools: `discarded_replacement_does_not_exit`.
 
-**Symptom.** On `stream`, both sides of a cut replace one node, the kept side later. After
-`publish --keep`, the discarded node reports no quorum and advises `recover`, instead of exiting with
-code 5. Its peers refuse it, and the fleet trains. It does exit if `publish` reaches its API.
+**Symptom.** On `stream`, both sides of a cut replaced one node, the kept side later. After
+`publish --keep`, the discarded node reported no quorum and advised `recover`, instead of exiting with
+code 5. Its peers refused it, and the fleet trained.
 
-**Cause.** The peers close its connections when they apply the kept branch, before it can download that.
+**Cause.** The peers push one change before they close a revoked node's connections. A node on another
+branch, or several changes behind, cannot apply that one.
 
-**Not fixed.** `stream` would need a state in which a revoked peer may only download changes, as the
-field transports have. That changes how revocations are enforced, and was not attempted. Stop the
-process, and do not run `recover`.
+**Fix.** As on the field transports, such a node keeps its connection for 20 s, and may download the
+changes up to its revocation. The link goes down at once, and all its other frames are ignored.
 
-**Test.** A strict `xfail` in `tests/operations/test_discarded_branches.py`.
+**Cost.** None. A new connection of a revoked key is still refused, so a node that was not connected keeps running.
+
+**Test.** `test_the_connected_node_of_a_discarded_replacement_exits` in
+`tests/operations/test_discarded_branches.py`.

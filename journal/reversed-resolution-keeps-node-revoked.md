@@ -1,13 +1,21 @@
-# A reversed resolution leaves a replacement revoked (open)
+# A reversed resolution left a replacement revoked
 
 **Found by** an independent test of the operator's tools: `reversed_resolution_keeps_node_revoked`.
 
-**Symptom.** `publish --keep local` runs in the wrong copy, and then in the right one. A replacement that
-the first command stopped exits with code 5 at every start, and `publish` gives no warning.
+**Symptom.** `publish --keep local` ran in the wrong copy, and then in the right one. A replacement that
+the first command had stopped exited with code 5 at every start, and `publish` gave no warning.
 
-**Cause.** The node refuses to start from its stored changes, before it can learn of the later term.
+**Cause.** The node refused to start from its stored changes, before it could learn of the later term.
 
-**Not fixed.** A node that knows its key as revoked would have to connect to its peers, or `publish` would
-have to treat that key as revoked for good. Neither was attempted. Replace the device again.
+**Fix.** If the stored changes discard the node's own directory, the node first runs its transport without
+devices or an API, and stores any later term that a peer offers. The ordinary check then decides. Peers
+still refuse a revoked key, and a node that was revoked on its own branch exits at once.
 
-**Test.** A strict `xfail` in `tests/operations/test_discarded_branches.py`.
+**Rejected (on paper).** Starting from the directory's own changes would let a node that knows it was discarded
+accept readings. Having `publish` rewrite the directory would not reach one that is deployed.
+
+**Cost.** The start of a discarded node takes up to 5 s longer to fail. If no peer with the later term answers in
+that time, it exits with code 5, and must be started again.
+
+**Test.** `test_a_replacement_starts_after_the_resolution_that_discarded_it_is_reversed` in
+`tests/operations/test_discarded_branches.py`, on `stream` and `dtls`.

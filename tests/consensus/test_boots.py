@@ -62,6 +62,15 @@ def test_two_majorities_of_unnamed_voters_share_over_a_128th_of_the_roster():
     assert not tally.has_quorum() and tally.get_shortfall() == (516, 517)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the margin covers 8 of 1,024 devices"
+)
+def test_many_copies_of_unnamed_nodes_give_only_one_side_a_quorum():
+    sides = range(517), range(1024 - 517, 1024)
+    votes = ([boot_replica(i).answer_request(Poll(1)).vote.voters for i in side] for side in sides)
+    assert not all(count_votes(merge_vote_sets(v), LARGE_HEAD.roster).has_quorum() for v in votes)
+
+
 @pytest.mark.parametrize("status", [VoterStatus.CONFIRMED, VoterStatus.VOUCHED])
 @pytest.mark.parametrize(
     ("named_count", "unnamed_count", "expected"),

@@ -112,15 +112,19 @@ def test_a_roster_from_before_the_admission_does_not_confirm_a_revocation(create
     assert "An epoch has committed" not in output and "restart no nodes" in output
 
 
-@pytest.mark.xfail(strict=True, reason="the stored term refuses the start before any peer is asked")
-def test_a_replacement_starts_after_the_resolution_that_discarded_it_is_reversed(create_fleet):
-    fleet = create_fleet(5, 5)
+@pytest.mark.parametrize("transport", ["stream", "dtls"])
+def test_a_replacement_starts_after_the_resolution_that_discarded_it_is_reversed(
+    create_fleet, transport
+):
+    fleet = create_fleet(5, 5, "uniform", transport)
     copy, registry = copy_state(fleet), read_registry(fleet.state)
     device_id = registry.device_ids[registry.nodes[4].initial_devices[0]]
     for state in copy, fleet.state:
         run_device_command(state, "replace", device_id)
     fleet.start_all()
     run_device_command(copy, "publish", "--keep", "local")
+    assert fleet.wait_for_exit(4) == ExitCode.REVOKED
+    fleet.start_node(4)
     assert fleet.wait_for_exit(4) == ExitCode.REVOKED
     for _ in range(2):
         run_device_command(fleet.state, "publish", "--keep", "local")
@@ -130,7 +134,6 @@ def test_a_replacement_starts_after_the_resolution_that_discarded_it_is_reversed
     assert process.poll() is None
 
 
-@pytest.mark.xfail(strict=True, reason="`stream` disconnects a revoked peer before it downloads")
 def test_the_connected_node_of_a_discarded_replacement_exits(create_fleet):
     fleet = create_fleet(5, 5)
     fleet.start_all()

@@ -22,7 +22,6 @@ from meshfl.node.changes import (
     LinkChange,
     PolicyChange,
     SingleChange,
-    list_chain_hashes,
     split_change,
 )
 from meshfl.node.config import (
@@ -38,11 +37,7 @@ from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.storage.backup import is_being_copied
-from meshfl.node.storage.change_store import (
-    ChangeStore,
-    read_branch_revocations,
-    read_provisioned_changes,
-)
+from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
 from meshfl.node.storage.data_directory import Stores, scrub_store
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.change_driver import describe_conflict
@@ -290,10 +285,7 @@ class Node:
                 f"for {self.credentials.certificate.name}; copy the whole node directory"
             )
         try:
-            for signed_change in self._change_store.load_changes(config_path):
-                self.changes.add_change(signed_change)
-            for revocation in read_branch_revocations(self.store):
-                self.changes.add_branch_revocation(revocation)
+            self._change_store.load_chain(self.changes, config_path)
         except ProtocolError as error:
             raise InputError(f"a device change of {self.config.name} is invalid: {error}") from None
         return self._build_specs(config_path)
@@ -301,13 +293,11 @@ class Node:
     def _build_specs(self, config_path: Path) -> list[DeviceSpec]:
         if revocation := self._find_own_revocation():
             raise revocation
-        if self.changes.term:
-            chain_hashes = list_chain_hashes(read_provisioned_changes(config_path))
-            if self.changes.get_hash(len(chain_hashes) - 1) != chain_hashes[-1]:
-                raise RevokedError(
-                    f"the operator discarded the change that created {config_path.parent}; "
-                    "enroll or replace the device again, and start its new directory"
-                )
+        if is_directory_discarded(self.changes, config_path):
+            raise RevokedError(
+                f"the operator discarded the change that created {config_path.parent}; "
+                "enroll or replace the device again, and start its new directory"
+            )
         specs = self.changes.apply_to_specs(self.config.name, read_provisioning(config_path).specs)
         # One int object per index, instead of one per link, saves 0.6 kB per device.
         get_shared = {spec.index: spec.index for spec in specs}.setdefault

@@ -23,6 +23,7 @@ from meshfl.node.config import DATA_DIRECTORY, NodeConfig, read_config, read_pro
 from meshfl.node.garbage_collection import collect_frozen_garbage, enable_collection
 from meshfl.node.heap import MAX_TRIMMED_DEVICE_COUNT, limit_sqlite_heap, trim_heap_after_work
 from meshfl.node.http.api import serve_api
+from meshfl.node.later_term import fetch_later_term
 from meshfl.node.neighbor_contact import contact_neighbors
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.speed_monitor import monitor_speed
@@ -104,7 +105,14 @@ async def _serve(
     workload_factory: WorkloadFactory | None,
     prepare_node: Callable[[Node], None] | None,
 ) -> None:
-    with closing(Node(options, config, stores, workload_factory)) as node:
+    create_node = partial(Node, options, config, stores, workload_factory)
+    try:
+        node = create_node()
+    except RevokedError:
+        if not await fetch_later_term(options.config_path, config, stores.state, mesh_socket):
+            raise
+        node = create_node()
+    with closing(node):
         _install_signal_handlers(node)
         node.host.record_visible_range()
         if prepare_node:

@@ -12,6 +12,8 @@ from msgspec import MsgspecError, msgpack
 from meshfl.errors import CorruptStoreError, InputError
 from meshfl.host.store import Store
 from meshfl.node.branch_revocations import BranchRevocation, decode_branch_revocation
+from meshfl.node.change_chain import ChangeChain
+from meshfl.node.changes import list_chain_hashes
 from meshfl.node.config import CHANGES_FILE, read_provisioning_header
 from meshfl.node.heap import trim_heap
 from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
@@ -56,6 +58,13 @@ class ChangeStore:
 
     def add_branch_revocation(self, revocation: BranchRevocation) -> None:
         self._unstored |= build_revocation_rows([revocation])
+
+    def load_chain(self, chain: ChangeChain, config_path: Path) -> None:
+        """Fill the empty `chain`, which uses this store. Raise ProtocolError for a bad change."""
+        for signed_change in self.load_changes(config_path):
+            chain.add_change(signed_change)
+        for revocation in read_branch_revocations(self._store):
+            chain.add_branch_revocation(revocation)
 
     def load_changes(self, config_path: Path) -> Iterator[bytes]:
         """Yield the stored and the provisioned changes, for the caller to verify and append."""
@@ -113,6 +122,14 @@ def read_provisioned_changes(config_path: Path) -> Sequence[bytes | memoryview]:
         return msgpack.decode(content, type=list[memoryview])
     except (OSError, ValueError, MsgspecError) as error:
         raise InputError(f"cannot read {path}: {error}; restore it") from None
+
+
+def is_directory_discarded(chain: ChangeChain, config_path: Path) -> bool:
+    """Return whether `chain` has left the branch on which the node was provisioned."""
+    if not chain.term:
+        return False
+    chain_hashes = list_chain_hashes(read_provisioned_changes(config_path))
+    return chain.get_hash(len(chain_hashes) - 1) != chain_hashes[-1]
 
 
 def read_stored_changes(store: Store) -> list[bytes]:

@@ -22,6 +22,8 @@ from meshfl.node.transport.suspension import PeerSuspension
 # Bounds the log under a flood: at most this many distinct warnings per interval.
 MAX_WARNING_COUNT = 100
 WARNING_INTERVAL_SECONDS = 600.0
+# Time for a revoked node to download its revocation, and to pass it on before it stops.
+REVOCATION_GRACE_SECONDS = 20.0
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +90,10 @@ class Transport(ABC):
 
         Call this before `run`, and after each change.
         """
+
+    @abstractmethod
+    def dial_peers(self) -> None:
+        """Contact each peer now, although no frame waits for it."""
 
     def block_peers(self, send: Collection[str], receive: Collection[str]) -> None:
         """Inject a partition: silently drop the bytes to and from the named nodes."""

@@ -32,7 +32,7 @@ from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, TransportName
 from meshfl.node.credentials import Credentials
-from meshfl.node.transport.base import LinkListener, Transport
+from meshfl.node.transport.base import REVOCATION_GRACE_SECONDS, LinkListener, Transport
 from meshfl.node.transport.carrier import (
     HANDSHAKE_TIMEOUT_SECONDS,
     IPV4_HEADER_BYTES,
@@ -69,8 +69,6 @@ UNANSWERED_SECONDS = 5.0
 # dials wait, since each refusal would otherwise cause the next handshake at once.
 MAX_FAILED_DIAL_COUNT = 2
 REFUSAL_BACKOFF_SECONDS = 10.0
-# Time for a revoked node to download its revocation, and to pass it on before it stops.
-REVOCATION_GRACE_SECONDS = 20.0
 LAG_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
@@ -87,7 +85,7 @@ class Peer:
     dial_count: int = 0
     dialer: asyncio.Task[None] | None = None
     host_check: asyncio.Task[None] | None = None
-    # When the peer last dialed from another host than the configured one.
+    # When the peer last dialed from another host than the configured one, or `dial_peers` ran.
     mismatch_time: float = -math.inf
     # When the newest session that this node dialed was established.
     dialed_session_time: float = -math.inf
@@ -216,6 +214,11 @@ class FieldTransport(Transport):
         for name in self._addresses:
             devices = self._changes.get_devices(name, range(*initial_devices.get(name, (0, 0))))
             self._listener.connect_peer(name, devices)
+
+    def dial_peers(self) -> None:
+        for peer in map(self._get_peer, self._addresses):
+            peer.mismatch_time = time.monotonic()
+            self._start_dialer(peer)
 
     def admit_session(self, session: Session) -> None:
         try:

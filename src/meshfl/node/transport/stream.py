@@ -34,7 +34,7 @@ from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
-from meshfl.node.transport.base import LinkListener, Transport
+from meshfl.node.transport.base import REVOCATION_GRACE_SECONDS, LinkListener, Transport
 from meshfl.node.transport.change_driver import ChangeDriver
 from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
@@ -90,6 +90,8 @@ class StreamTransport(Transport):
         self._links: dict[str, Link] = {}
         self._dialers: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._connections: set[Connection] = set()
+        # Those of revoked peers, which may only download the changes up to their revocation.
+        self._revoked_connections: set[Connection] = set()
         self.change_driver = ChangeDriver[Connection](
             changes,
             CHANGE_MESSAGE_BYTES,
@@ -137,11 +139,11 @@ class StreamTransport(Transport):
         self.change_driver.send_messages([link.outbound for link in self._links.values()])
 
     def apply_access_rules(self) -> None:
-        for connection in list(self._connections):
+        for connection in self._connections - self._revoked_connections:
             try:
                 self._check_identity(connection.certificate, connection.dialed_name)
             except ProtocolError as error:
-                connection.refuse_peer(str(error))
+                self._refuse_connection(connection, str(error))
             else:
                 self._update_attachment(connection)
         peers = self._changes.get_peers(self._config.name, self._config.peers).items()
@@ -157,6 +159,9 @@ class StreamTransport(Transport):
         super().block_peers(send, receive)
         for connection in list(self._connections):
             self._apply_blocks(connection)
+        self.dial_peers()
+
+    def dial_peers(self) -> None:
         for link in self._links.values():
             link.redial.set()
 
@@ -169,7 +174,10 @@ class StreamTransport(Transport):
 
     def receive_frame(self, connection: Connection, kind: FrameKind, payload: bytes) -> None:
         link = self._get_link(connection.certificate.name)
-        if kind == FrameKind.HOST and connection is link.inbound:
+        if connection in self._revoked_connections:
+            if kind == FrameKind.CHANGE:
+                self.change_driver.receive_message(connection, payload)
+        elif kind == FrameKind.HOST and connection is link.inbound:
             connection.timeout.record_traffic()
             if self.suspension.is_active(link.name):
                 self._listener.receive_frame(link.name, payload)
@@ -195,7 +203,29 @@ class StreamTransport(Transport):
         if connection not in self._connections:
             return
         self._connections.remove(connection)
+        self._revoked_connections.discard(connection)
         self.change_driver.remove_session(connection)
+        self._detach_connection(connection, connection.close_reason)
+
+    def _refuse_connection(self, connection: Connection, reason: str) -> None:
+        """`broadcast_change` pushes only one change, so a peer that lacks more must download."""
+        changes, exchange = self._changes, self.change_driver.exchange
+        peer = exchange.peers.get(connection)
+        if (
+            peer is None
+            or connection.dialed_name
+            or not changes.is_revoked(connection.certificate)
+            or peer.claim.head_hash == changes.get_hash(changes.change_count - 1)
+        ):
+            connection.refuse_peer(reason)
+            return
+        self._revoked_connections.add(connection)
+        exchange.revoke_peer(connection)
+        self._detach_connection(connection, reason)
+        self.record_refusal(reason)
+        asyncio.get_running_loop().call_later(REVOCATION_GRACE_SECONDS, connection.abort, reason)
+
+    def _detach_connection(self, connection: Connection, reason: str) -> None:
         link = self._get_link(connection.certificate.name)
         if connection is link.outbound:
             link.outbound = None
@@ -203,7 +233,7 @@ class StreamTransport(Transport):
             link.inbound = None
         else:
             return
-        self._close_link(link, connection.close_reason)
+        self._close_link(link, reason)
 
     def _get_link(self, name: str) -> Link:
         return self._links.get(name) or self._links.setdefault(name, Link(name))
