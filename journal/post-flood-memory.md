@@ -17,11 +17,15 @@ That flood now peaks at 235 MB, and every client gets a response (measured once)
 | Before | 495 MB | 768 MB |
 | Only the immediate refusal | 220 MB | |
 | Also the limit per iteration (kept) | 82 to 86 MB | 404 to 531 MB |
+| Also paced TLS reads (kept) | 83 MB | 119 to 123 MB (four runs) |
 
-**Open.** With TLS, about 0.5 MB per connection remain, which matches uvloop's read buffer and OpenSSL's input buffer. Both
-fill before the node sees a byte. A small `SO_RCVBUF` was not built: it would keep a valid body of 8 MiB from arriving
-within 30 s on a link with a long round trip.
+**TLS.** About 0.5 MB per connection remained, in uvloop's read buffer and OpenSSL's input buffer. Both filled before the
+node saw a byte. Unless one of its requests is being handled, a TLS connection now reads 16 kB per iteration of the event
+loop, and stops when OpenSSL holds that much. This wraps uvloop's `SSLProtocol`, which is undocumented.
+
+**Rejected.** A small `SO_RCVBUF` would keep a valid body of 8 MiB from arriving within 30 s on a link with a long round
+trip.
 
 **Cost.** A refused client that neither sends nor closes holds its connection for 30 s instead of 10 s.
 
-**Test.** `tests/node/test_post_flood.py`, whose TLS case is expected to fail.
+**Test.** `tests/node/test_post_flood.py`.

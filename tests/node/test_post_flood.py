@@ -5,14 +5,18 @@ import resource
 import signal
 import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 from meshfl.node.http.admission import GUARANTEED_QUEUE_LENGTH
 from meshfl.node.http.requests import BUFFERED_BODY_BYTES, MAX_BODY_BYTES
+from meshfl.node.http.tls_reads import UNHANDLED_READ_BYTES
 from tests.support.waiting import wait_until
 
 POST_COUNT = 900
@@ -21,9 +25,6 @@ MAX_GROWTH_BYTES = 160e6
 HEADERS = (
     b"POST /v1/readings HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
     b"Content-Length: %d\r\n\r\n" % MAX_BODY_BYTES
-)
-TLS_BUFFERS = pytest.mark.xfail(
-    strict=True, reason="uvloop keeps 0.5 MB of TLS buffers for each connection"
 )
 
 
@@ -38,7 +39,7 @@ def read_status(connection):
     return b""
 
 
-@pytest.mark.parametrize("uses_tls", [False, pytest.param(True, marks=TLS_BUFFERS)])
+@pytest.mark.parametrize("uses_tls", [False, True])
 def test_simultaneous_large_posts_are_refused_without_buffering_them(create_fleet, uses_tls):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
@@ -76,3 +77,21 @@ def test_simultaneous_large_posts_are_refused_without_buffering_them(create_flee
     assert client.send_request("POST", "/v1/readings", b"[]".ljust(MAX_BODY_BYTES))
     fleet.stop_node(0)
     assert "Traceback" not in fleet.read_log(0)
+
+
+def test_paced_tls_reads_complete_every_request_and_close_every_socket(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.enable_remote_api()
+    fleet.start_all()
+    client = fleet.get_client(0)
+    port, process = urlsplit(client.url).port, psutil.Process(fleet.processes[0].pid)
+    for content in (b"", b"\x16\x03\x01", HEADERS, bytes(UNHANDLED_READ_BYTES)):
+        with socket.create_connection(("127.0.0.1", port)) as connection:
+            connection.sendall(content)
+    sizes = [*range(UNHANDLED_READ_BYTES - 400, UNHANDLED_READ_BYTES + 1), 1 << 16, MAX_BODY_BYTES]
+    with ThreadPoolExecutor(4) as executor:
+        bodies = (b"[]".ljust(size) for size in sizes)
+        assert all(executor.map(partial(client.send_request, "POST", "/v1/readings"), bodies))
+    wait_until(lambda: all(c.status != psutil.CONN_CLOSE_WAIT for c in process.net_connections()))
+    fleet.stop_node(0)
+    assert "ERROR" not in fleet.read_log(0)

@@ -18,6 +18,8 @@ from dataclasses import dataclass, field
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from meshfl.node.http.tls_reads import PacedRequestHandler, PacedTlsProtocol
+
 # The limit is this, or half of the process's descriptors if that is less.
 MAX_CONNECTION_COUNT = 4096
 # A connection is not replaced for this long after its accept or a response, which leaves it time
@@ -107,20 +109,23 @@ class ConnectionLimiter:
     async def accept_connections(
         self,
         listening_socket: socket.socket,
-        create_handler: Callable[[], web.RequestHandler],
+        create_handler: Callable[[], PacedRequestHandler],
         tls_context: ssl.SSLContext | None,
     ) -> None:
         """Run until cancelled. Each handler must call `remove_connection` when it is closed."""
         loop = asyncio.get_running_loop()
         listening_socket.setblocking(False)
 
-        async def serve_connection(handler: web.RequestHandler, accepted: socket.socket) -> None:
+        async def serve_connection(handler: PacedRequestHandler, accepted: socket.socket) -> None:
             closed = self._connections[handler].closed
             with suppress(OSError):
+                protocol = tls_context and PacedTlsProtocol(handler, tls_context)
                 transport, _ = await loop.connect_accepted_socket(
-                    lambda: handler, accepted, ssl=tls_context
+                    lambda: protocol or handler, accepted
                 )
                 try:
+                    if protocol:
+                        await protocol.wait_for_handshake()
                     await closed.wait()
                 finally:
                     transport.abort()
