@@ -4,8 +4,10 @@ from datetime import timedelta
 import pytest
 
 from meshfl.errors import CorruptStoreError, InputError
-from meshfl.node.storage.backup import copy_database, is_being_copied
+from meshfl.node.storage.backup import back_up_directory, copy_database, is_being_copied
+from meshfl.node.storage.data_directory import open_directory
 from meshfl.node.storage.store import SqliteStore
+from tests.node.test_write_ahead_log import IDENTITY, LOG_NAME, flip_bit, read_rows
 from tests.support.commands import run_command
 from tests.support.running_fleet import post_next_reading
 from tests.support.waiting import wait_until
@@ -46,6 +48,17 @@ def test_wrong_or_corrupt_directory_leaves_no_backup(create_fleet, tmp_path):
     with pytest.raises(CorruptStoreError):
         run_command(*command)
     assert not any(tmp_path.iterdir())
+
+
+def test_a_damaged_redundant_log_does_not_prevent_a_backup(tmp_path):
+    rows = {b"row/%d" % number: b"value" for number in range(5)}
+    with open_directory(tmp_path / "data", IDENTITY) as stores:
+        for key, value in rows.items():
+            stores.readings.write_batch({key: value})
+        flip_bit(tmp_path / "data" / LOG_NAME, 2000)
+        back_up_directory(IDENTITY.node, tmp_path / "data", tmp_path / "backup")
+    assert len(list((tmp_path / "backup").iterdir())) == 2
+    assert read_rows(tmp_path / "backup") == rows
 
 
 def test_copy_is_consistent_while_the_log_is_restarted(tmp_path, monkeypatch):

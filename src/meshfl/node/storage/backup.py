@@ -7,6 +7,7 @@ the log, and the node pauses the restarts when it next sees that lock.
 """
 
 import fcntl
+import shutil
 import tempfile
 import time
 from contextlib import ExitStack, suppress
@@ -18,7 +19,7 @@ from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
 from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
 from meshfl.node.storage.log_damage import find_log_damage
-from meshfl.node.storage.repair import find_current_file, open_intact_store
+from meshfl.node.storage.repair import QUARANTINE_PREFIX, find_current_file, open_intact_store
 from meshfl.node.storage.unreadable_pages import copy_readable_pages
 from meshfl.node.storage.write_ahead_log import LOG_HEADER_BYTES, get_log_path, is_database_empty
 
@@ -47,8 +48,14 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
                 raise CorruptStoreError(
                     f"the repair of {data_directory / name} is unfinished; start the node first"
                 )
+            modification_time = (data_directory / name).stat().st_mtime_ns
             copy_database(data_directory / name, staging_directory)
-            with open_intact_store(staging_directory / name) as store:
+            # The copy of a database that changed meanwhile is consistent only with its log.
+            is_unchanged = (data_directory / name).stat().st_mtime_ns == modification_time
+            with open_intact_store(
+                staging_directory / name,
+                remove_redundant_log=is_unchanged and name == READINGS_FILE,
+            ) as store:
                 if store.start_counting_commits():
                     raise CorruptStoreError(
                         f"{data_directory / name} lacks acknowledged commits; start the node first"
@@ -58,6 +65,8 @@ def back_up_directory(node_name: str, data_directory: Path, output_directory: Pa
                 if name == STATE_FILE:
                     mark_backup(store)
             get_counter_path(store.path).unlink(missing_ok=True)
+        for path in staging_directory.glob(f"{QUARANTINE_PREFIX}*"):
+            shutil.rmtree(path)
         sync_trees([staging_directory])
         # STATE_FILE is moved last, and marks the backup as complete.
         for path in sorted(staging_directory.iterdir(), key=lambda path: path.name == STATE_FILE):
