@@ -17,16 +17,20 @@ from meshfl.node.http.staleness import StaleCause, find_stale_causes
 from meshfl.node.http.views import build_fleet_info
 from meshfl.protocol.status import State
 
+# The inspection of sensors lets the node run after this time.
+MAX_SLICE_SECONDS = 0.005
+
 
 class NodeCollector(Collector):
     def __init__(self, node: Node, summary: NodeSummary) -> None:
         self._node, self._summary = node, summary
+        self._staleness_metrics: list[Metric] = []
 
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_counters()
         yield from self._collect_gauges()
         yield from self._collect_labeled_gauges()
-        yield from self._collect_staleness()
+        yield from self._staleness_metrics
         yield from self._collect_fleet_health()
 
     def _collect_fleet_health(self) -> Iterator[Metric]:
@@ -113,12 +117,19 @@ class NodeCollector(Collector):
             samples = dict(zip(cluster_ids, values, strict=True))
             yield _build_gauge(name, description, "cluster_id", samples)
 
-    def _collect_staleness(self) -> Iterator[Metric]:
+    async def inspect_sensors(self) -> None:
+        """Call this before `collect`. For thousands of devices, it can take seconds."""
         node, now = self._node, time.time()
         if node.forecasting is None:
             return
         cause_counts, oldest_timestamp = Counter(dict.fromkeys(get_args(StaleCause), 0)), now
-        for spec in node.host.specs.values():
+        slice_end_time = time.monotonic() + MAX_SLICE_SECONDS
+        for index in list(node.host.specs):
+            if time.monotonic() >= slice_end_time:
+                await node.driver.request_gate.wait_for_listing_turn()
+                slice_end_time = time.monotonic() + MAX_SLICE_SECONDS
+            if (spec := node.host.specs.get(index)) is None:
+                continue
             sensor = node.forecasting.workload.get_sensor_status(spec.index)
             for cause in find_stale_causes(
                 node.get_status(spec), sensor, node.config.settings, now
@@ -126,14 +137,17 @@ class NodeCollector(Collector):
                 cause_counts[cause] += 1
             if sensor:
                 oldest_timestamp = min(oldest_timestamp, sensor.newest_timestamp)
-        yield _build_gauge("stale_devices", "Devices with a stale forecast.", "cause", cause_counts)
         description = "Age of a device's newest reading; the maximum over the node's devices."
-        yield GaugeMetricFamily("meshfl_reading_age_seconds", description, now - oldest_timestamp)
+        self._staleness_metrics = [
+            _build_gauge("stale_devices", "Devices with a stale forecast.", "cause", cause_counts),
+            GaugeMetricFamily("meshfl_reading_age_seconds", description, now - oldest_timestamp),
+        ]
 
 
-def encode_metrics(node: Node, summary: NodeSummary) -> bytes:
-    registry = CollectorRegistry()
-    registry.register(NodeCollector(node, summary))
+async def encode_metrics(node: Node, summary: NodeSummary) -> bytes:
+    registry, collector = CollectorRegistry(), NodeCollector(node, summary)
+    await collector.inspect_sensors()
+    registry.register(collector)
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 

@@ -50,7 +50,9 @@ class FleetQuery(Struct):
 class VersionHandlers:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._mesh_semaphore = asyncio.Semaphore(MAX_MESH_QUERY_COUNT)
+        # A listing waits for every witness until its timeout, but a model needs only one.
+        self._listing_semaphore = asyncio.Semaphore(MAX_MESH_QUERY_COUNT)
+        self._model_semaphore = asyncio.Semaphore(MAX_MESH_QUERY_COUNT)
 
     def build_routes(self) -> list[web.RouteDef]:
         model_path = "/v1/fleet/versions/{cluster_id:[^/]{1,64}}/{version:[0-9]{1,16}}/model"
@@ -118,8 +120,9 @@ class VersionHandlers:
     async def _query_mesh(self, query: VersionQuery) -> tuple[ArchivedVersion, ...]:
         query = msgspec.structs.replace(query, max_version=self._limit_version(query.max_version))
         results: asyncio.Queue[tuple[ArchivedVersion, ...]] = asyncio.Queue()
+        semaphore = self._model_semaphore if query.includes_model else self._listing_semaphore
         try:
-            async with asyncio.timeout(QUERY_TIMEOUT_SECONDS), self._mesh_semaphore:
+            async with asyncio.timeout(QUERY_TIMEOUT_SECONDS), semaphore:
                 if (device := self._node.host.find_current_device()) is None:
                     raise web.HTTPServiceUnavailable(text="no device of this node is running")
                 lookup = device.restorer.create_lookup()
