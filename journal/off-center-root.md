@@ -7,4 +7,5 @@ affected.
 **Cause.** The new root is 7 reversed links from the planned one, and centering starts at 8 hops.
 
 **Not fixed.** Thresholds of 4 and 2 gave 5 hops, but failed the test's earlier assertions on the fault's versions
-and proposers. The case is a strict expected failure.
+and proposers. Without any threshold, the root changes again after the fault ends, which fails both `freeze` cases. A
+further change of proposer costs more than one hop does. The case is a strict expected failure.

@@ -12,5 +12,8 @@ A validation that found too few witnesses among all members counts too: without 
 **Cost.** Up to one failed attempt per epoch while the quorum needs slow disks.
 
 **Not fixed.** On `dtls`, each wave still waits for its own timeout of about 25 s. Two rounds took 25 and 75 s, as in 0.3.0.
+Without the 22 s that field links add to each timeout, `no_wave_on_field_links_waits` passes, but only because it covers
+two rounds. Each expiry raises the timeout by half, so with writes of 30 s, the validations of 7 simulated rounds took 5, 7,
+9, 14, 20, 29 and 30 s. That growth is what lets a fleet go on whose work has become slower for good, so the attempt was undone.
 
 **Test.** `test_no_round_waits_for_a_disk_that_the_quorum_does_not_need` in `tests/simulator/test_disk_faults.py`.

@@ -245,3 +245,20 @@ def test_a_device_that_missed_a_lower_round_interval_catches_up_within_3_rounds(
         assert get_lag(simulation, leaf.index) > 100
         set_cut_links(simulation, [(leaf.index, other if is_parent_link_healed else parent)])
         wait_until(simulation, lambda: get_lag(simulation, leaf.index) <= 1, 3 * 10)
+
+
+@pytest.mark.parametrize("change", ["directive", "revocation"])
+def test_a_signed_change_does_not_wait_for_a_root_that_died_in_the_pause(change):
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(10)
+        [root] = list_roots(simulation)
+        simulation.apply_action(StopNode(get_node(simulation, root), "crash"))
+        indexes = simulation.get_statuses()
+        other = next(i for i in indexes if not get_device(simulation, i).waves.children)
+        if change == "directive":
+            directive = SetSettings((("gossip_steps", 2),))
+            simulation.issue_directive(get_node(simulation, other), directive)
+        else:
+            simulation.revoke_device(other)
+        wait_until_served(simulation, 4, 90)
