@@ -24,7 +24,7 @@ from meshfl.admin.generations import (
 from meshfl.admin.life_cycle import repeat_branch_revocations
 from meshfl.admin.registry import Generation, OperatorState, open_operator_state
 from meshfl.admin.replay import adopt_changes, discard_changes
-from meshfl.admin.resolution import issue_resolution
+from meshfl.admin.resolution import issue_resolution, restore_routes
 from meshfl.admin.settings import write_changed_settings
 from meshfl.client.node import NodeError
 from meshfl.errors import InputError, MeshflError, ProtocolError
@@ -85,8 +85,10 @@ def synchronize_changes(
         gateways = _select_generation(state, find_gateways(state, urls), may_adopt=True)
         if kept_side and not gateways:
             raise MeshflError("no running node was reached, so nothing was changed; pass --url URL")
+        former_changes = list(state.registry.changes)
         discarded_directories = _discard_conflict(state, gateways) if kept_side == "fleet" else []
         adopted_count = catch_up_registry(state, gateways, ignores_conflicts=bool(kept_side))
+        branches = _list_other_branches(state, gateways, former_changes) if kept_side else []
         if kept_side:
             terms = state.registry.get_term(), *(gateway.head.term for gateway in gateways)
             issue_resolution(state, max(terms) + 1)
@@ -99,6 +101,8 @@ def synchronize_changes(
         if adopted_count or kept_side:
             state.save_registry()
         repeat_branch_revocations(state)
+        for branch in branches:
+            restore_routes(state, branch)
         return FleetChange(state, gateways, _send_changes(state, gateways)), adopted_count
 
 
@@ -162,6 +166,16 @@ def _discard_conflict(state: OperatorState, gateways: list[Gateway]) -> list[Pat
             gateways.insert(0, gateways.pop(gateways.index(gateway)))
             return discard_changes(state, common_count)
     raise InputError("no reached node contradicts this copy; pass one that does with --url URL")
+
+
+def _list_other_branches(
+    state: OperatorState, gateways: Sequence[Gateway], former_changes: Sequence[bytes]
+) -> list[tuple[bytes, ...]]:
+    """Return the changes that the registry lacks, of `former_changes` and of each gateway."""
+    kept, chain_hashes = set(state.registry.changes), list_chain_hashes(state.registry.changes)
+    downloads = (g.download_changes(g.count_common_changes(chain_hashes)) for g in gateways)
+    discarded = tuple(change for change in former_changes if change not in kept)
+    return list(dict.fromkeys((discarded, *map(tuple, downloads))))
 
 
 def _select_generation(

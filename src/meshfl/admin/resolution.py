@@ -1,10 +1,20 @@
-"""The signed change that ends a conflict between two branches of changes."""
+"""The signed changes that end a conflict between two branches of changes."""
 
 from msgspec import msgpack
 
-from meshfl.admin.life_cycle import issue_change
+from meshfl.admin.life_cycle import change_link, issue_change
+from meshfl.admin.mesh_graph import build_mesh_graph
 from meshfl.admin.registry import OperatorState
-from meshfl.node.changes import PolicyChange, map_incarnations, open_change, skip_verification
+from meshfl.node.changes import (
+    DeviceRevocation,
+    Enrollment,
+    LinkChange,
+    PolicyChange,
+    map_incarnations,
+    open_change,
+    skip_verification,
+    split_change,
+)
 from meshfl.protocol.policy import ResolveConflict
 from meshfl.protocol.records import encode_indexes
 
@@ -31,3 +41,27 @@ def issue_resolution(state: OperatorState, term: int) -> None:
         incarnation=registry.allocate_serial() if indexes else 0,
     )
     issue_change(state, lambda _: resolution, term)
+
+
+def restore_routes(state: OperatorState, discarded_branch: tuple[bytes, ...]) -> None:
+    """If the branch revoked a device, sign again those of its links that join two components.
+
+    The revocation is final, and was checked against a mesh with those links.
+    """
+    changes = [
+        change
+        for signed in discarded_branch
+        for change in split_change(open_change(signed, state.authority.verify_signature), None)
+    ]
+    if not any(isinstance(change, DeviceRevocation) for change in changes):
+        return
+    enrolled = {change.spec.index for change in changes if isinstance(change, Enrollment)}
+    links = {c.devices: c.is_added for c in changes if isinstance(c, LinkChange)}
+    components = build_mesh_graph(state.registry).label_components()
+    for (first, second), is_added in links.items():
+        if not is_added or enrolled & {first, second}:
+            continue
+        first_id, second_id = state.registry.device_ids[first], state.registry.device_ids[second]
+        if first_id and second_id and components[first] != components[second]:
+            components[components == components[second]] = components[first]
+            change_link(state, (first_id, second_id), is_added=True)
