@@ -244,6 +244,18 @@ def test_a_split_that_is_reverted_during_a_read_repeats_no_reading(tmp_path):
         assert np.array_equal(np.concatenate([*runs, newest_run]), readings[1:])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint overwrites in place")
+def test_an_interrupted_checkpoint_survives_a_truncated_log(tmp_path):
+    old_rows = {b"row/%d" % number: b"\1" * 900 for number in range(8)}
+    with open_directory(tmp_path / "live", IDENTITY) as (_, store):
+        store.write_batch(old_rows)
+        with record_crashes(tmp_path / "live") as crashes:
+            store.write_batch(dict.fromkeys(old_rows, b"\2" * 3000))
+    for files in crashes:
+        directory = restore_files(tmp_path / "crashed", files | {LOG_NAME: b""})
+        assert read_rows(directory).keys() == old_rows.keys()
+
+
 def test_a_commit_during_a_backup_survives_a_truncated_log(tmp_path):
     generator, rows = random.Random(0), {}
     with open_directory(tmp_path / "live", IDENTITY) as stores:

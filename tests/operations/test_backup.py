@@ -55,7 +55,8 @@ def test_a_damaged_redundant_log_does_not_prevent_a_backup(tmp_path):
     with open_directory(tmp_path / "data", IDENTITY) as stores:
         for key, value in rows.items():
             stores.readings.write_batch({key: value})
-        flip_bit(tmp_path / "data" / LOG_NAME, 2000)
+        log_path = tmp_path / "data" / LOG_NAME
+        flip_bit(log_path, log_path.stat().st_size // 2)
         back_up_directory(IDENTITY.node, tmp_path / "data", tmp_path / "backup")
     assert len(list((tmp_path / "backup").iterdir())) == 2
     assert read_rows(tmp_path / "backup") == rows
