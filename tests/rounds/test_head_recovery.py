@@ -6,9 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from meshfl.faults.actions import SetDeviceRunning
+from meshfl.host.archive import format_store
 from meshfl.protocol.answers import ClusterSum
-from meshfl.protocol.policy import SetFrozen
-from meshfl.protocol.records import compute_hash
+from meshfl.protocol.policy import Policy, SetFrozen
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
 from meshfl.rounds.head_recovery import HeadRecovery
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet
 from tests.rounds.support import run_to_round
@@ -76,3 +77,43 @@ def test_a_round_is_repeated_once_if_too_few_members_had_the_heads_model():
     for _ in range(2):
         assert not recovery.select_forced_models(epoch, [total], lambda: requests.append(True))
     assert (list(cached.values()), requests) == ([b"model"], [True])
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("mode", ["shared-tree", "cluster-aggregators"])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_recovered_chain_starts_from_a_model_that_only_a_non_member_has(
+    monkeypatch, is_frozen, mode, profile
+):
+    fleet = LightFleet(20, 20, 2, round_interval_seconds=900, aggregation_mode=mode)
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 1)
+        epoch, hosts = get_newest_epoch(simulation), simulation.get_hosts()
+        _, members = find_smallest_cluster(simulation)
+        holder = max(
+            {i for h in hosts.values() if not h.get_proposers() for i in h.specs} - {*members}
+        )
+    models = {cluster_id: compute_hash(cluster_id.encode()) for cluster_id in epoch.cluster_indexes}
+    entries = tuple(
+        ClusterEntry(Version(cluster_id, model_hash=compute_hash(model)), entry.member_count)
+        for (cluster_id, model), entry in zip(models.items(), epoch.record.clusters, strict=True)
+    )
+    policy = Policy(is_frozen=is_frozen)
+    first = build_epoch(
+        0, epoch.roster, epoch.partition, entries, policy=policy, member_table=epoch.member_table
+    )
+    monkeypatch.setattr(
+        "meshfl.simulator.node.format_store",
+        lambda store, devices, _: format_store(
+            store, devices, first, [*models.values()] if holder in devices else ()
+        ),
+    )
+    # Training keeps the model, so each version shows the origin of its chain.
+    monkeypatch.setattr(
+        LightAggregation, "build_candidate", lambda _, model, __: model or b"initial"
+    )
+    monkeypatch.setattr(LightAggregation, "build_blends", lambda *_: [])
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 1)
+        for status in simulation.get_statuses().values():
+            assert status.served_model == models[status.cluster_id]

@@ -21,11 +21,22 @@ class Certifier:
         self._port = port
         self._runner = runner
         self._get_head = get_head
-        self._certified: dict[str, Version] = {}
+        # By cluster, its newest certified head and the device indexes of its witnesses.
+        self._certified: dict[str, dict[Version, dict[str, int]]] = {}
         self._unannounced: dict[Version, dict[str, int]] = {}
 
     def is_certified(self, head: Version) -> bool:
-        return head.round == 0 or self._certified.get(head.cluster_id) == head
+        return head.round == 0 or head in self._certified.get(head.cluster_id, ())
+
+    def repeat_announcements(self) -> None:
+        """Announce again each head that has outlasted an epoch, since a witness may have missed it.
+
+        See meshfl.rounds.missed_announcements for the earlier versions.
+        """
+        epoch = self._get_head()
+        for head in (entry.head for entry in epoch.record.clusters):
+            if head.round and head.version < epoch.number and self.is_certified(head):
+                self._unannounced |= self._certified[head.cluster_id]
 
     def take_saved_heads(self) -> SavedHeads | None:
         """Return the witnesses that no wave has announced yet."""
@@ -73,7 +84,8 @@ class Certifier:
             witnesses = [witness for index, witness in answer.witnesses if index == cluster_index]
             if has_enough_witnesses(witnesses, locations):
                 indexes = dict(sorted((witness.device_id, witness.index) for witness in witnesses))
-                self._certified[head.cluster_id], self._unannounced[head] = head, indexes
+                self._certified[head.cluster_id] = {head: indexes}
+                self._unannounced[head] = indexes
                 model_hash = head.model_hash.hex()
                 self._port.record(
                     Save(head.cluster_id, head.version, head.round, model_hash, tuple(indexes))

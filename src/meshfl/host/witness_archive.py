@@ -108,6 +108,13 @@ class WitnessArchive:
     def list_groups(self) -> list[WitnessGroup]:
         return self.index.list_groups()
 
+    def list_unannounced_versions(self) -> list[tuple[int, WitnessGroup]]:
+        groups = (group for group in self.list_groups() if not group.saved)
+        return [(self.index.read_numbers(group).min(), group) for group in groups]
+
+    def mark_saved(self, number: int, cluster_id: str, witnesses: tuple[str, ...]) -> None:
+        self._add_witnesses(number, cluster_id, witnesses, ())
+
     def name_successors(self, group: WitnessGroup, device_ids: Iterable[str]) -> bool:
         numbers, named = self.index.read_numbers(group), (*group.list_devices(), *device_ids)
         for number in islice(numbers, SUCCESSOR_BATCH_SIZE):

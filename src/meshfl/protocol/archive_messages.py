@@ -200,6 +200,11 @@ class Archive(Protocol):
 
     def list_groups(self) -> list[WitnessGroup]: ...
 
+    def list_unannounced_versions(self) -> list[tuple[int, WitnessGroup]]:
+        """Return each group without `saved` witnesses, after its lowest version number."""
+
+    def mark_saved(self, number: int, cluster_id: str, witnesses: tuple[str, ...]) -> None: ...
+
     def name_successors(self, group: WitnessGroup, device_ids: Iterable[str]) -> bool:
         """Add `device_ids` to one batch of the versions of `group`. Return whether any remain."""
 

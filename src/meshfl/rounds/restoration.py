@@ -60,6 +60,7 @@ from meshfl.rounds.archive_search import (
     ArchiveSearch,
 )
 from meshfl.rounds.holder_routes import HolderRoutes
+from meshfl.rounds.missed_announcements import recover_announcement
 from meshfl.rounds.restore_pass import RestorePass
 from meshfl.rounds.version_lookup import VersionLookup
 from meshfl.rounds.witness_succession import WitnessSuccession
@@ -113,6 +114,7 @@ class Restorer:
         "_platform",
         "_port",
         "_replica",
+        "_report_epoch",
         "_request_count",
         "_request_round",
         "_succession",
@@ -146,6 +148,8 @@ class Restorer:
         self._succession: WitnessSuccession | None = None
         # The device has answered a collect wave since its boot and since its last pass.
         self._has_reported = False
+        # The head of the newest collect wave that it answered.
+        self._report_epoch = -1
         # The head of the newest comparison that saw all rounds and did not list the device.
         self._omission_epoch = -1
         # The next witness filter decides whether a pass is due.
@@ -211,6 +215,7 @@ class Restorer:
     ) -> tuple[int, tuple[PairDigest, ...], RoundCoverage | None]:
         """Return the device's own witness filter, digests and coverage for a collect wave."""
         self._has_reported, self._is_comparison_outdated = True, False
+        self._report_epoch = head_epoch
         archive, device_id, head = self._platform.archive, self._device_id, self._replica.head
         witness_filter, digests, coverage = 0, [], None
         if archive.is_witness(device_id):
@@ -274,6 +279,9 @@ class Restorer:
             if self.routes.is_holder:
                 archive.add_lost_rounds(lacking.lost_rounds or {})
                 self._get_succession().handle_comparison(lacking, head_epoch)
+            head, persist_state = self._replica.head, self._replica.persist_state
+            if self._report_epoch == head_epoch == head.number:
+                recover_announcement(archive, self.search, head, lacking, persist_state)
         if self._may_lack_versions() or (lacking.holder_counts and self._has_reported):
             own_hash = hash_witness(self._device_id)
             is_covered = compute_ring_offset(own_hash, head_epoch) < lacking.interval_length
