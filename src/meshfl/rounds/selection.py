@@ -131,7 +131,10 @@ class CandidateSet:
         if not result.scored_count and self.candidates == [self.head_model]:
             return Selection(self.candidates[0], self.entry.validation_loss, self.entry.best_hash)
         if not result.scored_count:
-            return None if self.head_model else Selection(self.candidates[0], None, best_hash)
+            # No loss could reject a rollback. A wider scope may still measure one.
+            is_final = self.is_rollback and self.scope != ValidationScope.SAMPLE
+            needs_loss = self.head_model and not is_final
+            return None if needs_loss else Selection(self.candidates[0], None, best_hash)
         losses = result.loss_sums[-len(self.candidates) :]
         winner = min(range(len(losses)), key=losses.__getitem__)
         if losses[winner] > BLEND_LOSS_RATIO * losses[0]:
