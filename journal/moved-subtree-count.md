@@ -5,7 +5,7 @@
 **Cause.** The new path reports a late subtree of 1/256 of a relay's size. The former path reported a loss only if
 it was half of that size, only after its reply, and only once the failed link was down.
 
-**Fix.** On field links, a relay reports each loss or gain of 1/256 of its subtree, or of 16 devices if that is more,
+**Fix.** On field links, a relay reports each loss of 1/256 of its subtree, or of 16 devices if that is more,
 also while its reply is due. It does not count a subtree whose link has stalled, since that moves at the same moment.
 
 | Simulated: `feeders`, 2,000 devices, 3 seeds, first 600 s | Waves that end with over 102% of the fleet |
@@ -13,10 +13,15 @@ also while its reply is due. It does not count a subtree whose link has stalled,
 | Losses are reported after the reply, once the link is down | 15 of 67 |
 | Also before the reply, and at a stall | 2 of 73 |
 
-The size remains an estimate: the two paths learn of one move at different times, and no device lies on both below
-their common ancestor. With 9,000 devices, single waves still ended with up to 134%. An exact size would need each
-subtree's set of indexes in every report. Quorums and member counts use the vote sets, and never this estimate.
+The size of the subtrees that a wave awaits now follows the roster if the tree's size exceeds it.
 
-**Cost.** One short message per hop of both paths.
+**Failed attempt.** A gain is reported only if it doubles a subtree or comes with a reply, so the size is often too low
+between waves. Reporting gains like losses brought the double counts back: a root of 20,000 devices counted 30,232.
 
-**Test.** `tests/mesh/test_subtree_counts.py`.
+**Not fixed.** A subtree counts twice until its former parent's link stalls; the highest size above was 121%. No
+device below the common ancestor lies on both paths, so an exact size would need each subtree's set of indexes in every
+report. Quorums and member counts use the vote sets, and never this estimate.
+
+**Cost.** One short message per hop of the former path.
+
+**Test.** `tests/mesh/test_subtree_counts.py`, with a strict expected failure for the remainder.

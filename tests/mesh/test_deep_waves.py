@@ -113,6 +113,12 @@ def test_a_wave_among_the_neighbors_of_the_root_does_not_set_the_timeout_of_a_de
     assert timeout_seconds > 4 * 200 * HOP_SECONDS
 
 
+def test_an_overestimated_tree_does_not_raise_the_size_of_an_awaited_subtree():
+    _, waves, runner = create_runner()
+    waves.measure_subtree.return_value = 931_000, 200, 0, ()
+    assert runner.build_header(WaveKind.COLLECT).min_awaited_count == 4000
+
+
 @pytest.mark.parametrize(
     ("device_count", "is_delayed"), [(399_000, False), (380_000, True), (200_000, False)]
 )

@@ -223,7 +223,8 @@ class WaveRunner:
         # A first partition needs three quarters of the votes.
         is_strict = self._kind in (WaveKind.COLLECT, WaveKind.CHOICE) or not head.partition
         share = AWAITED_UPDATE_SHARE if is_strict else AWAITED_VOTE_SHARE
-        return max(2, int(share * device_count))
+        # A subtree that has just moved may count twice.
+        return max(2, int(share * min(device_count, len(head.roster))))
 
     def _get_timeout(self) -> float:
         if self._kind in self._timeouts:
