@@ -52,6 +52,7 @@ def test_letters_of_a_name_are_no_unit(tmp_path, title, header, expected):
         ("Values in kW\n", "W-01,W-02"),
         ("", "Feeder MW,Feeder N"),
         ("", "F1_W,F2_W,F3"),
+        ("", "kW_IT,kW_HR"),
         ("Customer,Watts\n", "a,b"),
         ("Load profile for Watts substation\n", "a,b"),
     ],
@@ -462,6 +463,9 @@ def build_quarters(header, row):
         ("", "Meter,Load MW hour ending", "a,2", {2000}),
         ("Consumption (kWh) 2025\n", "F1,F2", "2,2", {8}),
         ("Load (MW) - 31.01.2025,,\n", "F1,F2", "2,2", {2000}),
+        ("Consumption (kWh) 13.01.25\n", "F1,F2", "2,2", {8}),
+        ("Consumption (kWh) 202501\n", "F1,F2", "2,2", {8}),
+        ("Values in kWh, contracted power 50 kW\n", "F1,F2", "2,2", {8}),
         ("", "Channel,Value", "1.29.0 kWh,2", {8}),
         ("Unit,kW,MW,kWh\n", "F1,F2,F3", "2,2,2", {2, 2000, 8}),
         ("Unit,W,V\nType,avg,avg\n", "Power,Voltage", "2000,230", {2}),
@@ -513,3 +517,23 @@ def test_a_column_of_zones_needs_the_clock(tmp_path, header, cell):
     rows = import_csv(tmp_path, text, f"{ZURICH} --clock-zone Etc/GMT+5")
     assert rows == build_rows("a", "2024-02-20T05:00Z", 60, [2])
     assert import_csv(tmp_path, text.replace(cell, "Europe/Zurich"), ZURICH)
+
+
+@pytest.mark.parametrize("description", ["Production hall (kW)", "B1_kW"])
+def test_a_description_is_no_export_channel(tmp_path, description):
+    with pytest.raises(InputError, match="--ignore-column"):
+        import_loads(tmp_path, build_hours("Meter,kW,Remark", [f"a,2,{description}"]))
+
+
+@pytest.mark.parametrize(("header", "first_hour"), [("Load", 11), ("Net load", 6)])
+def test_a_file_of_net_load_may_overlap_files_of_each_direction(tmp_path, header, first_hour):
+    texts = [build_hours(f"Meter,{header} kW", ["a,2"] * 12)]
+    for name, load in (("Import", 3), ("Export", 1)):
+        rows = [(60 * hour, f"a,{load}") for hour in range(first_hour, 72)]
+        texts.append(build_table(f"Meter,{name} kW", rows))
+    assert import_tables(tmp_path, texts) == [2] * 72
+
+
+def test_a_flag_names_a_column_without_its_row_of_units(tmp_path):
+    text = ",MW,kvar\n" + build_hours("P,Q", ["2,1"])
+    assert import_loads(tmp_path, text, "--value-column P") == [2000]

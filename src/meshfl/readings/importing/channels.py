@@ -30,7 +30,7 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
 
     A table with several value columns is complete. Those with one complete each other,
     and also the tables with a channel column if one of the two kinds holds only export.
-    Those without a direction are complete if no table of one direction has any of their times.
+    Those without a direction are complete if they say net, or take turns with the others.
     """
     columns: dict[str, set[str]] = defaultdict(set)
     for key in parts:
@@ -41,8 +41,8 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     lone_keys = {key for key in parts if len(columns[key.source]) == 1}
     net_keys = {key for key in lone_keys if key.channel == Channel() and not key.is_named_import}
     net, directed = ([parts[key] for key in keys] for keys in (net_keys, lone_keys - net_keys))
-    if directed and np.isin(_add_meters(net).timestamps, _add_meters(directed).timestamps).any():
-        net_keys = set()
+    if net and directed and len(_join_alternating(map(_add_meters, (net, directed)))) > 1:
+        net_keys = {key for key in net_keys if key.is_named_net}
     groups: dict[tuple[frozenset[str], bool, bool], dict[SeriesKey, Meter]] = defaultdict(dict)
     for key, meter in parts.items():
         netted_columns = frozenset(() if key in lone_keys else columns[key.source])

@@ -39,6 +39,10 @@ class Columns:
         """Return the column that an option names. "A+" and "A-" differ only in punctuation."""
         if self.table.names.count(name) == 1:
             return self.table.names.index(name)
+        # A row of units has extended the names.
+        extended = [i for i, other in enumerate(self.table.names) if other.startswith(f"{name} (")]
+        if len(extended) == 1 and self.table.find_column(name) is None:
+            return extended[0]
         return self.table.require_column(name)
 
     def get_sample(self, index: int) -> list[str]:

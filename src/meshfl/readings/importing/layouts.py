@@ -16,7 +16,7 @@ from meshfl.readings.importing.time_columns import (
 )
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit
-from meshfl.readings.importing.units import find_declared_unit, names_other_quantity
+from meshfl.readings.importing.units import find_declared_unit, names_other_quantity, states_amount
 from meshfl.readings.importing.value_columns import ValueColumns, take_value_columns
 from meshfl.readings.importing.vocabulary import Direction, find_direction
 from meshfl.readings.tables import TableFile
@@ -119,13 +119,20 @@ def _find_direction_columns(columns: Columns) -> list[int]:
         cells = columns.get_sample(index)
         outflows = [cell for cell in cells if find_direction(cell) not in (None, Direction.IMPORT)]
         has_both = {Direction.IMPORT, Direction.EXPORT} <= set(map(find_direction, cells))
-        if has_both or any(map(find_remark_unit, outflows)):
+        quantities = list(filter(find_remark_unit, outflows))
+        # B1 is an export channel only in a column that is known to hold channels.
+        exports = [
+            cell
+            for cell in outflows
+            if vocabulary.names_only_export(cell) and not vocabulary.has_word(cell, r"b\d")
+        ]
+        if has_both or (quantities and quantities == exports):
             indexes.append(index)
-        elif all(map(vocabulary.names_only_export, cells)):
+        elif quantities or exports == cells:
             raise InputError(
                 f"{columns.table.display_name}: column {columns.names[index]!r} says "
-                f"{cells[0]!r}; pass it as --channel-column to import negative load, or as "
-                "--ignore-column"
+                f"{(quantities or cells)[0]!r}; pass it as --channel-column to import "
+                "negative load, or as --ignore-column"
             )
     return indexes
 
@@ -153,10 +160,16 @@ def _find_zone_cell(columns: Columns, options: ImportOptions) -> str | None:
 def _find_title_units(line: str) -> list[UnitMention]:
     # "Contracted power (kW);6" states an amount, and "Total (kWh);2025" may.
     number = re.search(r"(?i)wh?(\W+)(\d[\d.,]*)\W*$", line)
-    if number and not re.fullmatch(r"(\d\d?\.){0,2}20\d\d,*", number[2]):
-        return []
+    is_own_cell = number and re.search(r"[:;,=|\t]", number[1])
+    is_date = number and re.fullmatch(r"((\d\d?\.){2}\d\d|[\d.]*\b20\d\d(\d\d){,2}),*", number[2])
+    is_uncertain = number and (is_own_cell or not is_date)
+    if number and is_own_cell and not is_date:
+        # Only the fields before that amount's name remain.
+        line = re.sub(r"[^;,|\t]*$", "", line[: number.start()])
+    fields = re.split(r"(?<=[;,|\t])(?!\d)", line)
+    line = "".join(field for field in fields if not states_amount(field))
     text, other_count = re.subn(r"(?i)\b([km]?varh?|[km]vah?|reactive)\b", "", line)
-    is_certain = not (other_count or (number and re.search(r"[:;,=|\t]", number[1])))
+    is_certain = not (other_count or is_uncertain)
     if (mention := find_remark_unit(text)) is None:
         return []
     parts = filter(None, map(find_remark_unit, re.split(r"[;,|\t]| and | or ", text)))

@@ -222,6 +222,7 @@ class TableReader:
                 has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
                 shares_rows=values.are_meters and len(indexes) > 1,
                 is_named_import=find_direction(quantity) == Direction.IMPORT,
+                is_named_net=has_word(quantity, "net"),
             )
             keys.append(key)
         return keys

@@ -15,6 +15,8 @@ _QUANTITY_WORDS = (
     *(vocabulary.LOAD_WORDS, vocabulary.STATISTIC_WORDS, *vocabulary.UNIT_NAMES),
     "in|en|values|werte|valeurs|valores",
 )
+# In "kW_H", "kW HR" and "kW hour average", the second word may be no part of the unit.
+_DETACHED_HOUR = re.compile(r"((?i:w_h(rs?|ours?)?|w hour)|[Ww] HR?)(?![^\W_])")
 
 
 class UnitMention(NamedTuple):
@@ -97,6 +99,11 @@ def choose_unit(
     units = {mention.unit for mention in candidates}
     if not any(mention.is_explicit for mention in candidates):
         units.add(Unit.KW)
+    for mention in candidates:
+        if _DETACHED_HOUR.search(mention.text) and not has_word(
+            mention.text, vocabulary.ENERGY_WORDS
+        ):
+            units.add(Unit(mention.unit.removesuffix("h")))
     if len(units) == 1:
         return next(iter(candidates), None)
     if given:

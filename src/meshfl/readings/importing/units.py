@@ -81,11 +81,12 @@ def _rank_symbol(symbol: re.Match[str]) -> tuple[bool, int, int]:
 
 def find_declared_unit(text: str) -> Unit | None:
     """Return the unit of a remark such as "Values in kWh", but not of "6 kW" or "EUR/kWh"."""
-    # An OBIS code such as 1.8.0 is no number.
-    is_amount = re.search(
-        r"\d(?<!\b[12]\.\d\.\d)(?<!\b[12]\.29\.\d)\s*[km]?wh?\b", text, re.IGNORECASE
-    )
-    return None if is_amount or names_other_quantity(text) else find_unit(text)
+    return None if states_amount(text) or names_other_quantity(text) else find_unit(text)
+
+
+def states_amount(text: str) -> bool:
+    """Return whether `text` has a number with a unit. An OBIS code such as 1.8.0 is no number."""
+    return bool(re.search(r"(?i)\d(?<!\b[12]\.\d\.\d)(?<!\b[12]\.29\.\d)\s*[km]?wh?\b", text))
 
 
 def names_other_quantity(text: str) -> bool:

@@ -140,7 +140,7 @@ def names_only_part(name: str) -> bool:
 
 def names_only_export(name: str) -> bool:
     """Return whether `name` is like "Active export (kWh)", and not like "Export hall load"."""
-    neutral_words = r"\w*energ\w*|power|active|grid|feed|in|to|total|value|[km]?wh?|a|\d+"
+    neutral_words = r"\w*energ\w*|power|active|grid|feed|in|to|interval|total|value|[km]?wh?|a|\d+"
     return find_direction(name) == Direction.EXPORT and all(
         re.fullmatch(f"{_EXPORT_WORDS}|{neutral_words}", word) for word in split_words(name)
     )
