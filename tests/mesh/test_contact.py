@@ -1,12 +1,15 @@
 """A field device that has a working link hears the next round."""
 
 from itertools import combinations, pairwise
+from unittest.mock import Mock
 
 import pytest
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.node.neighbor_contact import list_new_links
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.policy import SetSettings
+from meshfl.protocol.settings import DeviceSpec
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (
     list_roots,
@@ -262,3 +265,27 @@ def test_a_signed_change_does_not_wait_for_a_root_that_died_in_the_pause(change)
         else:
             simulation.revoke_device(other)
         wait_until_served(simulation, 4, 90)
+
+
+@pytest.mark.parametrize("round_seconds", [10, 900])
+def test_a_link_from_a_signed_change_is_probed_while_it_is_idle(round_seconds):
+    """The neighbor loses the change with its disk. Here the change restores a provisioned link."""
+    with create_simulation(list(combinations(range(6), 2)), round_seconds) as simulation:
+        wait_until_served(simulation, 3, 100)
+        simulation.run_for(round_seconds)
+        local, neighbor, *_ = (i for i in range(6) if not get_device(simulation, i).waves.children)
+        host, port = get_device_hosts(simulation)[local], get_device(simulation, local).port
+        for change_link in (host.remove_link, host.add_link):
+            change_link(local, neighbor, port.get_time())
+            set_running(simulation, local, True)
+            simulation.run_for(1)
+        simulation.run_for(3 * round_seconds)
+        for _ in range(4):
+            simulation.run_for(round_seconds)
+            assert port.get_silence_seconds(neighbor) < 2 * round_seconds
+
+
+def test_a_restored_link_is_required_after_a_restart():
+    specs = [DeviceSpec(0, "d0", (1, 2), 0)]
+    provisioning = Mock(initial_device_count=3, specs=specs)
+    assert list_new_links(provisioning, specs, {frozenset((2, 0))}) == [(0, 2)]

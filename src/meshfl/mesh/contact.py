@@ -5,8 +5,8 @@ An idle field link is silent, so nothing else would use it. A link may lead to a
 - This device has restarted, so the neighbor may wait for a parent that has forgotten it. One pass
   suffices: such a child checks in before the next regular round, and is listed after an early one.
 - It is *required*: a signed change has created it, so the neighbor may know neither the link nor
-  this address. That holds whenever the neighbor is unheard in this boot, or the link is down. So is
-  a link that is down after the round interval has fallen, which the neighbor may not know.
+  this address. It forgets both with its disk, so the link is tried after each round of silence. So
+  is a link that was down after the round interval had fallen, which the neighbor may not know.
 - A census has listed the neighbor as absent. A root does so while it has no quorum, and after a
   round that preceded its announced time.
 
@@ -117,8 +117,10 @@ class NeighborContact:
         absent = self._neighbors.list_absent(self._absent_bounds, port.index, self._required)
         min_silences = dict.fromkeys(absent, age_seconds)
         others = self._required | self._uninformed
+        idle_seconds = self._compute_pass_seconds() - PROBE_SECONDS
         for neighbor in sorted(others, key=lambda neighbor: hash((neighbor, port.index))):
-            min_silences.setdefault(neighbor, math.inf)
+            seconds = idle_seconds if neighbor in self._required else math.inf
+            min_silences[neighbor] = min(seconds, min_silences.get(neighbor, math.inf))
         return [
             neighbor
             for neighbor, min_seconds in min_silences.items()
@@ -141,7 +143,7 @@ class NeighborContact:
                 self._absent_bounds = ()
             ceiling = MAX_POLL_SECONDS if self._absent_bounds else self._compute_pass_seconds()
             self._backoff.take_delay(ceiling)
-        if batch_count := math.ceil(len(targets) / CANDIDATE_BATCH_SIZE):
+        if batch_count := math.ceil(len(self._required.union(targets)) / CANDIDATE_BATCH_SIZE):
             max_seconds = self._compute_pass_seconds() / batch_count
             self._schedule_batch(min(self._backoff.delay_seconds, max_seconds))
 

@@ -169,6 +169,11 @@ class ChangeLog(ChangeChain):
         self._enrolled_indexes.append(index)
         self._enrolled_nodes.append(parse_node_number(node))
 
+    def list_changed_links(self, node: str) -> set[frozenset[int]]:
+        """Return the links of `node` that `meshfl link` has added or removed."""
+        changes = self._link_changes.get(node, ())
+        return {frozenset(change.devices) for change in changes if isinstance(change, LinkChange)}
+
     def _record_change(self, change: SingleChange) -> None:
         match change:
             case Enrollment() | LinkChange():

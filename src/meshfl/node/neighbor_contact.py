@@ -4,7 +4,7 @@ Field links are silent until the tree needs them, and signed changes spread only
 A neighbor whose only route is a new relay would therefore never learn of that relay.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from meshfl.node.config import Provisioning
 from meshfl.node.driver import HostDriver
@@ -12,7 +12,9 @@ from meshfl.protocol.settings import DeviceSpec
 
 
 def list_new_links(
-    provisioning: Provisioning, specs: Iterable[DeviceSpec]
+    provisioning: Provisioning,
+    specs: Iterable[DeviceSpec],
+    changed_links: Container[frozenset[int]],
 ) -> list[tuple[int, int]]:
     """Return the (local, neighbor) index pairs that depend on a signed change."""
     is_new_node = provisioning.initial_device_count is None
@@ -22,11 +24,14 @@ def list_new_links(
         for spec in specs
         for neighbor in spec.neighbors
         if neighbor not in initial.get(spec.index, ())
+        or frozenset((spec.index, neighbor)) in changed_links
     ]
 
 
-def contact_neighbors(driver: HostDriver, provisioning: Provisioning) -> None:
+def contact_neighbors(
+    driver: HostDriver, provisioning: Provisioning, changed_links: Container[frozenset[int]]
+) -> None:
     """Pass the new links to meshfl.mesh.contact, which tries each until it is answered."""
-    for local, neighbor in list_new_links(provisioning, driver.host.specs.values()):
+    for local, neighbor in list_new_links(provisioning, driver.host.specs.values(), changed_links):
         driver.host.require_link(local, neighbor, driver.get_time())
     driver.schedule_slice()

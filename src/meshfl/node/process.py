@@ -149,7 +149,8 @@ async def _serve(
             tasks.append(asyncio.create_task(monitor_speed(node.driver, node.transport.suspension)))
         stop_conditions = [*mesh_tasks, *tasks, node.stopped]
         if node.transport.field_links:
-            contact_neighbors(node.driver, read_provisioning(options.config_path))
+            changed_links = node.changes.list_changed_links(node.config.name)
+            contact_neighbors(node.driver, read_provisioning(options.config_path), changed_links)
         done, _ = await asyncio.wait(stop_conditions, return_when=asyncio.FIRST_COMPLETED)
         for task in tasks:
             task.cancel()
