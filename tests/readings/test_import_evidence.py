@@ -478,7 +478,13 @@ def test_a_stated_unit_or_direction_applies(tmp_path, title, header, row, expect
 
 
 @pytest.mark.parametrize(
-    "title", ["Load in MW and MVAr", "Total (kWh),2025", "Load in kW, totals in MWh"]
+    "title",
+    [
+        "Load in MW and MVAr",
+        "Total (kWh),2025",
+        "Rated power (W) 2000",
+        "Load in kW, totals in MWh",
+    ],
 )
 def test_a_title_with_an_uncertain_unit_needs_the_flag(tmp_path, title):
     text = f"{title}\n" + build_quarters("F1,F2", "2,2")
@@ -525,7 +531,9 @@ def test_a_description_is_no_export_channel(tmp_path, description):
         import_loads(tmp_path, build_hours("Meter,kW,Remark", [f"a,2,{description}"]))
 
 
-@pytest.mark.parametrize(("header", "first_hour"), [("Load", 11), ("Net load", 6)])
+@pytest.mark.parametrize(
+    ("header", "first_hour"), [("Load", 11), ("Net load", 6), ("Nettoverbrauch", 6)]
+)
 def test_a_file_of_net_load_may_overlap_files_of_each_direction(tmp_path, header, first_hour):
     texts = [build_hours(f"Meter,{header} kW", ["a,2"] * 12)]
     for name, load in (("Import", 3), ("Export", 1)):
@@ -537,3 +545,9 @@ def test_a_file_of_net_load_may_overlap_files_of_each_direction(tmp_path, header
 def test_a_flag_names_a_column_without_its_row_of_units(tmp_path):
     text = ",MW,kvar\n" + build_hours("P,Q", ["2,1"])
     assert import_loads(tmp_path, text, "--value-column P") == [2000]
+
+
+def test_register_totals_continue_under_another_header(tmp_path):
+    later = build_table("Meter,Consumption kWh", [(120, "a,103"), (180, "a,106")])
+    texts = [build_hours("Meter,kWh", ["a,100", "a,101"]), later]
+    assert import_tables(tmp_path, texts, "--register-totals") == [1, 2, 3]

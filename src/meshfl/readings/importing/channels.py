@@ -32,6 +32,8 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     and also the tables with a channel column if one of the two kinds holds only export.
     Those without a direction are complete if they say net, or take turns with the others.
     """
+    if len({key.channel for key in parts}) == 1:
+        return [parts]
     columns: dict[str, set[str]] = defaultdict(set)
     for key in parts:
         columns[key.source].add(key.channel.column)

@@ -8,7 +8,7 @@ from meshfl.readings.cells import parse_text
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.headers import Columns, open_export
-from meshfl.readings.importing.options import ImportOptions, IntervalLabel
+from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
     take_time_columns,
@@ -16,7 +16,12 @@ from meshfl.readings.importing.time_columns import (
 )
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit
-from meshfl.readings.importing.units import find_declared_unit, names_other_quantity, states_amount
+from meshfl.readings.importing.units import (
+    find_declared_unit,
+    find_unit,
+    names_other_quantity,
+    states_amount,
+)
 from meshfl.readings.importing.value_columns import ValueColumns, take_value_columns
 from meshfl.readings.importing.vocabulary import Direction, find_direction
 from meshfl.readings.tables import TableFile
@@ -162,7 +167,8 @@ def _find_title_units(line: str) -> list[UnitMention]:
     number = re.search(r"(?i)wh?(\W+)(\d[\d.,]*)\W*$", line)
     is_own_cell = number and re.search(r"[:;,=|\t]", number[1])
     is_date = number and re.fullmatch(r"((\d\d?\.){2}\d\d|[\d.]*\b20\d\d(\d\d){,2}),*", number[2])
-    is_uncertain = number and (is_own_cell or not is_date)
+    # In "Rated power (W) 2000", the number is no year.
+    is_uncertain = number and (is_own_cell or not is_date or find_unit(line) == Unit.W)
     if number and is_own_cell and not is_date:
         # Only the fields before that amount's name remain.
         line = re.sub(r"[^;,|\t]*$", "", line[: number.start()])

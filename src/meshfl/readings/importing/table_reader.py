@@ -210,6 +210,7 @@ class TableReader:
             unit = self._find_stated_unit(unit_cell, channel_cell, quantity, mention)
             if values.are_meters and mention and (mention.is_explicit or mention.unit == unit):
                 meter = strip_unit_suffix(meter)
+            is_named_net = has_word(quantity, r"net|netto\w*")
             key = SeriesKey(
                 source=self._table.display_name,
                 device_id=meter or normalize_identifier(self._export.default_device_id),
@@ -221,8 +222,8 @@ class TableReader:
                 is_named_register=has_word(quantity, REGISTER_WORDS),
                 has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
                 shares_rows=values.are_meters and len(indexes) > 1,
-                is_named_import=find_direction(quantity) == Direction.IMPORT,
-                is_named_net=has_word(quantity, "net"),
+                is_named_import=find_direction(quantity) == Direction.IMPORT and not is_named_net,
+                is_named_net=is_named_net,
             )
             keys.append(key)
         return keys
