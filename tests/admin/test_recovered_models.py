@@ -57,10 +57,15 @@ def read_head(fleet, node):
     return entry.head
 
 
+@pytest.mark.parametrize("has_versions", [False, True])
 @pytest.mark.parametrize("has_pending_rollback", [False, True])
 def test_a_repeated_recovery_takes_a_newer_model_unless_it_was_rolled_back(
-    create_fleet, tmp_path, has_pending_rollback
+    create_fleet, tmp_path, monkeypatch, has_pending_rollback, has_versions
 ):
+    if has_versions:
+        # As if another cluster had saved a version since the first recovery.
+        target_name = "meshfl.admin.fork_repair._omit_outdated_recoveries"
+        monkeypatch.setattr(target_name, lambda survivors, _: survivors)
     fleet, other_nodes = create_fleet(5, 5), range(1, 5)
     fleet.start_all()
     fleet.stop_node(0)
@@ -221,3 +226,17 @@ def test_a_failed_rollback_does_not_hide_an_earlier_one(create_fleet, tmp_path):
     shutil.move(tmp_path / "backup", directory)
     run_json("recover", "--state", fleet.state)
     assert read_head(fleet, 0).model_hash.hex() == first.model_hash
+
+
+def test_a_repeated_recovery_counts_the_members_on_the_added_disks(create_fleet, tmp_path):
+    fleet = create_fleet(12, 3)
+    fleet.start_all()
+    fleet.kill_nodes(0, 1, 2)
+    directories = [fleet.get_directory(node) / "data" for node in range(3)]
+    newest = directories[max(range(3), key=lambda node: read_head(fleet, node).version)]
+    shutil.move(newest, tmp_path / "data")
+    run_json("recover", "--state", fleet.state)
+    shutil.move(tmp_path / "data", newest)
+    run_json("recover", "--state", fleet.state)
+    with open_snapshot(directories[0]) as store:
+        assert [entry.member_count for entry in read_newest_epoch(store).record.clusters] == [12]

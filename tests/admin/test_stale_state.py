@@ -122,13 +122,16 @@ def test_new_nodes_get_the_settings_that_were_edited_on_the_others(create_fleet,
     assert read_config(fleet.get_entry(3).config).transport == "tls"
 
 
-def test_a_loopback_first_node_does_not_take_the_remote_api_from_new_nodes(create_fleet, tmp_path):
+@pytest.mark.parametrize("api_port", [7700, None])
+def test_a_loopback_first_node_does_not_take_the_remote_api_from_new_nodes(
+    create_fleet, tmp_path, api_port
+):
     state, hosts = tmp_path / "state", "127.0.0.1:7600,192.0.2.1:7600"
     options = "--state", state, "--hosts", hosts, "--api-port", 7700, "--remote-api"
     run_command("init", create_fleet(3, 1).directory / "fleet", *options)
     with open_operator_state(state) as operator:
         device = NewDevice("new", operator.registry.device_ids[:1], address="192.0.2.2:7600")
-        [entry] = enroll_devices(operator, [device], 7700)
+        [entry] = enroll_devices(operator, [device], api_port)
     assert entry.api_url == "https://192.0.2.2:7700"
 
 

@@ -166,6 +166,18 @@ def test_a_count_above_the_recounted_members_fails_without_a_stall():
     assert get_rules(verify_entries(entries)) == {"overcount"}
 
 
+@pytest.mark.parametrize(("unlabeled", "expected"), [([4], set()), ([], {"overcount"})])
+def test_a_count_of_release_0_3_is_excused_until_all_have_labels(unlabeled, expected):
+    entries = build_versionless_epochs(3, DEVICES, member_count=6)
+    entries = change_events(entries, events.Propose, unlabeled=encode_indexes(unlabeled))
+    entries = [
+        entry
+        for entry in add_collect_events(entries, DEVICES)
+        if not (isinstance(entry.event, events.Collect) and entry.event.epoch_hash <= "e4")
+    ]
+    assert get_rules(verify_entries(entries)) == expected
+
+
 def test_corrupt_collect_voters_are_an_input_error():
     with pytest.raises(InputError, match="corrupt voters"):
         verify_entries(build_history() + build_entries(events.Collect("e4", b"\0"), [0]))

@@ -119,6 +119,14 @@ def test_a_cluster_that_cannot_train_does_not_block_a_freeze():
         assert apply_directive(simulation, SetFrozen(True)).is_frozen
         entries = get_newest_epoch(simulation).record.clusters
         assert sum(bool(entry.head.model_hash) for entry in entries) == 2
+        set_running(simulation, sorted(set(members) - set(list_roots(simulation))), True)
+        simulation.run_for(2000)
+        hashes = {entry.head.model_hash for entry in get_newest_epoch(simulation).record.clusters}
+        assert all(hashes) and hashes > {entry.head.model_hash for entry in entries} - {b""}
+        simulation.run_for(2000)
+        assert {
+            status.serving.model_hash for status in simulation.get_statuses().values()
+        } == hashes
     check_promises(simulation)
 
 

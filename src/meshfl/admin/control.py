@@ -99,7 +99,8 @@ def set_frozen(
         return SetFrozen(is_frozen, cluster_id)
 
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
-    if fleet and cluster_id is not None:
+    # A resumed cluster may end in the same epoch.
+    if fleet and is_frozen and cluster_id is not None:
         # A gateway that lagged may have named a cluster that no longer exists.
         _find_cluster(fleet, resolve_cluster_id(cluster_id, (c.cluster_id for c in fleet.clusters)))
     return fleet

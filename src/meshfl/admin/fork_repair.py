@@ -94,9 +94,9 @@ def discard_forked_chain(survivor: Survivor, generations: Sequence[Generation]) 
 def _omit_outdated_recoveries(
     survivors: Sequence[Survivor], generations: Sequence[Generation]
 ) -> list[Survivor]:
-    """Omit the disks of a generation without versions, if another is ahead of its source epoch.
+    """Omit the disks of a generation without versions, if another has reached its source epoch.
 
-    That recovery lacked the newest disk, so its clusters, policy and models may be outdated.
+    That recovery lacked this disk, so its members, clusters, policy and models may be outdated.
     """
     epochs = {(survivor.fleet_id, survivor.epoch) for survivor in survivors}
     by_fleet_id = {generation.fleet_id: generation for generation in generations}
@@ -111,7 +111,7 @@ def _omit_outdated_recoveries(
         if [(head.cluster_id, head.round) for head in heads] != first_heads:
             return False
         return is_outdated(source.fleet_id, source.heads) or any(
-            epoch.number > source.number and not _is_superseded(epoch, source)
+            epoch.number >= source.number and not _is_superseded(epoch, source)
             for other_fleet_id, epoch in epochs
             if other_fleet_id == source.fleet_id
         )

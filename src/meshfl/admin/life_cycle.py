@@ -5,10 +5,12 @@ Each function saves its signed changes in the registry. meshfl.admin.publishing 
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import numpy as np
 from msgspec import msgpack
@@ -362,6 +364,13 @@ def _plan_sites(
         message = "give each new node's mesh address (--address), or an existing node (--node)"
         raise FieldError(message, "address", "")
     remote_api = has_remote_api(state.registry)
+    used_hosts = {parse_address(record.entry.mesh_address).host for record in others}
+    with suppress(InputError):
+        # A port that is free on this machine says nothing about another one.
+        if hosts and not any(
+            a.is_loopback or a.host in used_hosts for a in map(parse_address, hosts)
+        ):
+            api_port = api_port or urlsplit((replaced_entry or nodes[0].entry).api_url).port
     sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
     owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
     domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}

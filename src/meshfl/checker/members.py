@@ -9,7 +9,7 @@ report its former cluster in a repartition.
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 from pyroaring import BitMap
@@ -91,9 +91,13 @@ def _list_joiners(record: Propose) -> BitMap:
 
 
 def check_member_counts(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
+    has_upper_bounds = any(not first.settings for first in islice(log.records.values(), 1))
     for record, recounts, max_total in recount_members(evidence, log):
-        if record.epoch_hash not in evidence.collected:
-            # Releases up to 0.3.0 recorded only upper bounds after a partition.
+        # Releases up to 0.3.0 recorded upper bounds, which stay until every device has a label.
+        is_earlier_release = record.epoch_hash not in evidence.collected
+        has_upper_bounds = has_upper_bounds and bool(record.unlabeled)
+        has_upper_bounds |= is_earlier_release and not record.settings
+        if is_earlier_release or has_upper_bounds:
             continue
         counts = [("all clusters", sum(head.member_count for head in record.heads), max_total)]
         counts += [

@@ -1,0 +1,35 @@
+"""Which clusters of under 3 members end after a recovery."""
+
+import pytest
+
+from meshfl.consensus.events import ProposeRecord
+from meshfl.device import epoch_builder
+from meshfl.protocol.policy import Policy
+from meshfl.protocol.records import ClusterEntry, Version
+
+
+@pytest.mark.parametrize(
+    ("member_counts", "is_frozen", "exceptions", "expected"),
+    [
+        ((2, 5), False, (), [1]),
+        ((2, 5), False, ("g-0",), None),
+        ((2, 5), False, ("g-1",), None),
+        ((2, 0), False, ("g-1",), None),
+        ((2, 5), True, (), None),
+        ((2, 5), True, ("g-0",), [1]),
+    ],
+)
+def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
+    monkeypatch, member_counts, is_frozen, exceptions, expected
+):
+    monkeypatch.setattr(epoch_builder, "keep_clusters", lambda _, indexes: indexes)
+    entries = tuple(
+        ClusterEntry(Version(f"g-{index}", model_hash=b"model"), count, answered_count=count)
+        for index, count in enumerate(member_counts)
+    )
+    policy = Policy(is_frozen=is_frozen, freeze_exceptions=exceptions)
+    record = ProposeRecord(frozenset(), b"partition", entries, policy)
+    kept = epoch_builder._remove_small_clusters(
+        record, is_surveyed=not is_frozen, needs_version=True
+    )
+    assert kept == expected
