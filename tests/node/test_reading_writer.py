@@ -349,6 +349,64 @@ async def test_a_concurrent_backfill_after_a_correction_hides_no_reading(tmp_pat
         assert get_newest_timestamp(node) == START
 
 
+AMBIGUOUS_POST_XFAIL = pytest.mark.xfail(strict=True, reason="a corrected clock has the same input")
+
+
+@pytest.mark.parametrize("delay_seconds", [pytest.param(0, marks=AMBIGUOUS_POST_XFAIL), 7800])
+@run_async
+async def test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading(
+    tmp_path, monkeypatch, delay_seconds
+):
+    now, end = START + DAY, START + 4 * DAY
+    monkeypatch.setattr("time.time", lambda: end)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, range(START, end + 1, 900), np.ones(385))
+        monkeypatch.setattr("time.time", lambda: now)
+        for timestamp in (now - 900, now):
+            await node.post_readings(1, [timestamp], [2])
+        now += delay_seconds - 1
+        get_newest_timestamp(node)
+        now += 1
+        assert get_newest_timestamp(node) == end
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node) == end
+
+
+@run_async
+async def test_a_confirmed_clock_correction_outlasts_an_outage(tmp_path, monkeypatch):
+    now = START + DAY
+    monkeypatch.setattr("time.time", lambda: now)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(1, range(START, now, 900), np.ones(96))
+        for now in (START + 900, START + 1800):
+            await node.post_readings(1, [now], [2])
+    now += 6 * 3600
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node) == now
+
+
+@pytest.mark.parametrize("lead_seconds", [1800, 3600, 4500])
+@pytest.mark.parametrize("reading_count", [8, 9, 10, 11])
+@run_async
+async def test_the_origin_follows_a_small_clock_correction(
+    tmp_path, monkeypatch, lead_seconds, reading_count
+):
+    now = START
+    monkeypatch.setattr("time.time", lambda: now + 5)
+    async with ReadingNode(tmp_path / "store") as node:
+        for index in range(20):
+            now += 900 - lead_seconds * (index == reading_count)
+            await node.post_readings(1, [now], [index])
+            assert get_newest_timestamp(node) == now
+
+
+def test_a_clock_correction_without_an_expiry_time_still_applies():
+    log = ReadingLog()
+    log.add_clock_rows({b"readings/clock": (7).to_bytes(8)})
+    log.add_clock_rows({b"readings/clock" + bytes(4): struct.pack(">QQ", 7, 5)})
+    assert log.get_clock_correction(0) == (7, 5, 0)
+
+
 def build_released_row(device, timestamps, loads):
     value = np.column_stack([timestamps, loads]).astype("<f8").tobytes()
     suffix = struct.pack(">IQ16s", device, int(min(timestamps)), hashlib.sha256(value).digest())

@@ -128,3 +128,12 @@ def test_rows_that_a_wrong_clock_set_aside_count_after_its_correction(tmp_path, 
     monkeypatch.setattr("time.time", lambda: int(timestamps[-1]))
     buffer.replace_histories(buffer.read_changed_files())
     assert buffer.get_window(0).count_readings() == 576 and not buffer.file_outliers
+
+
+@pytest.mark.parametrize(
+    ("lead_hours", "row_count", "is_outlying"), [(20, 1, True), (3, 4, True), (3, 200, False)]
+)
+def test_few_rows_some_hours_ahead_are_outlying(lead_hours, row_count, is_outlying):
+    future = NOW + 3600 * lead_hours + 900 * np.arange(row_count)
+    timestamps = np.concatenate([NOW - 900 * np.arange(500), future])
+    assert find_outliers(timestamps, now=NOW).tolist() == [False] * 500 + [is_outlying] * row_count

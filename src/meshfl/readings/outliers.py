@@ -91,9 +91,11 @@ def _split_runs(
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return each run's first and last timestamp. A jump past `limit` also ends a run."""
     gaps = ordered[1:] - ordered[:-1]
-    (ends,) = (gaps > DAY_SECONDS).nonzero()
-    if not len(ends):
-        return ordered[:1], ordered[-1:]
-    is_jump = (ordered[ends] <= limit) & (ordered[ends + 1] > limit)
-    ends = ends[is_jump | (gaps[ends] > MAX_RUN_GAP_SECONDS)]
+    is_end = gaps > MAX_RUN_GAP_SECONDS
+    if ordered[0] <= limit < ordered[-1]:
+        index = int(ordered.searchsorted(int(limit), "right"))
+        # Under a clock that is behind, the later rows outlast a short gap before them.
+        min_gap = np.clip(ordered[-1] - ordered[index], MAX_CLOCK_SKEW_SECONDS, DAY_SECONDS)
+        is_end[index - 1] = gaps[index - 1] > min_gap
+    (ends,) = is_end.nonzero()
     return ordered[np.append(0, ends + 1)], ordered[np.append(ends, -1)]

@@ -4,13 +4,18 @@ A logged reading lies in the future only after the clock was set back. Either th
 and has been corrected, or it is wrong now. Two facts each show a correction: the device has posted
 a new, current load since, or its readings jump from the past to the future. Each device decides by
 its own readings, so that no post hides those of another.
+
+Under a clock that is behind, a late load can look current. Its effect therefore expires unless the
+device posts a newer current load once the clock has advanced.
 """
 
 import numpy as np
 
+from meshfl.readings.coarse_readings import MAX_INTERVAL_SECONDS
 from meshfl.readings.log import (
     CLOCK_BOUND_SECONDS,
     READING_TYPE,
+    ClockCorrection,
     Entries,
     ReadingLog,
     Readings,
@@ -21,6 +26,9 @@ from meshfl.readings.log import (
 from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS, MIN_PLAUSIBLE_TIMESTAMP
 from meshfl.readings.posted import MAX_TIMESTAMP_US, MICROSECONDS_PER_SECOND
 from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
+
+# Posts within this time can be parts of one backfill, so they do not confirm a correction.
+_MIN_CONFIRMATION_SECONDS = 600
 
 
 def compute_usable_range(history_end: int, now: float) -> range:
@@ -41,7 +49,7 @@ def find_logged_range(
     """Return the usable range at `now`, or at the time of the last post if the clock is wrong."""
     usable = compute_usable_range(history_end, now)
     now_us = int(now * MICROSECONDS_PER_SECOND)
-    if correction := log.get_clock_correction(device):
+    if correction := _get_valid_correction(log, device, now):
         is_set_back = correction.newest_us >= usable.stop
         # The tolerance for a sender's clock would admit readings from before the correction.
         accepted = range(usable.start, max(now_us, correction.newest_us) + 1)
@@ -73,22 +81,36 @@ def build_clock_rows(
         int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
         int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1,
     )
+    # A device may miss one reading before it confirms a correction.
+    timeout_seconds = 2 * max(step_seconds, MAX_INTERVAL_SECONDS) + _MIN_CONFIRMATION_SECONDS
     for device, records in split_entries(entries[~np.isnan(entries["load_kw"])]):
         if not ((correction := log.get_clock_correction(device)) or is_set_back):
             continue
         readings = np.frombuffer(records, READING_TYPE)
         newest_us = int(readings["timestamp_us"].max())
-        if now >= MIN_PLAUSIBLE_TIMESTAMP and _follows_clock(log, device, readings, current):
-            rows |= log.build_correction_row(device, newest_us, current.stop)
+        expiry_time = correction.expiry_time if correction else int(now) + timeout_seconds
+        is_later = now >= expiry_time - timeout_seconds + _MIN_CONFIRMATION_SECONDS
+        if correction and is_later and newest_us > max(correction.newest_us, current.start):
+            expiry_time = 0
+        if now >= MIN_PLAUSIBLE_TIMESTAMP and _follows_clock(log, device, readings, current, now):
+            rows |= log.build_correction_row(device, newest_us, current.stop, expiry_time)
         elif correction:
-            rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US)
+            rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US, expiry_time)
     return rows
 
 
-def _follows_clock(log: ReadingLog, device: int, readings: Readings, current: range) -> bool:
+def _get_valid_correction(log: ReadingLog, device: int, now: float) -> ClockCorrection | None:
+    correction = log.get_clock_correction(device)
+    return None if correction and 0 < correction.expiry_time <= now else correction
+
+
+def _follows_clock(
+    log: ReadingLog, device: int, readings: Readings, current: range, now: float
+) -> bool:
     """Return whether a device with future readings posts a current one, other than as a retry."""
     start_us, stop_us = current.start, current.stop
-    if next(log.read_backward(device, stop_us, MAX_TIMESTAMP_US), None) is None:
+    future_us = max(int(now * MICROSECONDS_PER_SECOND), int(readings["timestamp_us"].max())) + 1
+    if next(log.read_backward(device, future_us, MAX_TIMESTAMP_US), None) is None:
         return False
     is_current = (readings["timestamp_us"] >= start_us) & (readings["timestamp_us"] < stop_us)
     logged = join_readings(log.read_backward(device, start_us, stop_us))
