@@ -17,4 +17,4 @@ hours at a wrong scale, which look like a real load.
 **Cost.** An exactly constant load that has run only once or twice is not learned.
 
 **Test.** `test_a_fault_that_has_ended_does_not_recur_wherever_it_lies` in
-`tests/learning/test_forecast_faults.py`. The test after it is expected to fail.
+`tests/learning/test_forecast_faults.py`. See also [hours-at-wrong-scale.md](hours-at-wrong-scale.md).

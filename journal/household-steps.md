@@ -14,3 +14,26 @@ error by 6% to 25%.
 
 **Test.** `test_a_single_household_follows_a_step_after_two_hours` in `tests/learning/test_forecast_faults.py`
 is expected to fail.
+
+## A second attempt
+
+This moved only the mean, so that the median's error cannot rise. Its weight grows with the last two hours' mean
+log ratio to the usual load, in standard deviations of the device's own past. On every third Swiss household,
+with the local forecast:
+
+| The mean moves to | Between deviations | Share of a step of 3 / 10 times | RMSE without a step | Bias of the total |
+|---|---|---|---|---|
+| Nothing (kept) | | 0.50 / 0.45 | | +0.8% |
+| The scaled mean day | 1.5 and 2.5 | 0.84 / 0.92 | +15% | +4.1% |
+| The last two hours' mean | 1 and 3 | 0.83 / 0.95 | +5.2% | +2.3% |
+| The same | 3 and 5 | 0.57 / 0.87 | +0.4% | +0.9% |
+| The same, by the lowest reading | 1 and 3 | 0.64 / 0.88 | +3.5% | +2.3% |
+
+Gradient boosting across households, trained with added steps (`experiments/household_step_prior.py`), does
+better. At the odds of one step a year it forecasts 0.53 of a threefold step, as the product does. At 330 and
+3,300 times those odds it forecasts 0.79 and 0.91, for 0.5% and 3% more MAE than without steps, and a bias that
+is 0.7 and 3.5 points higher; its pooled RMSE falls.
+
+Following such a step is therefore not impossible. No rule tried here does it within 1% of the error, and the
+learned forecaster needs other households' raw readings and a new model. The fourth row would help with tenfold
+steps only; it was measured offline and not built.

@@ -66,10 +66,7 @@ def test_a_meter_is_stuck_after_a_day_at_any_interval(interval_seconds, hours, i
     assert post_loads(loads, interval_seconds).get_sensor_status(0).is_stuck == is_stuck
 
 
-YOUNG_SENSOR_XFAIL = pytest.mark.xfail(strict=True, reason="a young sensor misses its daily hour")
-
-
-@pytest.mark.parametrize("days", [pytest.param(5, marks=YOUNG_SENSOR_XFAIL), 14, 28])
+@pytest.mark.parametrize("days", [3, 5, 8, 14, 28])
 @pytest.mark.parametrize(("base_kw", "timer_kw"), [(0.2, 6), (6, 0)])
 def test_a_daily_hour_is_no_fault_of_an_hourly_meter(days, base_kw, timer_kw):
     loads = np.where(np.arange(24 * days + 2) % 24 == 2, float(timer_kw), base_kw)
@@ -104,3 +101,48 @@ def test_single_posts_report_the_reading_that_completes_two_days(seed):
         assert buffer.take_changed_devices() or not old_count < 192 <= reading_count
         old_count = reading_count
     assert old_count >= 192
+
+
+@pytest.mark.parametrize("interval_seconds", [1800, 3600])
+@pytest.mark.parametrize("value", [65535, -9999, 999, 0])
+@pytest.mark.parametrize(("days", "ages_hours"), [(2.5, [9, 30]), (5, [55, 82, 101, 112])])
+def test_several_lone_faults_make_no_habit(interval_seconds, value, days, ages_hours):
+    (loads,), hour_steps = generate_loads(1, days + 1, interval_seconds), 3600 // interval_seconds
+    faulty = loads.copy()
+    faulty[-(24 + np.array(ages_hours)) * hour_steps] = value
+    for stop in range(-24 * hour_steps, 0, hour_steps):
+        actual, expected = (
+            post_loads(series[:stop], interval_seconds).compute_forecast(0, None)
+            for series in (faulty, loads)
+        )
+        assert actual.load_kw == pytest.approx(expected.load_kw, rel=0.15)
+        assert actual.upper_kw == pytest.approx(expected.upper_kw, rel=0.15)
+
+
+def test_the_origin_is_the_newest_reading_after_a_switch_to_a_shorter_interval(monkeypatch):
+    buffer, switch = create_buffer([[]]), START_SECONDS + 5 * 86_400
+    workload = create_workload(buffer)
+    buffer.add_readings(0, range(START_SECONDS, switch, 3600), generate_loads(1, 5, 3600)[0])
+    for timestamp in range(switch, switch + 7200, 900):
+        monkeypatch.setattr("time.time", lambda now=timestamp + 905: now)
+        buffer.add_readings(0, [timestamp], [30])
+        assert workload.compute_forecast(0, None).origin == timestamp
+
+
+def test_a_reading_is_repeated_only_over_steps_that_have_ended(monkeypatch):
+    workload, newest = post_loads(np.arange(49.0), 3600), START_SECONDS + 48 * 3600
+    for age_seconds, expected in [(-60, 0), (5, 0), (1800, 900), (3600, 2700), (9000, 2700)]:
+        monkeypatch.setattr("time.time", lambda now=newest + age_seconds: now)
+        assert workload.compute_forecast(0, None).origin == newest + expected
+
+
+@pytest.mark.parametrize(("interval_seconds", "gap_count"), [(900, 6), (900, 20), (3600, 1)])
+@pytest.mark.parametrize(("factor", "final_factor"), [(0, 0), (3, 3), (0, 1), (3, 1)])
+def test_a_gap_neither_ends_nor_extends_a_step(interval_seconds, gap_count, factor, final_factor):
+    (loads,) = generate_loads(1, 20.5, interval_seconds)
+    level = float(loads[-4:].mean())
+    loads[-72_000 // interval_seconds : -1] *= factor
+    loads[-gap_count - 1 : -1] = np.nan
+    loads[-1] *= final_factor
+    forecast = post_loads(loads, interval_seconds).compute_forecast(0, None)
+    assert forecast.load_kw == pytest.approx([final_factor * level] * 4, rel=0.2, abs=0.1 * level)

@@ -172,6 +172,12 @@ def measure_errors_after(faults, step_seconds, source="linear"):
         [(1.2, 6, 0, -9999)],
         [(4, 6, 0, 9999), (7.3, 6, 0, 9999)],
         [(4, 30, 0, 65535), (9, 6, 0, 9999)],
+        [(0.4, 2, 0, 9999), (1.1, 3, 0, 9999)],
+        [(0.4, 2, 0, 9999), (1.4, 2, 0, 9999)],
+        [(2.5, 3, 0, 9999), (9.6, 3, 0, 9999)],
+        [(1.2, 3, 0, 9999), (3.5, 2, 0, 9999), (4.9, 6, 0, 9999)],
+        [(1.25, 1, 0, 9999), (2.5, 3, 0, 9999), (3.875, 1, 0, 9999)],
+        [(1.2, 6, 100, 0), (4.6, 12, 100, 0)],
         [(33.4, 72, 0, 9999)],
         [(33.4, 72, 1000, 0)],
     ],
@@ -181,9 +187,38 @@ def test_a_fault_that_has_ended_does_not_recur_wherever_it_lies(faults, step_sec
     assert measure_errors_after(faults, step_seconds) < 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="in the first two days, such hours count as a daily peak")
 def test_hours_at_a_wrong_scale_on_the_first_day_do_not_recur():
     assert measure_errors_after([(0.2, 6, 100, 0)], 900) < 0.5
+
+
+@pytest.mark.xfail(strict=True, reason="an irregular machine gives the same readings")
+def test_three_runs_at_a_wrong_scale_do_not_recur():
+    faults = [(0.2, 6, 100, 0), (1.6, 3, 100, 0), (3.9, 3, 100, 0)]
+    assert measure_errors_after(faults, 900) < 0.5
+
+
+@pytest.mark.parametrize("step_seconds", [900, 3600])
+@pytest.mark.parametrize("days", [4, 14, 28])
+@pytest.mark.parametrize(("base_kw", "timer_kw"), [(0.2, 6), (6, 0)])
+def test_a_daily_load_of_one_step_is_no_lone_fault(step_seconds, days, base_kw, timer_kw):
+    slot_count = 86_400 // step_seconds
+    loads = np.where(np.arange(slot_count * days + 9) % slot_count == 9, float(timer_kw), base_kw)
+    loads *= np.random.default_rng(0).normal(1, 0.02, len(loads))
+    actual = forecast_histories([loads], "local", step_seconds)[0, :2, :2]
+    np.testing.assert_allclose(actual, [[timer_kw, base_kw]] * 2, atol=1.2)
+
+
+@pytest.mark.parametrize("step_seconds", [900, 3600])
+@pytest.mark.parametrize("is_daily_code", [True, False])
+def test_a_daily_error_code_or_frequent_spikes_make_no_habit(step_seconds, is_daily_code):
+    (clean,), slot_count = generate_loads(1, 21, step_seconds), 86_400 // step_seconds
+    faulty, random = clean.copy(), np.random.default_rng(0)
+    if is_daily_code:
+        faulty[1::slot_count] = 65535
+    else:
+        faulty[3 * random.integers(len(clean) // 3, size=30)] = random.uniform(4e4, 6e4, 30)
+    actual, expected = forecast_histories([faulty, clean], "local", step_seconds)
+    np.testing.assert_allclose(actual, expected, rtol=0.15)
 
 
 @pytest.mark.parametrize("source", ["local", "linear"])
@@ -241,6 +276,12 @@ def test_an_ended_placeholder_does_not_make_an_early_start_a_step():
     loads[-28:-20] = 9999
     loads[-8:] *= 10
     assert forecast_histories([loads], "local")[0, :2].max() < 135
+
+
+def test_a_first_working_day_before_a_weekend_has_no_wrong_scale():
+    loads = generate_shop_loads()[: 7 * 96]
+    loads[: 4 * 96] = np.nan
+    assert forecast_histories([loads], "local", horizon=96)[0, 0, 36:68].min() > 70
 
 
 @pytest.mark.parametrize("standby_kw", [0, 60])

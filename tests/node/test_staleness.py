@@ -28,3 +28,10 @@ def test_any_meter_may_be_two_steps_late(interval_steps, delay_seconds, is_stale
     status = SimpleNamespace(state="training", stale_reason=None)
     sensor, now = SensorStatus(-900, False, interval_steps), 900 * interval_steps + delay_seconds
     assert bool(find_stale_causes(status, sensor, FleetSettings(fleet_id=""), now)) == is_stale
+
+
+@pytest.mark.parametrize(("lead_seconds", "is_stale"), [(3600, False), (3601, True)])
+def test_the_repeats_of_a_reading_do_not_count_as_its_lead(lead_seconds, is_stale):
+    status = SimpleNamespace(state="training", stale_reason=None)
+    sensor = SensorStatus(lead_seconds + 2700, False, 4)
+    assert bool(find_stale_causes(status, sensor, FleetSettings(fleet_id=""), 0)) == is_stale

@@ -26,8 +26,20 @@ from meshfl.learning.arrays import (
 )
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar, count_slots
 from meshfl.learning.levels import compute_day_factors, find_episodes
-from meshfl.learning.placeholders import is_habit, remove_placeholders
-from meshfl.learning.shifts import Shift, count_shift_steps, forecast_shifts, limit_forecasts
+from meshfl.learning.placeholders import (
+    count_required_runs,
+    is_error_code,
+    recurs_daily,
+    recurs_weekly,
+    remove_placeholders,
+)
+from meshfl.learning.shifts import (
+    Shift,
+    count_shift_steps,
+    find_shift_sources,
+    forecast_shifts,
+    limit_forecasts,
+)
 from meshfl.learning.window import HISTORY_STEPS, MIN_SCALE_KW
 
 # The median day and the band come from this many of the newest days with readings.
@@ -43,7 +55,7 @@ MIN_BAND_MULTIPLE = 1.5
 MIN_BAND_RATIO = 1.6
 # The band ends at this multiple of the usual daily peak.
 MAX_BAND_PEAKS = 3.0
-# A reading of this multiple of the highest lasting load is a fault, however often it recurs.
+# A lone reading of this multiple of the highest lasting load is a fault.
 FAULT_PEAKS = 20.0
 # In a shorter history every day counts as usual, so MAX_BAND_PEAKS applies instead.
 _MIN_RANKED_DAYS = 10
@@ -81,16 +93,20 @@ class ScreenedReadings(NamedTuple):
     # [device, 1, origin] in kW: the newest reading where it continues an excursion from the band,
     # and NaN elsewhere.
     excursions: Floats
+    # [device, step] in kW: the median day, from a day before the origins to the last lead.
+    usual_loads: Floats
 
 
 def fit_band(values: Floats, calendar: Calendar) -> Records:
     """Describe the usual range of one device's `values`, [step] in kW with NaN for a gap."""
     slot_count = calendar.slot_count
     days = np.full((-(-HISTORY_STEPS // slot_count), slot_count), np.nan, np.float32)
-    days.flat[-len(values) :] = remove_placeholders(values, slot_count)
+    is_working_day = calendar.step_day_types[: len(values)] == 0
+    days.flat[-len(values) :] = remove_placeholders(values, slot_count, is_working_day)
     day_factors = compute_day_factors(days)
     loads = (days * day_factors[:, None]).ravel()[-len(values) :]
-    loads = _remove_faults(loads, _select_fault_multiple(loads, slot_count))
+    screened = _remove_faults(loads, _select_fault_multiple(loads, slot_count))
+    loads = _restore_habits(screened, loads, np.zeros(len(loads), np.bool_), slot_count)
     if np.count_nonzero(loads == loads) < _MIN_ROBUST_DAYS * slot_count:
         loads = _remove_episodes(loads, day_factors, calendar)
     grid, day_types = _fold_days(loads, calendar)
@@ -192,14 +208,31 @@ def remove_repeated_faults(
     if not is_repeat.any():
         return values
     slot_count = count_slots(step_seconds)
-    max_peaks, magnitudes = _select_fault_multiple(values, slot_count), np.abs(values)
-    loads = map_readings(partial(_remove_faults, max_peaks=max_peaks), values, is_repeat)
-    is_removed = np.isnan(loads) & ~np.isnan(values)
-    step_count = int(np.isfinite(values).sum())
-    # As for a placeholder at finer readings, what recurs at a similar size is a switched load.
-    for magnitude in np.unique(magnitudes[is_removed]):
+    max_peaks = _select_fault_multiple(values, slot_count)
+    screened = map_readings(partial(_remove_faults, max_peaks=max_peaks), values, is_repeat)
+    return _restore_habits(screened, values, is_repeat, slot_count)
+
+
+def _restore_habits(
+    screened: Floats, values: Floats, is_repeat: NDArray[np.bool_], slot_count: int
+) -> Floats:
+    """Return `screened` with those of the removed `values` that recur at a similar size."""
+    loads, magnitudes, is_reading = screened.copy(), np.abs(values), values == values
+    others = magnitudes[screened == screened]
+    for magnitude in np.unique(magnitudes[is_reading & np.isnan(screened)]):
         is_similar = (magnitudes >= magnitude / 2) & (magnitudes <= magnitude * 2)
-        if is_habit(np.flatnonzero(is_similar & ~is_repeat), step_count, slot_count):
+        is_code = is_error_code(magnitudes[is_similar], others)
+        if is_code and magnitude > FAULT_PEAKS * others.max():
+            continue
+        min_count = count_required_runs(is_code)
+        is_habit = recurs_daily(is_similar, is_reading, slot_count, min_count)
+        if not is_habit and is_repeat[is_similar].any():
+            # Finer readings of such a load would be no lone spikes, whenever it runs.
+            steps = np.flatnonzero(is_similar & ~is_repeat)
+            is_frequent = len(steps) > max(is_reading.sum() / slot_count / 2, 2)
+            is_habit = is_frequent and np.ptp(magnitudes[steps]) > 0
+            is_habit = is_habit or recurs_weekly(steps, slot_count, min_count)
+        if is_habit:
             np.copyto(loads, values, where=magnitudes == magnitude)
     return loads
 
@@ -268,11 +301,15 @@ def screen_readings(
     units, is_anomalous = bands["unit"][:, None], is_outside | is_hidden[:, recent]
     is_repeat = np.zeros(values.shape, np.bool_) if is_repeat is None else is_repeat
     is_lone = _find_lone_repeats(is_anomalous, is_repeat[:, recent])
+    sources = find_shift_sources(loads[:, recent], is_anomalous, is_lone, calendar.slot_count)
+    is_anomalous = np.take_along_axis(is_anomalous, sources, axis=1)
+    is_lone = _find_lone_repeats(is_anomalous, is_repeat[:, recent])
     shift = forecast_shifts(
         loads[:, recent] / units,
         recent_limits[:, 0] / units,
         is_anomalous,
         is_lone,
+        sources,
         bands["is_regular"],
         limits[:, 0] / units,
         calendar.slot_count,
@@ -313,6 +350,7 @@ def screen_readings(
         max_loads=compute_bounds("peak", 1),
         shift=shift,
         excursions=excursions[:, None, -origin_count:],
+        usual_loads=recent_limits[:, 0],
     )
 
 

@@ -6,7 +6,7 @@ With a short history a device mostly serves its cluster's forecast, which may no
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, stack_shifts
+from meshfl.learning.arrays import Floats, stack_lags, stack_shifts
 from meshfl.learning.shifts import MIN_SCALABLE_LOAD
 from meshfl.learning.window import LoadWindow
 
@@ -37,10 +37,13 @@ def convert_error_ratios(ratios: NDArray[np.float64], exponent: int) -> NDArray[
     return np.asarray(1 - 1 / (1 + np.minimum(ratios, _MAX_RATIO) ** exponent))
 
 
-def compute_persistence_weights(window: LoadWindow, forecasts: Floats, power: int) -> Floats:
+def compute_persistence_weights(
+    window: LoadWindow, forecasts: Floats, usual_loads: Floats, power: int
+) -> Floats:
     """Return the newest reading's weight, [device, lead, origin after the first backtest].
 
     `forecasts`, [device, origin], is the first lead from the last origins of `window`.
+    `usual_loads` is the median day, [device, step], up to the end of the last horizon.
     Errors are compared by their norm of order `power`: 1 for a median, and 2 for a mean.
     """
     loads, observed = (array[:, -forecasts.shape[1] :] for array in (window.loads, window.observed))
@@ -52,7 +55,28 @@ def compute_persistence_weights(window: LoadWindow, forecasts: Floats, power: in
     magnitudes = stack_shifts(np.abs(loads[:, 1:]), errors.shape[2])[:, -_SCORED_STEPS:]
     is_idle = magnitudes.mean(axis=1) < MIN_SCALABLE_LOAD
     own_errors = np.maximum(own_errors, is_idle * _MIN_DAY_ERROR_SHARE * day_errors)
-    ratios = model_errors / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
+    # A flat load that a timer switches has small errors too, until the switch that is due.
+    own_errors = np.maximum(
+        own_errors[:, None], _find_switches(window, usual_loads, errors.shape[3])
+    )
+    ratios = model_errors[:, None] / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
     shares = _WEIGHT_DECAY ** np.maximum(np.arange(1, window.horizon + 1) - _FULL_WEIGHT_LEADS, 0)
     weights = convert_error_ratios(ratios, _WEIGHT_EXPONENT)
-    return np.asarray(weights[:, None] * shares[:, None], np.float32)
+    return np.asarray(weights * shares[:, None], np.float32)
+
+
+def _find_switches(window: LoadWindow, usual_loads: Floats, origin_count: int) -> Floats:
+    """Return [device, lead, origin]: the size of the median day's change up to each lead.
+
+    It is 0 unless it exceeds the median day's errors on past changes: the sum of the recent ones,
+    plus the largest other one of the last day.
+    """
+    past = usual_loads[:, : -window.horizon]
+    deviations = window.loads[:, -past.shape[1] :] - past
+    errors = np.abs(np.diff(deviations, prepend=deviations[:, :1]))
+    error_sums = stack_lags(errors, _SCORED_STEPS)[:, :, -origin_count:].sum(axis=1, keepdims=True)
+    day_errors = stack_lags(errors, window.calendar.slot_count)[:, :, -origin_count:]
+    error_sums += day_errors[:, _SCORED_STEPS:].max(axis=1, keepdims=True, initial=0)
+    leads = stack_shifts(usual_loads[:, -origin_count - window.horizon :], window.horizon + 1)
+    changes = np.abs(leads[:, 1:] - leads[:, :1])
+    return np.asarray(changes * (changes > error_sums))

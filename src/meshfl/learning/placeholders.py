@@ -1,7 +1,7 @@
 """Finds what a faulty sensor reported for a while, wherever it lies in the history.
 
-Such a fault lies far above or below every other lasting load. It is one exact value, or else whole
-days at a wrong scale. What recurs is a switched load, and what has not ended may be a step.
+Such a fault lies far above or below every other lasting load. It is one exact value, or else
+readings at a wrong scale. What recurs is a switched load, and what has not ended may be a step.
 """
 
 from collections.abc import Iterator
@@ -9,51 +9,82 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, compute_median_of_three
+from meshfl.learning.arrays import Floats, compute_median_of_three, select_ranked
 from meshfl.learning.shifts import MIN_STEP_RATIO
 
-# In a shorter history, two runs can be a daily habit.
-_MIN_DAYS_FOR_TWO_RUNS = 3
+# An error code, and under a day of readings at a wrong scale, exceed the others by this factor.
+_MIN_FAULT_RATIO = 3.0
 _WEEK_DAYS = 7
 
 _Mask = NDArray[np.bool_]
 
 
-def remove_placeholders(values: Floats, slot_count: int) -> Floats:
-    """Return one device's rounded `values`, [step], with NaN for each fault that has ended."""
+def remove_placeholders(
+    values: Floats, slot_count: int, is_working_day: _Mask | None = None
+) -> Floats:
+    """Return one device's rounded `values`, [step], with NaN for each fault that has ended.
+
+    Without `is_working_day`, [step], under a day at a wrong scale is no fault.
+    """
     (steps,) = (values == values).nonzero()
     stop = np.flatnonzero(values[steps] != values[steps[-1]]).max(initial=-1) + 1
-    steps, final_start, values = steps[:stop], int(steps[stop]), values.copy()
-    while (is_fault := _find_fault(values, steps, final_start, slot_count)) is not None:
+    steps, values = steps[:stop], values.copy()
+    if is_working_day is None:
+        is_working_day = np.zeros(len(values), np.bool_)
+    while (is_fault := _find_fault(values, steps, slot_count, is_working_day)) is not None:
         values[steps[is_fault]] = np.nan
         steps = steps[~is_fault]
     return values
 
 
+def find_suspect_rows(values: Floats) -> NDArray[np.intp]:
+    """Return the rows of `values`, [device, step], that can have a fault far above their loads."""
+    ordered = np.sort(np.abs(values))
+    lower, upper, is_known = ordered[:, :-2], ordered[:, 1:-1], ordered[:, 2:] >= 0
+    rows, indexes = ((upper / MIN_STEP_RATIO > lower) & (lower > 0) & is_known).nonzero()
+    return np.unique(rows[2 * indexes >= is_known[rows].sum(axis=1)])
+
+
 def _find_fault(
-    values: Floats, steps: NDArray[np.intp], final_start: int, slot_count: int
+    values: Floats, steps: NDArray[np.intp], slot_count: int, is_working_day: _Mask
 ) -> _Mask | None:
-    """Return a mask of `steps`, which precede the run of equal `values` from `final_start` on."""
-    magnitudes = np.abs(values[steps])
+    """Return a mask of `steps`, which precede the final run of equal `values`."""
+    magnitudes, is_reading = np.abs(values[steps]), values == values
     for is_suspect in _iterate_suspects(magnitudes, slot_count):
-        padded = np.concatenate([[False], is_suspect, [False]])
-        run_starts = steps[is_suspect > padded[:-2]]
-        # The final run is never removed, but it shows that its value recurs.
-        if abs(values[final_start]) in magnitudes[is_suspect]:
-            run_starts = np.append(run_starts, final_start)
-        if is_habit(run_starts, len(steps), slot_count):
-            continue
+        suspects = magnitudes[is_suspect]
         # The adjacent steps can average the fault with valid readings.
-        is_affected = padded[:-2] | is_suspect | padded[2:]
+        is_affected = _dilate_mask(is_suspect, 1)
         others = magnitudes[~is_affected]
-        if len(others) < max(min(int(is_suspect.sum()), slot_count), 3):
+        if len(others) < max(min(len(suspects), slot_count), 3):
             continue
         lasting = compute_median_of_three(others[None])[0, 2:]
         low, high = lasting.min() / MIN_STEP_RATIO, lasting.max() * MIN_STEP_RATIO
         is_beyond = (magnitudes < low) | (magnitudes > high)
         # Between two constant levels, nothing shows which one is the fault.
-        if lasting.min() < lasting.max() and is_beyond[is_suspect].all():
-            return np.asarray(is_affected & is_beyond)
+        if lasting.min() == lasting.max() or not is_beyond[is_suspect].all():
+            continue
+        # The final run is never removed, but it shows that its value recurs.
+        is_event = np.abs(values) >= suspects.min() / MIN_STEP_RATIO
+        is_event &= np.abs(values) <= suspects.max() * MIN_STEP_RATIO
+        is_code = is_error_code(suspects, lasting)
+        min_count = count_required_runs(is_code)
+        is_observed, min_day_count = is_reading, min_count
+        if len(suspects) < slot_count and np.ptp(suspects) > 0:
+            # It can be the first of daily peaks, and a weekend does not disprove that.
+            is_observed, min_day_count = is_reading & is_working_day, 1
+        run_starts = _find_run_starts(is_event, is_reading)
+        if (
+            (len(run_starts) > 2 and not is_code)
+            or recurs_daily(is_event, is_observed, slot_count, min_day_count)
+            or recurs_weekly(run_starts, slot_count, min_count)
+        ):
+            continue
+        is_fault = is_affected & is_beyond
+        if np.ptp(suspects) > 0:
+            # Their last run may continue.
+            is_fault[np.flatnonzero(~is_suspect)[-1] :] &= not is_suspect[-1]
+        if is_fault.any():
+            return np.asarray(is_fault)
     return None
 
 
@@ -64,13 +95,56 @@ def _iterate_suspects(magnitudes: Floats, slot_count: int) -> Iterator[_Mask]:
         yield magnitudes == repeated.min()
     ordered = np.sort(magnitudes)
     for index in np.flatnonzero(ordered[1:] > MIN_STEP_RATIO * ordered[:-1]):
-        is_suspect = (magnitudes > ordered[index]) == (2 * (index + 1) >= len(ordered))
-        if is_suspect.sum() >= slot_count and not is_suspect[-1]:
+        is_upper_side = 2 * (index + 1) >= len(ordered)
+        is_suspect = (magnitudes > ordered[index]) == is_upper_side
+        is_far = is_upper_side and ordered[index + 1] > _MIN_FAULT_RATIO * ordered[index]
+        if is_suspect.sum() >= (min(2, slot_count) if is_far else slot_count):
             yield is_suspect
 
 
-def is_habit(run_starts: NDArray[np.intp], reading_count: int, slot_count: int) -> bool:
-    if len(run_starts) != 2:
-        return len(run_starts) > 2
-    is_weekly = abs((run_starts[1] - run_starts[0]) / slot_count - _WEEK_DAYS) <= 0.25
-    return bool(is_weekly) or reading_count < _MIN_DAYS_FOR_TWO_RUNS * slot_count
+def is_error_code(suspects: Floats, others: Floats) -> bool:
+    """Return whether the magnitudes `suspects` are one value, far above varying `others`.
+
+    A constant appliance also repeats one value, but its meter otherwise shows a flat standby load.
+    """
+    if np.ptp(suspects) > 0:
+        return False
+    low, high = (select_ranked(others, fraction) for fraction in (0.05, 0.95))
+    return bool(suspects[0] > _MIN_FAULT_RATIO * high and high > MIN_STEP_RATIO * low)
+
+
+def count_required_runs(is_code: bool) -> int:
+    """Return how many daily or weekly runs make a habit. Two error codes can coincide."""
+    return 3 if is_code else 2
+
+
+def recurs_daily(is_event: _Mask, is_observed: _Mask, slot_count: int, min_day_count: int) -> bool:
+    """Return whether most steps of `is_event` have an event at that time on most days.
+
+    Both masks are [step]. A day without such an event counts only where `is_observed`.
+    """
+    # A change of the clocks moves a timer by an hour.
+    is_near = _dilate_mask(is_event, slot_count // 24)
+    slots = np.arange(len(is_event)) % slot_count
+    event_days = np.bincount(slots, is_near)
+    other_days = np.bincount(slots, is_observed & ~is_near)
+    is_daily = (event_days >= min_day_count) & (event_days > other_days)
+    return bool(is_daily[slots[is_event]].mean() > 0.5)
+
+
+def recurs_weekly(run_starts: NDArray[np.intp], slot_count: int, min_count: int) -> bool:
+    """Return whether each of `run_starts` follows the previous one by a week, within 6 hours."""
+    is_weekly = np.abs(np.diff(run_starts) / slot_count - _WEEK_DAYS) <= 0.25
+    return len(run_starts) >= min_count and bool(is_weekly.all())
+
+
+def _find_run_starts(is_event: _Mask, is_reading: _Mask) -> NDArray[np.intp]:
+    """A gap does not end a run."""
+    return np.flatnonzero(is_reading)[np.diff(is_event[is_reading], prepend=0) > 0]
+
+
+def _dilate_mask(mask: _Mask, offset: int) -> _Mask:
+    """Return the union of `mask` and its shifts by `offset` in both directions."""
+    padding = np.zeros(offset, np.bool_)
+    padded = np.concatenate([padding, mask, padding])
+    return np.asarray(padded[: len(mask)] | mask | padded[2 * offset :])

@@ -61,11 +61,23 @@ def count_shift_steps(slot_count: int) -> int:
     return max(slot_count * _SHIFT_HOURS // 24, 3)
 
 
+def find_shift_sources(
+    loads: Floats, is_outside: NDArray[np.bool_], is_lone: NDArray[np.bool_], slot_count: int
+) -> NDArray[np.intp]:
+    """Return each step's own index, or for a gap in a shift, that of the reading before it."""
+    steps = np.arange(loads.shape[1])
+    previous = np.maximum.accumulate(steps * (loads == loads), axis=1)
+    shares = stack_lags(is_outside.astype(np.float32), count_shift_steps(slot_count)).mean(axis=1)
+    is_shifted = is_outside & ~is_lone & (shares >= _MIN_SHIFT_SHARE)
+    return np.where(np.take_along_axis(is_shifted, previous, axis=1), previous, steps)
+
+
 def forecast_shifts(
     loads: Floats,
     expected_loads: Floats,
     is_outside: NDArray[np.bool_],
     is_lone: NDArray[np.bool_],
+    sources: NDArray[np.intp],
     is_regular: NDArray[np.bool_],
     median_days: Floats,
     slot_count: int,
@@ -76,6 +88,7 @@ def forecast_shifts(
     `loads` is [device, step] in units of the device's mean, with NaN for a gap, and starts a day
     before the origins. `expected_loads` also covers the horizon. `median_days` holds the
     expected loads of all day types. No shift starts where `is_lone` marks a repeated reading.
+    `sources` is the result of find_shift_sources.
     """
     step_count = count_shift_steps(slot_count)
     origins = slice(None), None, slice(-origin_count, None)
@@ -87,7 +100,8 @@ def forecast_shifts(
     if not is_shifted.any():
         return None
     expected_past = expected_loads[:, : loads.shape[1]]
-    slopes, offsets = _fit_lines(loads, expected_past, is_regular, step_count)
+    actual, expected = (np.take_along_axis(series, sources, 1) for series in (loads, expected_past))
+    slopes, offsets = _fit_lines(actual, expected, is_regular, step_count)
     slopes = np.where(is_shifted, slopes[origins], np.float32(1))
     is_step = (slopes > MIN_STEP_RATIO) | (slopes < 1 / MIN_STEP_RATIO)
     is_step &= is_regular[:, None, None] & (shares > _MIN_STEP_SHARE)

@@ -6,17 +6,38 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats
+from meshfl.learning.forecaster import round_readings
+from meshfl.learning.placeholders import find_suspect_rows, remove_placeholders
 from meshfl.learning.segment import MIN_MEMBERS_PER_PART
-from meshfl.learning.window import WINDOW_STEPS, LoadWindow, build_window, slice_batch
+from meshfl.learning.window import (
+    WINDOW_STEPS,
+    LoadWindow,
+    build_batch_calendar,
+    build_window,
+    slice_batch,
+)
 from meshfl.readings.series import SeriesBatch
 
 # Two days with a quarter of the readings missing.
 MIN_HISTORY_DAYS = 1.5
+# Faults stay if fewer days would remain, since the device could not join its cluster then.
+_MIN_SCREENED_DAYS = 2
 # The lower bound keeps ratios of losses meaningful for constant loads.
 MIN_VALIDATION_LOSS = 0.002
 MAX_VALIDATION_LOSS = 4.0
 # Readings per window, over all its devices. Larger windows fall out of the processor's cache.
 _WINDOW_READING_COUNT = 16 * WINDOW_STEPS
+
+
+def remove_batch_placeholders(batch: SeriesBatch, horizon: int) -> None:
+    """Replace ended faults far above a device's loads with NaN, in place."""
+    for row in find_suspect_rows(batch.values):
+        calendar, values = build_batch_calendar(batch, horizon), batch.values[row]
+        is_working_day = calendar.step_day_types[: len(values)] == 0
+        if np.isfinite(rounded := round_readings(values)).any():
+            loads = remove_placeholders(rounded, calendar.slot_count, is_working_day)
+            if np.isfinite(loads).sum() >= _MIN_SCREENED_DAYS * calendar.slot_count:
+                values[np.isnan(loads)] = np.nan
 
 
 def split_training_windows(

@@ -35,6 +35,10 @@ class RepeatedSeries(NamedTuple):
     def count_final_repeats(self) -> int:
         return 0 if self.is_repeat is None else int(self.is_repeat[::-1].argmin())
 
+    def clip_final_repeats(self, end_step: int) -> "RepeatedSeries":
+        """Omit the last reading's repeats from `end_step` on. Every reading stays."""
+        return self.clip_range(0, max(end_step, self.series.end_step - self.count_final_repeats()))
+
 
 def repeat_readings(series: Series, step_seconds: int) -> RepeatedSeries:
     """The result is longer than `series` if the last reading's interval ends after it."""

@@ -27,11 +27,12 @@ def find_stale_causes(
         causes["old_readings"] = "the device has no readings"
         return causes
     age_seconds = now - sensor.newest_timestamp
+    lead_seconds = -age_seconds - (sensor.interval_steps - 1) * settings.step_seconds
     if age_seconds > (MAX_READING_AGE_STEPS + sensor.interval_steps - 1) * settings.step_seconds:
         causes["old_readings"] = f"the newest reading is {age_seconds / 3600:.1f} hours old"
-    elif age_seconds < -MAX_CLOCK_SKEW_SECONDS:
+    elif lead_seconds > MAX_CLOCK_SKEW_SECONDS:
         causes["old_readings"] = (
-            f"the newest reading is {-age_seconds / 3600:.1f} hours ahead of the node's clock"
+            f"the newest reading is {lead_seconds / 3600:.1f} hours ahead of the node's clock"
         )
     if sensor.is_stuck:
         causes["stuck_sensor"] = (

@@ -1,0 +1,19 @@
+# After a long gap, forecasts kept the former season
+
+**Found by.** The design in [reading-history.md](reading-history.md).
+
+**Symptom.** Three days after gaps of 30 to 150 days, 24 generated hourly solar sites had a day-ahead normalized
+MAE of 0.55, against 0.20 without their older readings.
+
+**Cause.** Readings before the gap always counted. Always omitting them is worse on buildings
+([source-after-long-gap.md](source-after-long-gap.md)).
+
+**Fix.** From two days after the gap, a forecast omits them if their last week predicts the new readings over
+1.5 times worse than the previous new day does. The solar sites' error after 2, 3 and 7 days fell from 0.60,
+0.55 and 0.30 to 0.25, 0.21 and 0.17. Ratios of 2 and 3 gave 0.23 and 0.26 after 3 days.
+
+**Cost.** On 64 buildings, that error changed by -6% (5 days) to +4% (14 and 21 days). The first two days keep
+the former season: without the older readings their day-ahead error is higher, 0.64 against 0.60 on the solar
+sites and 0.13 against 0.09 on the buildings. Training still uses the older readings.
+
+**Test.** `tests/learning/test_seasons.py`.

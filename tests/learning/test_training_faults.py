@@ -1,0 +1,25 @@
+"""Faults that a device ignores in its forecasts do not reach its cluster either."""
+
+import numpy as np
+import pytest
+
+from tests.learning.support import create_buffer, create_workload, generate_loads
+
+
+@pytest.mark.parametrize("step_seconds", [900, 3600])
+@pytest.mark.parametrize(("days", "hours"), [(4, 24), (5, 3), (14, 3)])
+def test_an_ended_placeholder_is_a_gap_in_signatures_and_updates(step_seconds, days, hours):
+    loads, hour_steps = generate_loads(3, days, step_seconds), 3600 // step_seconds
+    results = []
+    for value in (9999, np.nan):
+        loads[1, -(27 + hours) * hour_steps : -27 * hour_steps] = value
+        workload = create_workload(create_buffer(loads.copy(), step_seconds))
+        results.append(workload.compute_signatures([0, 1, 2]))
+        results[-1] += workload.compute_updates([0, 1, 2], None, 1)
+    assert all(results[0]) and results[0] == results[1]
+
+
+def test_a_placeholder_does_not_delay_the_first_signature():
+    loads = generate_loads(1, days=2)
+    loads[0, 40:48] = 9999
+    assert create_workload(create_buffer(loads)).compute_signatures([0]) != [None]
