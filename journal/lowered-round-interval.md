@@ -6,12 +6,14 @@ in 4 of 6 cases.
 
 **Cause.** Only the cut-off end tried the link often enough, at a rate that followed the last interval it knew.
 
-**Fix.** Once the interval has fallen by over half in a device's boot, that device tries each link that is down once per
-round interval. The early round of the change takes the links to absent devices down, so unused links are included.
+**Fix.** If the interval is under half of the provisioned one or of one in a signed change, a device tries each unused link
+once, and each link that has been down once per round interval.
 
-**Cost.** Up to 1.2 kB per dead link and round, until the device restarts. A fleet whose interval never falls pays nothing.
+**Failed attempt.** The first fix compared the intervals of one boot, and covered only links that were down. A further test
+broke it with a restart of the relay (`shorter_interval_misses_cut_off_device`), and with a staged leaf that started before
+its relay (`staged_device_searches_at_provisioned_interval`).
 
-**Not covered.** If the neighbor on the healed link also restarts during the cut, the leaf returns within half of the
-former interval. Trying every dead link in every round would cover that, but 8% of the links are dead for good.
+**Cost.** In such a fleet, one handshake per link, and up to 1.2 kB per dead link and round (computed). Others pay nothing.
 
-**Test.** `test_a_device_that_missed_a_lower_round_interval_catches_up_within_3_rounds` in `tests/mesh/test_contact.py`.
+**Test.** `test_a_device_that_missed_a_lower_round_interval_catches_up_within_3_rounds` and
+`test_a_new_relay_finds_a_leaf_that_searches_at_the_provisioned_interval` in `tests/mesh/test_contact.py`.

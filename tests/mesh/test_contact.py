@@ -230,9 +230,11 @@ def test_links_are_silent_once_the_neighbors_of_a_restarted_device_have_answered
 
 
 @pytest.mark.parametrize("is_parent_link_healed", [True, False])
-@pytest.mark.parametrize("cut_seconds", [2000, 2050, 2100])
+@pytest.mark.parametrize(
+    ("cut_seconds", "has_restart"), [(2000, False), (2050, False), (2100, False), (2000, True)]
+)
 def test_a_device_that_missed_a_lower_round_interval_catches_up_within_3_rounds(
-    cut_seconds, is_parent_link_healed
+    cut_seconds, has_restart, is_parent_link_healed
 ):
     with create_simulation([*combinations(range(5), 2), (0, 5), (1, 5)]) as simulation:
         run_to_round(simulation, 3)
@@ -244,7 +246,12 @@ def test_a_device_that_missed_a_lower_round_interval_catches_up_within_3_rounds(
         set_cut_links(simulation, [(leaf.index, parent), (leaf.index, other)])
         directive = SetSettings((("round_interval_seconds", 10.0),))
         simulation.issue_directive(get_node(simulation, parent), directive)
-        simulation.run_for(cut_seconds)
+        for index in (parent, other):
+            simulation.run_for(100)
+            if has_restart:
+                simulation.apply_action(StopNode(get_node(simulation, index), "shutdown"))
+                simulation.apply_action(StartNode(get_node(simulation, index)))
+        simulation.run_for(cut_seconds - 200)
         assert get_lag(simulation, leaf.index) > 100
         set_cut_links(simulation, [(leaf.index, other if is_parent_link_healed else parent)])
         wait_until(simulation, lambda: get_lag(simulation, leaf.index) <= 1, 3 * 10)
@@ -289,3 +296,21 @@ def test_a_restored_link_is_required_after_a_restart():
     specs = [DeviceSpec(0, "d0", (1, 2), 0)]
     provisioning = Mock(initial_device_count=3, specs=specs)
     assert list_new_links(provisioning, specs, {frozenset((2, 0))}) == [(0, 2)]
+
+
+@pytest.mark.parametrize("lead_seconds", [500, 580])
+def test_a_new_relay_finds_a_leaf_that_searches_at_the_provisioned_interval(lead_seconds):
+    with create_simulation([*combinations(range(8), 2), (0, 8), (8, 9)]) as simulation:
+        simulation.run_for(1e-3)
+        leaf, relay = find_leaf(simulation)
+        set_running(simulation, relay, False)
+        simulation.run_for(200)
+        other = min(set(range(10)) - {leaf, relay})
+        directive = SetSettings((("round_interval_seconds", 10.0),))
+        simulation.issue_directive(get_node(simulation, other), directive)
+        simulation.run_for(lead_seconds)
+        assert get_lag(simulation, leaf) > 30
+        set_running(simulation, relay, True)
+        simulation.run_for(1)
+        wait_until(simulation, lambda: get_lag(simulation, relay) <= 1, 100)
+        wait_until(simulation, lambda: get_lag(simulation, leaf) <= 1, 3 * 10)

@@ -8,12 +8,12 @@ any exception.
 
 import re
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from meshfl.protocol.archive_messages import Archive
 from meshfl.protocol.boots import NodeBoot
-from meshfl.protocol.policy import LinkedDirective, Policy
+from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings
 from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
@@ -126,3 +126,16 @@ class Platform:
     boot: NodeBoot
     # False while the node cannot load the model that the policy names.
     has_model: bool = True
+    _provisioned_interval_seconds: float = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._provisioned_interval_seconds = self.settings.round_interval_seconds
+
+    def compute_max_round_interval(self) -> float:
+        """Return the longest interval that a device which missed directives may still follow."""
+        intervals = [self._provisioned_interval_seconds]
+        for linked in self.directives.values():
+            if isinstance(linked.directive, SetSettings):
+                values = dict(linked.directive.values)
+                intervals.append(float(values.get("round_interval_seconds", 0)))
+        return max(intervals)
