@@ -11,6 +11,8 @@ branch, or several changes behind, cannot apply that one.
 
 **Fix.** As on the field transports, such a node keeps its connection for 20 s, and may download the
 changes up to its revocation. The link goes down at once, and all its other frames are ignored.
+At first the script still failed one run in three. The kept node's connection could be attached first, which aborted
+the revoked one, so refusals now come first.
 
 **Cost.** None. A new connection of a revoked key is still refused, so a node that was not connected keeps running.
 

@@ -10,6 +10,9 @@ the first command had stopped exited with code 5 at every start, and `publish` g
 **Fix.** If the stored changes discard the node's own directory, the node first runs its transport without
 devices or an API, and stores any later term that a peer offers. The ordinary check then decides. Peers
 still refuse a revoked key, and a node that was revoked on its own branch exits at once.
+That transport answers no duplicate check. At first it did, and the kept node of the same name reported a copy for an
+hour (`discarded_enrollment_raises_false_duplicate`, from an independent test of the fix;
+`test_a_refused_start_of_a_discarded_enrollment_is_no_duplicate`).
 
 **Rejected (on paper).** Starting from the directory's own changes would let a node that knows it was discarded
 accept readings. Having `publish` rewrite the directory would not reach one that is deployed.

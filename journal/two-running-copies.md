@@ -13,15 +13,23 @@ both.
 the voucher of any other. A boot's claim travels with its request for a marker, so the epoch that confirmed it before
 still does. A claim from before the present name is ignored, so a dead boot cannot displace its successor.
 
-A node with at most K = ⌊n/256⌋ of the roster's n devices needs no name. Instead, a majority leaves up to K unnamed
-voters uncounted. Two such majorities share a named voter, or over 2K devices.
+Only the nodes numbered below 1,024 are named, or below 256 on field links.
 
 **What no protocol prevents.** A copy that starts behind a cut has the disk and the messages of an original that
 restarted there after a blackout. Whatever quorum ends a blackout therefore also forms with copies, while the originals
 continue elsewhere. So a copy counts as an [old disk](unmarked-old-disks.md), with the same exact bound.
 
-**What is not prevented, by choice.** Over 2K devices of unnamed nodes that all run twice: over 3,124 of 400,000, or
-over 2 of 256. Both sides of the cut must then also be within that many devices of half the roster.
+**Still open.** A copy of an unnamed node forks the chain as before. Both sides need a majority, so the cut must halve
+the roster to within the copied devices, and fewer devices than those may be absent.
+
+**Failed attempt.** The first fix named the nodes with over 1/256 of the roster, and covered the others by a majority of
+50.4%. An independent test of the fix broke it three times:
+
+| Script | Cause | Change |
+|---|---|---|
+| `enrollment_stalls_bare_majority` | A new sensor enlarged the roster, but its vote fell into the margin | No margin |
+| `grown_node_copies_fork_chain` | A node's size changes, and an old disk does not know it | The node's number decides |
+| `connected_copies_run_rounds_back_to_back` | Each displaced copy started the next early round: 211 in 45 s | Devices that vote twice in consecutive censuses start none, and a displaced copy reports `duplicate` |
 
 | Rejected (on paper) | Why |
 |---|---|
@@ -31,12 +39,12 @@ over 2 of 256. Both sides of the cut must then also be within that many devices 
 | Claims in the votes | A node whose disk or link misses the collect waves would never be confirmed |
 | A displaced boot halts | The operator may then stop the other copy, and would lose both |
 
-**Cost.** About 17 bytes of roster per named node (computed). Fleets of 256 or more equal nodes need a majority of 50.4%,
-and about 7 more bytes per vote set (computed). Two copies in one tree displace each other, with an early round each
-time, until a neighbor reaches both. If the named copy stops, the other counts as restarted after a crash.
+**Cost.** About 17 bytes of roster per named node, so at most 4.4 kB on field links, in the first proposal and after a
+blackout (computed). While two copies are connected, their node counts as unconfirmed. If the named copy stops, the other
+counts as restarted after a crash.
 
 **Test.** In `tests/consensus/test_search.py`, the scopes `unnamed_copy`, `named_copy` and `sealed_original` each find a
 fork if one of the three parts of the rule is removed. Neither they nor `alternating_copies` and `copy_blackout` have a
 violation with it. `tests/simulator/test_replacements.py` and the fault campaign move cuts between two copies, and
-`tests/operations/test_copies.py` does so on real nodes. `tests/consensus/test_boots.py` covers the margin, and
+`tests/operations/test_copies.py` does so on real nodes. `tests/consensus/test_boots.py` has the strict `xfail` for unnamed nodes, and
 `tests/consensus/test_copies.py` the bound.

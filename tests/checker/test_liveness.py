@@ -269,16 +269,6 @@ def test_majority_that_outlives_the_last_epoch_has_stalled():
     assert verify_entries(build_idle_history(1, 60)[:-3]).passed
 
 
-@pytest.mark.parametrize(("running_count", "expected"), [(129, set()), (130, {"stalled_fleet"})])
-def test_a_fleet_of_256_nodes_needs_one_voter_beyond_a_bare_majority(running_count, expected):
-    entries = [entry for device in range(256) for entry in build_boot(device, 0, time=0.0)]
-    entries += [entry for number in (1, 2, 3) for entry in build_epoch(number, range(256))]
-    entries = change_events(entries, events.Decide, previous_roster=((0, 256),))
-    entries = change_events(entries, events.Propose, roster=((0, 256),), round_interval_seconds=1)
-    entries += build_entries(events.Stop(), range(running_count), time=60)
-    assert get_rules(verify_entries(entries)) == expected
-
-
 def test_stall_without_a_quorum_is_a_violation_only_after_the_faults():
     census = build_entries(events.WaveEnd("census", 2, 0.1, False), [0], 50)
     entries = build_idle_history(1, 60, *census)

@@ -5,9 +5,12 @@ import shutil
 from msgspec.structs import replace
 
 from meshfl.admin.discovery import connect_fleet
+from meshfl.host.group_commit import GroupCommit
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.config import read_config, write_config
+from meshfl.node.storage.export import open_snapshot
+from tests.operations.test_change_conflicts import run_device_command
 from tests.support.waiting import wait_until
 
 ORIGINAL, COPY = 4, 5
@@ -22,8 +25,8 @@ def block_nodes(fleet, nodes, blocked_nodes):
         fleet.send_command(node, BlockPeers(*[[f"node-{peer}" for peer in blocked_nodes]] * 2))
 
 
-def test_a_copy_takes_the_vote_of_the_original_until_it_stops(create_fleet):
-    fleet = create_fleet(5, 5)
+def prepare_copy(fleet):
+    """Link the original to nodes 0 and 1, and the copy to 2 and 3. Return its path and client."""
     paths = [fleet.get_directory(node) / "node.toml" for node in range(5)]
     copy_path = shutil.copytree(paths[ORIGINAL].parent, fleet.state / "copy") / "node.toml"
     mesh_listen, api_listen = (f"127.0.0.1:{port}" for port in allocate_ports(2))
@@ -32,6 +35,46 @@ def test_a_copy_takes_the_vote_of_the_original_until_it_stops(create_fleet):
         edit_config(path, peers={f"node-{n}": fleet.get_entry(n).mesh_address for n in peers})
     for path in paths[2:4]:
         edit_config(path, peers=read_config(path).peers | {"node-4": mesh_listen})
+    return copy_path, connect_fleet(fleet.state, urls=[f"http://{api_listen}"]).nodes[0]
+
+
+def test_connected_copies_are_reported_and_start_no_further_rounds(create_fleet):
+    fleet = create_fleet(5, 5, "uniform", "stream", ("--round-interval", 900))
+    copy_path, _ = prepare_copy(fleet)
+    for node in range(5):
+        fleet.start_node(node)
+    client = fleet.get_client(ORIGINAL)
+    wait_until(lambda: (serving := client.list_devices()[0].serving) and serving.round >= 3)
+    fleet.start_node(COPY, config=copy_path)
+    wait_until(lambda: "duplicate" in (client.list_devices()[0].reason or ""))
+    first_epoch, first_count = client.get_fleet().epoch, count_censuses(fleet)
+    wait_until(lambda: count_censuses(fleet) >= first_count + 4)
+    assert client.get_fleet().epoch <= first_epoch + 1
+
+
+def count_censuses(fleet):
+    return sum(path.read_text().count('"census"') for path in fleet.directory.glob("*.jsonl"))
+
+
+def test_a_small_enrolled_node_is_named_and_keeps_a_bare_majority(create_fleet):
+    fleet = create_fleet(257, 2)
+    fleet.start_all()
+    smaller, larger = sorted(range(2), key=lambda node: fleet.get_entry(node).device_count)
+    fleet.kill_nodes(smaller)
+    fleet.wait_for_new_version(larger)
+    run_device_command(fleet.state, "enroll", "new", "--neighbors", fleet.get_device_id(larger))
+    fleet.start_node(2)
+    wait_until(lambda: fleet.get_client(larger).get_fleet().roster_size == 258)
+    for _ in range(2):
+        fleet.wait_for_new_version(larger)
+    fleet.stop_node(larger)
+    with open_snapshot(fleet.get_directory(larger) / "data") as store:
+        assert (2, 0) in GroupCommit(store).newest_epoch.boots
+
+
+def test_a_copy_takes_the_vote_of_the_original_until_it_stops(create_fleet):
+    fleet = create_fleet(5, 5)
+    copy_path, copy_client = prepare_copy(fleet)
     fleet.start_all()
 
     def get_epoch(node):
@@ -39,7 +82,6 @@ def test_a_copy_takes_the_vote_of_the_original_until_it_stops(create_fleet):
 
     block_nodes(fleet, [ORIGINAL], [0, 1])
     fleet.start_node(COPY, config=copy_path)
-    copy_client = connect_fleet(fleet.state, urls=[f"http://{api_listen}"]).nodes[0]
     wait_until(lambda: copy_client.list_devices()[0].serving)
     fleet.wait_for_new_version(0, 1)
     block_nodes(fleet, [0, 1], [2, 3])

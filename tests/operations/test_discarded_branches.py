@@ -155,3 +155,26 @@ def test_the_connected_node_of_a_discarded_replacement_exits(create_fleet):
     run_device_command(fleet.state, "publish", "--keep", "local")
     fleet.wait_for_new_version(*range(4))
     assert fleet.processes[4].wait(10) == ExitCode.REVOKED
+
+
+def test_a_refused_start_of_a_discarded_enrollment_is_no_duplicate(create_fleet):
+    fleet = create_fleet(3, 3, "uniform", "dtls")
+    copy, options = copy_state(fleet), ("--neighbors", read_registry(fleet.state).device_ids[0])
+    for state in fleet.state, copy:
+        mesh_port, api_port = allocate_ports(2)
+        ports = "--address", f"127.0.0.1:{mesh_port}", "--api-port", api_port
+        run_device_command(state, "enroll", state.name, *options, *ports)
+    for node in range(3):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(0, 1, 2)
+    run_device_command(copy, "publish")
+    fleet.start_node(4, config=copy / "node-3/node.toml")
+    wait_until(lambda: fleet.get_client(0).get_fleet().roster_size == 4)
+    run_device_command(fleet.state, "publish", "--keep", "local")
+    assert fleet.wait_for_exit(4) == ExitCode.REVOKED
+    fleet.start_node(3)
+    wait_until(lambda: fleet.get_client(3).get_fleet().epoch > 0)
+    fleet.start_node(4, config=copy / "node-3/node.toml")
+    assert fleet.wait_for_exit(4) == ExitCode.REVOKED
+    wait_for_epochs(fleet)
+    assert "runs twice" not in "".join(map(fleet.read_log, range(4)))

@@ -7,7 +7,7 @@ from meshfl.checker.verify import verify_entries
 from meshfl.consensus.freshness import FreshnessRelay
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.group_commit import GroupCommit
-from meshfl.protocol.history import Propose, Save, Vouch
+from meshfl.protocol.history import Propose, Save, Vote, Vouch
 from meshfl.rounds import candidates
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
@@ -93,6 +93,19 @@ def test_a_seal_is_redeemed_after_the_revocation_of_an_end_of_its_link(
         if not is_started:
             simulation.apply_action(StartNode(1))
         assert simulation.run_until(lambda: has_recovered(simulation, 11), 30)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize("delay_seconds", [0.0, 0.001, 0.002])
+def test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, delay_seconds):
+    with start_with_one_node_down(900) as simulation:
+        restart_node(simulation, node)
+        votes = (e for _ in range(100_000) for e in collect_entries(simulation, 0.0001, Vote))
+        assert any(entry.node == f"node-{node}" for entry in votes)
+        simulation.run_for(delay_seconds)
+        restart_node(simulation, node, down_seconds=4)
+        assert simulation.run_until(lambda: is_training(simulation), 30)
     check_promises(simulation)
 
 

@@ -10,9 +10,7 @@ import numpy as np
 
 from meshfl.admin.mesh_graph import Mask, MeshGraph, find_separated_devices
 from meshfl.admin.placement import Integers
-from meshfl.consensus.boots import get_unnamed_limit
 from meshfl.consensus.majority import count_required_members
-from meshfl.consensus.quorum import count_required_voters
 
 # Of all devices. A batch takes about two round intervals, so a fleet takes 6 hours at 15 minutes.
 MAX_BATCH_FRACTION = 0.1
@@ -46,14 +44,9 @@ class BatchPlanner:
         """
         device_nodes = self._graph.device_nodes
         is_down = is_down | (device_nodes < 0)
-        voter_count = int(np.count_nonzero(device_nodes >= 0))
-        node_sizes = np.bincount(device_nodes[device_nodes >= 0])
-        unnamed_count = int(node_sizes[node_sizes <= get_unnamed_limit(voter_count)].sum())
+        voter_count = np.count_nonzero(device_nodes >= 0)
         # The last quorum is that of the whole fleet.
-        required_counts = [
-            *map(count_required_members, member_counts),
-            count_required_voters(voter_count, unnamed_count),
-        ]
+        required_counts = [*map(count_required_members, member_counts), voter_count // 2 + 1]
 
         def count_devices(owners: Integers) -> Integers:
             """Return [node, quorum]: the running devices that are absent while the node is."""

@@ -21,8 +21,6 @@ from meshfl.protocol.history import Propose
 
 # Exceeds the longest timeout of a first wave.
 MIN_FLEET_STALL_SECONDS = 35.0
-# A majority leaves up to 1/256 of the roster uncounted, among the nodes of at most that size.
-NAMED_NODE_LIMIT = 256
 
 
 class SkippedEpoch(NamedTuple):
@@ -132,8 +130,6 @@ def check_fleet_stall(
     round_seconds = max(record.round_interval_seconds, epoch_seconds)
     timeout_seconds = MIN_FLEET_STALL_SECONDS + (MAX_LAG_ROUNDS + 1) * round_seconds
     waiting, may_be_cut, reached_count = BitMap(), False, 0
-    roster, unnamed_count = expand_ranges(record.roster), 0
-    unnamed_limit = len(roster) // NAMED_NODE_LIMIT
     for replay in replays:
         start_time = replay.commit_time
         if faults_end_time is not None:
@@ -142,16 +138,15 @@ def check_fleet_stall(
             may_be_cut = True
         if replay.census_time > start_time + timeout_seconds:
             reached_count = max(reached_count, replay.census_count)
-        waiting |= (confirmed := replay.find_confirmed_devices(start_time + timeout_seconds))
-        unnamed_count += len(confirmed) if len(confirmed) <= unnamed_limit else 0
-    required_count = len(roster) // 2 + 1 + min(unnamed_count, unnamed_limit)
-    if (waiting_count := len(waiting & roster)) < required_count:
+        waiting |= replay.find_confirmed_devices(start_time + timeout_seconds)
+    roster = expand_ranges(record.roster)
+    if 2 * (waiting_count := len(waiting & roster)) <= len(roster):
         return
     message = (
         f"no epoch follows epoch {record.epoch}, although {waiting_count:,} of {len(roster):,} "
         f"voters ran for over {timeout_seconds:,.0f} s more"
     )
-    reaches_majority = reached_count - (len(roster) - waiting_count) >= required_count
+    reaches_majority = reached_count - (len(roster) - waiting_count) > len(roster) / 2
     if may_be_cut and not reaches_majority:
         findings.notes.append(f"{message}; unless the mesh was cut, pass --faults-end-time")
     else:

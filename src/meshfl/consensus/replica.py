@@ -31,17 +31,15 @@ replica's cluster. Omitting one for another replica only delays the confirmation
 """
 
 from meshfl.consensus.acceptor import NOTHING, WRITE, Acceptor, Ready
-from meshfl.consensus.boots import get_unnamed_limit
-from meshfl.consensus.quorum import VoterStatus, encode_vote
+from meshfl.consensus.quorum import VoterStatus
 from meshfl.protocol.boots import NamedBoot, NodeBoot
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import Epoch, Version, is_later_nonce
 from meshfl.protocol.round_messages import BootClaim
-from meshfl.protocol.votes import Votes
 
 # A new root may recover the record of a former one, so a replica keeps the markers of several.
 MAX_MARKER_COUNT = 4
-_UNNAMED_BOOT = NodeBoot(node_number=0, nonce=0, device_count=0)
+_UNNAMED_BOOT = NodeBoot(node_number=0, nonce=0, needs_name=False)
 
 
 class ReplicaCore(Acceptor):
@@ -49,7 +47,7 @@ class ReplicaCore(Acceptor):
         "_markers",
         "_sealed_bound",
         "_sealed_hashes",
-        "_sealed_nonce",
+        "_sealed_nonces",
         "boot",
         "version_floor",
     )
@@ -63,7 +61,7 @@ class ReplicaCore(Acceptor):
         self._markers: tuple[int, ...] = ()
         self._sealed_hashes: tuple[bytes, ...] = ()
         self._sealed_bound: int | None = None
-        self._sealed_nonce = 0
+        self._sealed_nonces: tuple[int, ...] = ()
         # The device has served no higher version in another cluster or in an earlier boot.
         self.version_floor = 0
 
@@ -75,15 +73,21 @@ class ReplicaCore(Acceptor):
 
     def build_claim(self, head_number: int) -> BootClaim | None:
         """Return the claim to send in a wave whose root has committed `head_number`, if any."""
-        boot, named = self.boot, self._get_named_boot(self.head)
-        # A quorum may need a vouched boot to be confirmed by a record with a smaller roster.
-        may_need_name = named is None and self.status is VoterStatus.VOUCHED
-        is_admitted = self._admits_boot(self.head) and not may_need_name
-        if is_admitted or self.status is VoterStatus.CONFIRMED:
+        if self._admits_boot(self.head):
             return None
-        return BootClaim(
-            boot.node_number, self.incarnation, boot.nonce, boot.device_count, head_number
-        )
+        return BootClaim(self.boot.node_number, self.incarnation, self.boot.nonce, head_number)
+
+    def is_displaced(self) -> bool:
+        """Return whether the head names another boot of this node."""
+        return self._names_other_boot(self.head, (self.boot.nonce,))
+
+    def can_extend_seal(self, epoch: Epoch) -> bool:
+        """Return whether a vouched boot that stops unconfirmed may add `epoch` to its seal.
+
+        Its vote may have decided `epoch`, which can confirm no other boot if it names this one.
+        """
+        is_named = self.boot.needs_name and self._admits_boot(epoch)
+        return is_named and epoch.record.parent_hash in self._sealed_hashes
 
     def add_marker(self, marker: int) -> None:
         """Take a nonce that a root drew after this boot."""
@@ -131,12 +135,15 @@ class ReplicaCore(Acceptor):
         return max(self.version_floor, self.head.get_head(self.cluster_id).version)
 
     def apply_voucher(
-        self, hashes: tuple[bytes, ...], version_bound: int | None = None, boot_nonce: int = 0
+        self,
+        hashes: tuple[bytes, ...],
+        version_bound: int | None = None,
+        boot_nonces: tuple[int, ...] = (),
     ) -> None:
         """Take the contents of the seal on this boot's disk; see meshfl.consensus.seals."""
         if self.status is not VoterStatus.EMPTY:
             self._sealed_hashes, self._sealed_bound = hashes, version_bound
-            self._sealed_nonce = boot_nonce
+            self._sealed_nonces = boot_nonces
             self._apply_seal()
 
     def get_servable_version(self) -> Version | None:
@@ -159,19 +166,16 @@ class ReplicaCore(Acceptor):
 
     def _admits_boot(self, epoch: Epoch) -> bool:
         if (named := self._get_named_boot(epoch)) is None:
-            return self.boot.device_count <= get_unnamed_limit(len(epoch.roster))
+            return not self.boot.needs_name
         return named.nonce == self.boot.nonce
 
-    def _names_other_boot(self, epoch: Epoch, nonce: int) -> bool:
+    def _names_other_boot(self, epoch: Epoch, nonces: tuple[int, ...]) -> bool:
         named = self._get_named_boot(epoch)
-        return named is not None and named.nonce != nonce
+        return named is not None and named.nonce not in nonces
 
     def _is_sealed(self, epoch: Epoch) -> bool:
         is_listed = epoch.hash in self._sealed_hashes
-        return is_listed and not self._names_other_boot(epoch, self._sealed_nonce)
-
-    def _build_grant(self, status: VoterStatus) -> Votes:
-        return Votes(encode_vote(self.index, status, self._get_named_boot(self.head) is None), 1)
+        return is_listed and not self._names_other_boot(epoch, self._sealed_nonces)
 
     def _advance_head(self, epoch: Epoch) -> Ready:
         # The roster's hash covers the incarnations and the boots.
@@ -180,7 +184,7 @@ class ReplicaCore(Acceptor):
         if (
             is_changed
             and self.status is VoterStatus.CONFIRMED
-            and (self.is_replaced() or self._names_other_boot(epoch, self.boot.nonce))
+            and (self.is_replaced() or self.is_displaced())
         ):
             self._set_status(VoterStatus.UNCONFIRMED)
             self.cluster_id = None
@@ -195,4 +199,4 @@ class ReplicaCore(Acceptor):
             return
         if self._sealed_bound is not None and self.head.record.parent_hash in self._sealed_hashes:
             self.version_floor = self._sealed_bound
-        self._sealed_hashes, self._sealed_bound, self._sealed_nonce = (), None, 0
+        self._sealed_hashes, self._sealed_bound, self._sealed_nonces = (), None, ()

@@ -41,9 +41,16 @@ def build_status(device: Device, job_error: str | None, disk_problem: str | None
         replica.served_model,
         has_own_cluster,
         stale_reason,
-        has_fork=fork_reason is not None,
+        has_fork=fork_reason is not None or _has_running_copy(device),
         deciding_cluster_index=None if has_local_fault else _find_deciding_cluster(device),
     )
+
+
+def _has_running_copy(device: Device) -> bool:
+    """Only a boot that ran after this one was confirmed can have displaced it."""
+    replica = device.replica
+    was_confirmed = not replica.is_confirmed and replica.member_state is not None
+    return was_confirmed and replica.core.is_displaced()
 
 
 def _describe_state(device: Device) -> tuple[State, str | None]:
@@ -53,6 +60,11 @@ def _describe_state(device: Device) -> tuple[State, str | None]:
     was_member = device.replica.member_state is not None
     if was_member and quorum_reason is not None:
         return "paused", quorum_reason
+    if _has_running_copy(device):
+        return (
+            "recovering",
+            "duplicate: another copy of this node has its vote; stop one of the two",
+        )
     if was_member and durable.cluster_id is None:
         return "recovering", "missed a repartition; waiting for 1 new epoch to join its new cluster"
     if membership.is_signature_known and membership.signature is None and quorum_reason is None:

@@ -138,7 +138,7 @@ class SealExchange:
                 devices_by_bound[bound].add(index)
         if not devices_by_bound:
             # Newer records may have confirmed another boot of the earlier seal's disk.
-            return self._vouched
+            return self._vouched and self._extend_seal(self._vouched)
         hashes = {key for replica in replicas.values() for key in replica.list_epoch_hashes()}
         devices = BitMap.union(*devices_by_bound.values()).serialize()
         bounds = tuple((bound, indexes.serialize()) for bound, indexes in devices_by_bound.items())
@@ -155,7 +155,22 @@ class SealExchange:
             tuple(sorted(hashes)),
             bounds,
             abandoned,
-            self._boot_nonce,
+            (self._boot_nonce,),
+        )
+
+    def _extend_seal(self, seal: Seal) -> Seal:
+        devices = filter(None, map(self._devices.get, BitMap.deserialize(seal.devices)))
+        cores = [device.replica.core for device in devices]
+        epochs = {epoch for core in cores for epoch in (core.head, core.accepted) if epoch}
+        hashes = sorted(
+            epoch.hash for epoch in epochs if all(core.can_extend_seal(epoch) for core in cores)
+        )
+        if not hashes:
+            return seal
+        return replace(
+            seal,
+            epoch_hashes=(*seal.epoch_hashes, *hashes),
+            boot_nonces=(*seal.boot_nonces, self._boot_nonce),
         )
 
     def _list_links(self) -> list[tuple[int, int]]:
@@ -223,7 +238,7 @@ class SealExchange:
         bounds = {i: bound for bound, data in seal.version_bounds for i in BitMap.deserialize(data)}
         for index in indexes:
             replica = self._devices[index].replica
-            replica.core.apply_voucher(seal.epoch_hashes, bounds.get(index), seal.boot_nonce)
+            replica.core.apply_voucher(seal.epoch_hashes, bounds.get(index), seal.boot_nonces)
             if index in seal.abandoned:
                 replica.core.abandon_record(seal.abandoned[index])
             replica.serve_head()

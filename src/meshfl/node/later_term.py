@@ -57,6 +57,7 @@ async def fetch_later_term(
         stored_term, changes.on_branch_revocation = changes.term, change_store.add_branch_revocation
         header = read_provisioning_header(config_path)
         transport = create_transport(config, header, credentials, changes, ChangeListener(changes))
+        transport.duplicates.answers_challenges = False
         transport.apply_access_rules()
         task = asyncio.create_task(transport.run(listener))
         await _wait_for_term(transport, changes)

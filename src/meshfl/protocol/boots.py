@@ -12,7 +12,7 @@ class NodeBoot(NamedTuple):
 
     node_number: int
     nonce: int
-    device_count: int
+    needs_name: bool
 
 
 class NamedBoot(NamedTuple):

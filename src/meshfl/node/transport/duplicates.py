@@ -87,6 +87,8 @@ class DuplicateDetector(Generic[SessionT]):
         """`is_configured_host` takes a node name and an IP address."""
         self.is_halted: Callable[[], bool | None] = lambda: None
         self.is_refused = False
+        # False in a process that runs no devices.
+        self.answers_challenges = True
         self._send_payload, self._close_session = send_payload, close_session
         self._dial_peer, self._leave_mesh = dial_peer, leave_mesh
         self._is_configured_host = is_configured_host
@@ -118,7 +120,7 @@ class DuplicateDetector(Generic[SessionT]):
         except MsgspecError as error:
             raise ProtocolError(f"malformed duplicate check: {error}") from None
         match message:
-            case Challenge(nonce):
+            case Challenge(nonce) if self.answers_challenges:
                 response = Response(nonce, self._boot_id, self.is_halted())
                 self._send_payload(session, msgpack.encode(response))
             case Response(nonce):

@@ -144,8 +144,9 @@ class StreamTransport(Transport):
                 self._check_identity(connection.certificate, connection.dialed_name)
             except ProtocolError as error:
                 self._refuse_connection(connection, str(error))
-            else:
-                self._update_attachment(connection)
+        # Attaching a successor's connection first would abort that of the revoked key.
+        for connection in self._connections - self._revoked_connections:
+            self._update_attachment(connection)
         peers = self._changes.get_peers(self._config.name, self._config.peers).items()
         for peer in self._dialers.keys() - peers:
             self._dialers.pop(peer).cancel()

@@ -1,0 +1,17 @@
+# A second planned restart stalled a bare majority
+
+**Found by** an independent test of the consensus rules: `second_planned_restart_stalls_bare_majority`.
+
+**Symptom.** With 3 of 5 nodes running, one was restarted, and stopped again between its vouched vote and its commit.
+The third boot got its voucher, but the fleet had no quorum.
+
+**Cause.** An unconfirmed boot repeated the first seal, which lacks the record that its own vote had decided.
+
+**Fix.** It adds that record if the record [names](two-running-copies.md) this boot and follows a listed one. No other
+boot can be confirmed by it, which is what the seal must prove.
+
+**Cost.** About 43 bytes of seal. An unnamed node lacks that proof, so such a stop still counts as a crash. That matters
+only if the majority of a fleet of over 256 nodes depends on it.
+
+**Test.** `test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum` in
+`tests/simulator/test_planned_restart.py`. The search's scope `resealed_original` has no violation in 919,602 states.
