@@ -18,6 +18,12 @@ And a child whose only other neighbors are its descendants asks them for a detou
 The fleet's `absent_count` is not used. It describes the last round, in which the batch itself may have been down,
 and the next one can be 15 minutes away.
 
+**Not fixed.** The script later failed once in 5 runs on a loaded machine, although no cluster missed a round. In 9 of 355
+simulated batches of two nodes, devices reported `no quorum` for up to 4 s. Each had a downtime of over 8 s, about the time
+in which a link goes down. A detour reaches only the child's own neighbors, so a deeper subtree stays behind the stopped relay
+and rejoins by an election. Delaying the report would only hide that pause. The strict expected failure is
+`test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum`.
+
 **Cost.** One more request per node and batch.
 
 **Test.** `test_no_planned_stop_makes_another_device_miss_an_early_round` in `tests/mesh/test_contact.py`, and

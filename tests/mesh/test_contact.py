@@ -314,3 +314,28 @@ def test_a_new_relay_finds_a_leaf_that_searches_at_the_provisioned_interval(lead
         simulation.run_for(1)
         wait_until(simulation, lambda: get_lag(simulation, relay) <= 1, 100)
         wait_until(simulation, lambda: get_lag(simulation, leaf) <= 1, 3 * 10)
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/rolling-restart-quorum.md")
+def test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum():
+    with create_simulation(
+        [*combinations(range(12), 2), *pairwise([*range(11, 23), 0])]
+    ) as simulation:
+        run_to_round(simulation, 3)
+        relay = next(
+            index
+            for index, host in get_device_hosts(simulation).items()
+            if len(host.specs[index].neighbors) == 2
+            and get_device(simulation, index).waves.measure_subtree()[0] == 5
+        )
+        [child] = get_device(simulation, relay).waves.children
+        simulation.run_for(30)
+        simulation.apply_action(StopNode(get_node(simulation, relay), "shutdown"))
+        simulation.run_for(5)
+        # Another restart of the batch requests a round in this way.
+        get_device(simulation, child).waves.request_round(4)
+        set_running(simulation, child, True)
+        for _ in range(300):
+            simulation.run_for(0.2)
+            reasons = {status.reason or "" for status in simulation.get_statuses().values()}
+            assert not any("no quorum" in reason for reason in reasons)
