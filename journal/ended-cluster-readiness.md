@@ -10,10 +10,9 @@ answered 200 while its two peers were cut off, and so allowed the replacement of
 **Fix.** Each epoch record lists the last round of every ended cluster, so a blank device gets it with the head. The proposer
 raises it to whatever a collect wave reports, which also fills the list in an upgraded fleet.
 
-The ended head itself enters the list only once a node reports it. Listing it at once was rejected on paper: a head whose
-certification was interrupted has no witnesses, and would keep blank devices unready until all voters answer one round.
+At first, the ended head itself entered the list only once a node reported it. That [lost versions](ended-head-lost.md).
 
 **Cost.** About 8 bytes per ended cluster in each stored record (computed). Records travel as deltas.
 
 **Tests.** `test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_were_replaced` and
-`test_an_ended_head_is_expected_only_once_a_node_has_reported_it` in `tests/rounds/test_witness_succession.py`.
+`test_an_ended_head_is_expected_whether_or_not_a_node_has_reported_it` in `tests/rounds/test_witness_succession.py`.

@@ -91,3 +91,9 @@ def list_held_versions(simulation, nodes):
         for stored in list_versions(store)
         if stored.witnesses and read_model(store, stored.version.model_hash)
     }
+
+
+def revoke_devices(simulation, device_ids):
+    for device_id in device_ids:
+        simulation.revoke_device(list(simulation.plan.placement.device_ids).index(device_id))
+    simulation.run_for(1e-3)

@@ -26,6 +26,7 @@ from tests.rounds.support import (
     list_missing_copies,
     list_saves,
     restart_node,
+    revoke_devices,
     run_rounds,
     run_to_round,
     run_until_ready,
@@ -48,12 +49,6 @@ def list_lost_versions(simulation, saves, nodes):
     return {(save.cluster_id, save.version) for save in saves} - list_held_versions(
         simulation, nodes
     )
-
-
-def revoke_devices(simulation, device_ids):
-    for device_id in device_ids:
-        simulation.revoke_device(list(simulation.plan.placement.device_ids).index(device_id))
-    simulation.run_for(1e-3)
 
 
 @pytest.mark.parametrize(("node_count", "nodes_per_domain"), [(3, 3), (4, 4), (6, 3), (12, 5)])
@@ -422,14 +417,15 @@ def test_a_blank_witness_of_an_ended_cluster_is_unready_after_all_other_disks_we
     assert list_missing_copies(simulation, saves) == []
 
 
-@pytest.mark.parametrize(
-    ("held_rounds", "final_round"), [({}, 4), ({"c1": [5]}, 5), ({"/c1": [5]}, 5)]
-)
-def test_an_ended_head_is_expected_only_once_a_node_has_reported_it(held_rounds, final_round):
+@pytest.mark.parametrize("held_rounds", [{}, {"c1": [5]}, {"/c1": [5]}])
+def test_an_ended_head_is_expected_whether_or_not_a_node_has_reported_it(held_rounds):
     ended, current = (ClusterEntry(Version(cluster_id, 7, 5), 3) for cluster_id in ("c1", "c2"))
     coverage = encode_coverage({key: BitMap(rounds) for key, rounds in held_rounds.items()})
     head = build_epoch(9, range(6), clusters=(ended, current))
     final_rounds = list_final_rounds(coverage, head, [current])
-    assert final_rounds == (("c1", final_round),)
+    assert final_rounds == (("c1", 5),)
     head = build_epoch(10, range(6), clusters=(current,), final_rounds=final_rounds)
     assert list_final_rounds(None, head, [current]) == final_rounds
+    upgraded_head = build_epoch(10, range(6), clusters=(current,))
+    expected_rounds = final_rounds if held_rounds else ()
+    assert list_final_rounds(coverage, upgraded_head, [current]) == expected_rounds

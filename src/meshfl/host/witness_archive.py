@@ -22,12 +22,7 @@ from meshfl.protocol.archive_messages import (
 )
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.locations import MAX_LOCATION_COUNTS, SAFE_NODE_COUNT, LocationCounts
-from meshfl.protocol.round_coverage import (
-    RoundCoverage,
-    build_final_key,
-    decode_rounds,
-    encode_coverage,
-)
+from meshfl.protocol.round_coverage import RoundCoverage, decode_rounds, encode_coverage
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 from meshfl.protocol.witness_digests import PairDigest
 from meshfl.rounds.witnesses import merge_witnesses
@@ -58,8 +53,6 @@ class WitnessArchive:
         self._announced_counts: Counter[str] = Counter()
         # By cluster and witness, the newest version in those counts.
         self._announced_versions: dict[tuple[str, str], int] = {}
-        # By current cluster, its newest announced round.
-        self._announced_rounds: dict[str, int] = {}
         # The device indexes of the witnesses that the next batch may add.
         self._announced_indexes: dict[str, int] = {}
         # The revocation count at the last poll that finished, and that found enough copies.
@@ -182,18 +175,15 @@ class WitnessArchive:
     def count_announcement(self, state: DurableState) -> None:
         if state.saved is None:
             return
-        witnesses, rounds = dict(state.saved.witnesses), self._announced_rounds
+        witnesses = dict(state.saved.witnesses)
         self._announced_indexes.update(
             zip(chain(*witnesses.values()), state.saved.indexes, strict=False)
         )
-        for cluster_id in sorted(rounds.keys() - state.head.cluster_indexes):
-            self.index.add_rounds(build_final_key(cluster_id), [rounds.pop(cluster_id)])
         for cluster_index, head in enumerate(entry.head for entry in state.head.record.clusters):
             for device_id in witnesses.get(cluster_index, ()):
                 if head.version > self._announced_versions.get((head.cluster_id, device_id), -1):
                     self._announced_versions[head.cluster_id, device_id] = head.version
                     self._announced_counts[device_id] += 1
-                    rounds[head.cluster_id] = max(head.round, rounds.get(head.cluster_id, 0))
 
     def count_expected_versions(self) -> dict[str, int]:
         return self._announced_counts | self.index.count_saved_versions()

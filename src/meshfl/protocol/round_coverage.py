@@ -14,10 +14,10 @@ from meshfl.protocol.index_runs import decode_runs, encode_runs
 from meshfl.protocol.records import ClusterEntry, Epoch, FinalRounds
 
 _ROUND_LIMIT = (1 << 32) - 1
-# No cluster identifier starts with it.
+# An earlier store may list an ended cluster's last round under this prefix and its identifier.
 _FINAL_PREFIX = "/"
 
-# By cluster identifier or build_final_key, a non-empty set of rounds; see protocol.index_runs.
+# By cluster identifier, a non-empty set of rounds; see protocol.index_runs.
 RoundCoverage = dict[str, bytes]
 
 
@@ -43,11 +43,6 @@ def merge_coverage(
     return merged
 
 
-def build_final_key(cluster_id: str) -> str:
-    """Return the key of the rounds that nodes saw as the last saved one of an ended cluster."""
-    return _FINAL_PREFIX + cluster_id
-
-
 def _find_last_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> dict[str, int]:
     """Return, by cluster, the highest round in `coverage` or in the final rounds of `epoch`."""
     last_rounds = dict(epoch.record.final_rounds)
@@ -64,11 +59,20 @@ def list_final_rounds(
     """Return the final rounds of the record after `epoch`, whose collect wave had `coverage`."""
     last_rounds = _find_last_rounds(coverage, epoch)
     for head in (entry.head for entry in epoch.record.clusters):
-        # A head that no node reports may have no witnesses, and gets none once its cluster ends.
-        last_rounds[head.cluster_id] = max(head.round - 1, last_rounds.get(head.cluster_id, 0))
+        # A head that no connected node reports may be saved on absent witnesses.
+        last_rounds[head.cluster_id] = head.round
     for entry in next_clusters:
         last_rounds.pop(entry.head.cluster_id, None)
     return tuple(sorted(item for item in last_rounds.items() if item[1]))
+
+
+def has_all_heads(coverage: RoundCoverage | None, epoch: Epoch) -> bool:
+    """Return whether `coverage` has the rounds that `epoch` itself added."""
+    return all(
+        head.round in decode_rounds((coverage or {}).get(head.cluster_id, b""))
+        for head in (entry.head for entry in epoch.record.clusters)
+        if head.round and head.version == epoch.number
+    )
 
 
 def find_missing_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> RoundCoverage | None:

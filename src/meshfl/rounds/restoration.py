@@ -31,7 +31,7 @@ from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
 from meshfl.protocol.locations import SAFE_NODE_COUNT, count_locations
 from meshfl.protocol.records import Epoch, decode_indexes, encode_indexes
-from meshfl.protocol.round_coverage import RoundCoverage, find_missing_rounds
+from meshfl.protocol.round_coverage import RoundCoverage, find_missing_rounds, has_all_heads
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.witness_digests import (
@@ -104,6 +104,7 @@ class Restorer:
         "_has_unreachable_rounds",
         "_is_comparison_outdated",
         "_is_filter_pending",
+        "_is_head_unreported",
         "_is_new_disk",
         "_is_pass_conclusive",
         "_is_pass_due",
@@ -171,6 +172,8 @@ class Restorer:
         # At the root: a revoked device took part in the newest comparison, and the number of
         # revoked devices at the newest one that accounted for all rounds without any of them.
         self._has_revoked_voters, self._covered_revoked_count = False, 0
+        # At the root: the newest comparison lacked a head, which may merely be uncertified.
+        self._is_head_unreported = False
         # The requests for a comparison since the device last needed none.
         self._request_count, self._has_timer = 0, False
         # The comparisons that listed the device without a peer that can supply it.
@@ -248,14 +251,15 @@ class Restorer:
             voter_counts=count_locations(answer.domains or locations[:1]),
         )
         missing_rounds = find_missing_rounds(answer.coverage, head)
+        self._is_head_unreported = not (has_all_voters or has_all_heads(answer.coverage, head))
         if has_all_voters:
             lacking = replace(lacking, lost_rounds=missing_rounds)
-        elif missing_rounds:
+        elif missing_rounds or self._is_head_unreported:
             lacking = replace(lacking, has_unreachable_rounds=True)
             witness_filter = encode_filter(int.from_bytes(witness_filter) | ALL_OLDER_WITNESSES)
         self._has_revoked_voters = has_revoked_voters
         revoked_count = len(self._port.get_revoked_devices())
-        if has_revoked_voters:
+        if has_revoked_voters or self._is_head_unreported:
             self._schedule_request()
         elif not lacking.has_unreachable_rounds:
             self._covered_revoked_count = revoked_count
@@ -478,7 +482,7 @@ class Restorer:
         self._schedule_request()
 
     def _needs_round(self) -> bool:
-        if self._has_revoked_voters and self._tree.is_root:
+        if (self._has_revoked_voters or self._is_head_unreported) and self._tree.is_root:
             return True
         if self._has_unreachable_rounds and self._is_comparison_outdated:
             return True

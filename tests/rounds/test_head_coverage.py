@@ -1,0 +1,93 @@
+"""Readiness accounts for a cluster's last round, also if only absent witnesses hold it."""
+
+import pytest
+
+from meshfl.device.certification import Certifier
+from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.protocol.policy import SetSettings
+from meshfl.simulator.light_fleet import LightFleet
+from tests.rounds.support import (
+    find_nodes,
+    list_missing_copies,
+    list_saves,
+    revoke_devices,
+    run_to_round,
+    run_until_ready,
+)
+from tests.support.simulated_fleet import cut_off_nodes, start_simulation
+
+FLEET = LightFleet(13, 13, 1, mean_degree=12, round_interval_seconds=900)
+NODES = frozenset(range(13))
+LATE_NODE = 1
+
+
+def save_head_on_new_witnesses(simulation):
+    """Return the head's Save. Each earlier round has a holder that is no witness of the head."""
+    simulation.apply_action(StopNode(LATE_NODE, "crash"))
+    run_to_round(simulation, 3)
+    simulation.run_for(20)
+    simulation.apply_action(StartNode(LATE_NODE))
+    assert simulation.run_until(
+        lambda: LATE_NODE in find_nodes(simulation, list_saves(simulation, 99)[-1].witnesses), 5000
+    )
+    simulation.run_for(20)
+    *earlier_saves, head = list_saves(simulation, 99)
+    assert all(set(save.witnesses) - set(head.witnesses) for save in earlier_saves)
+    return head
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_a_blank_witness_is_unready_for_a_head_that_ended_after_all_nodes_restarted(profile):
+    with start_simulation(FLEET, profile) as simulation:
+        head = save_head_on_new_witnesses(simulation)
+        blank_node, *cut_nodes = find_nodes(simulation, head.witnesses)
+        other_nodes = sorted(NODES - {blank_node, *cut_nodes})
+        cut_off_nodes(simulation, set(cut_nodes))
+        for node in (blank_node, *other_nodes):
+            simulation.apply_action(StopNode(node, "crash"))
+        for node in other_nodes:
+            simulation.apply_action(StartNode(node))
+        simulation.run_for(1e-3)
+        simulation.issue_directive(other_nodes[0], SetSettings((("horizon", 8),)))
+        simulation.run_for(2000)
+        simulation.apply_action(StartNode(blank_node, "empty"))
+        simulation.run_for(3000)
+        assert simulation.get_hosts()[blank_node].count_restoring_devices()
+        simulation.apply_action(SetCuts(frozenset()))
+        for node in NODES:
+            run_until_ready(simulation, node)
+    assert list_missing_copies(simulation, [head]) == []
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("kept_index", range(3))
+def test_a_node_is_unready_while_the_last_witness_of_the_head_is_cut_off(profile, kept_index):
+    with start_simulation(FLEET, profile) as simulation:
+        revoked_ids = list(save_head_on_new_witnesses(simulation).witnesses)
+        [kept_node] = find_nodes(simulation, [revoked_ids.pop(kept_index)])
+        cut_off_nodes(simulation, {kept_node})
+        revoke_devices(simulation, revoked_ids)
+        hosts = {n: h for n, h in simulation.get_hosts().items() if h.specs and n != kept_node}
+        # The epoch that ends a cluster does not certify its head again.
+        simulation.issue_directive(max(hosts), SetSettings((("horizon", 8),)))
+        assert not simulation.run_until(
+            lambda: not any(host.count_restoring_devices() for host in hosts.values()), 3000
+        )
+        simulation.apply_action(SetCuts(frozenset()))
+        for node in hosts:
+            run_until_ready(simulation, node)
+
+
+def test_an_uncertified_head_does_not_delay_readiness_by_a_round_interval(monkeypatch):
+    with start_simulation(FLEET) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(20)
+        simulation.apply_action(StopNode(12, "crash"))
+        with monkeypatch.context() as patch:
+            patch.setattr(Certifier, "certify_heads", lambda *arguments: arguments[-1]())
+            simulation.run_for(900)
+        revoke_devices(simulation, [simulation.plan.placement.device_ids[11]])
+        for node in range(11):
+            run_until_ready(simulation, node, timeout_seconds=60)
+        simulation.run_for(200)
+        assert 4 < list_saves(simulation, 99)[-1].round < 9
