@@ -14,6 +14,6 @@ Only repeating the announcement was rejected on paper: the proposer can fail bef
 
 **Cost.** A frozen or paused cluster's witnesses travel in each round, as a training one's do. If a certification failed and no connected disk knows
 the one that followed, the list includes named devices that have yet to fetch the version. The same holds for a version that was succeeded without a
-certificate, because no connected device had its model. An ended cluster's unannounced last version stays unlisted while a named witness is absent.
+certificate, because no connected device had its model. For an absent named witness, see [the ended head](unannounced-ended-head.md).
 
 **Test.** `tests/rounds/test_missed_announcements.py`.

@@ -93,6 +93,38 @@ def test_the_newest_version_of_a_former_cluster_needs_all_witnesses(nodes, tmp_p
         run_command(*command, "--cluster", "c0")
 
 
+@pytest.mark.parametrize(
+    ("cluster_id", "round_number", "options"),
+    [
+        ("c0", 3, ("--all",)),
+        ("c0", 3, ()),
+        ("c0", 3, ("--cluster", "c0")),
+        ("c1", 3, ("--all",)),
+        ("c1", 7, ("--all",)),
+    ],
+)
+def test_export_writes_an_unannounced_version_unless_it_is_a_head(
+    nodes, monkeypatch, tmp_path, cluster_id, round_number, options
+):
+    def is_unannounced(row):
+        return (row["cluster_id"], row["round"]) == (cluster_id, round_number)
+
+    def get_body(bodies, path):
+        if "/v1/versions" not in path:
+            return dict.get(bodies, path.partition("?")[0])
+        include_unsaved = "include_unsaved=true" in path.lower()
+        return msgspec.json.encode([row for row in rows if row["witnesses"] or include_unsaved])
+
+    set_versions(nodes, c0=range(1, 4), c1=range(1, 8), c2=range(1, 8))
+    rows = msgspec.json.decode(nodes.bodies["/0/v1/versions"])
+    next(filter(is_unannounced, rows))["witnesses"] = []
+    for node in range(3):
+        update_body(nodes, f"/{node}/v1/fleet", has_former_clusters=True)
+    monkeypatch.setattr(QueryInsensitiveBodies, "get", get_body)
+    exported = run_json("export", *nodes.url_options, "--output", tmp_path, *options)
+    assert any(map(is_unannounced, exported)) == (round_number < 7)
+
+
 def test_a_gateway_cannot_vouch_for_former_clusters(nodes):
     fleet = msgspec.json.decode(nodes.bodies["/0/v1/fleet"])
     health = FleetHealth(8, 0, {"training": 6}, 0, 0, 0, 0, [], [])

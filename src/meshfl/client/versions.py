@@ -82,10 +82,12 @@ class VersionCatalog:
 
     def find_versions(self, selection: VersionSelection) -> VersionListing:
         found, warnings = self._query_nodes(selection), []
-        is_whole_fleet = self._is_whole_fleet()
-        if is_whole_fleet and self._describe_gaps(selection, found):
-            # A version is committed before it is saved.
+        # A version is committed before it is saved, and its cluster may end in between.
+        if self._is_whole_fleet() and self._fleet.has_former_clusters:
             found += self._query_nodes(selection, include_unsaved=True)
+        if self._is_whole_fleet() and self._describe_gaps(selection, found):
+            found += self._query_nodes(selection, include_unsaved=True, needs_page=True)
+        is_whole_fleet = self._is_whole_fleet()
         if self._errors:
             causes = format_names([f"{n.name}: {error.cause}" for n, error in self._errors.items()])
             warnings.append(f"{len(self._errors):,} of {self._node_count:,} nodes failed; {causes}")
@@ -109,14 +111,19 @@ class VersionCatalog:
                 found = [saved for saved in found if saved.cluster_id not in former_ids]
             elif former_ids or (selection.cluster_id is None and self._fleet.has_former_clusters):
                 gaps.append(f"{problem}, so query all nodes or select a present --cluster")
-        saved_versions = selection.select_versions(saved for saved in found if saved.witnesses)
-        return VersionListing(saved_versions, gaps, warnings)
+        listed = (saved for saved in found if saved.witnesses or self._is_past_version(saved))
+        return VersionListing(selection.select_versions(listed), gaps, warnings)
 
     def get_model(self, saved: SavedVersion) -> bytes:
         if holder := self._holders.get(saved.model_hash):
             with suppress(NodeError):
                 return holder.get_model(saved.model_hash)
         return self._create_gateway().get_fleet_model(saved)
+
+    def _is_past_version(self, saved: SavedVersion) -> bool:
+        """Return whether `saved` is no longer a head, so that no wave will announce its save."""
+        head_versions = {head.cluster_id: head.version for head in self._fleet.clusters}
+        return saved.version < head_versions.get(saved.cluster_id, self._fleet.epoch)
 
     def _is_whole_fleet(self) -> bool:
         expected_count = self._fleet.roster_size - self._fleet.revoked_voter_count
@@ -140,16 +147,17 @@ class VersionCatalog:
         return selection.describe_gaps(found, [*self._fleet.clusters, *former_heads])
 
     def _query_nodes(
-        self, selection: VersionSelection, include_unsaved: bool = False
+        self, selection: VersionSelection, include_unsaved: bool = False, needs_page: bool = False
     ) -> list[SavedVersion]:
+        """With `needs_page`, a selection of the newest versions also gets those before them."""
+        is_page = selection.version is not None or (selection.newest_only and needs_page)
+
         def list_versions(node: NodeClient) -> list[SavedVersion]:
-            is_one_version = selection.version is not None
-            needs_newest_page = selection.newest_only and include_unsaved
             return node.list_versions(
-                limit=MAX_LISTED_COUNT if is_one_version or needs_newest_page else None,
+                limit=MAX_LISTED_COUNT if is_page else None,
                 cluster_id=selection.cluster_id,
                 max_version=selection.version,
-                newest_only=selection.newest_only and not (is_one_version or include_unsaved),
+                newest_only=selection.newest_only and not is_page,
                 include_unsaved=include_unsaved,
             )
 
