@@ -192,11 +192,11 @@ def simulate_fleet(
 def _run_simulation(
     run: "RunRequest", link_profile: str, history_path: AnyPath | None, worker_count: int | None
 ) -> Report:
-    from meshfl.launcher.supervisor import catch_stop_signals
     from meshfl.report.progress import ProgressDisplay
     from meshfl.simulator.fleet_run import FleetSimulation, choose_node_count, choose_worker_count
     from meshfl.simulator.plan import SimulationOptions
     from meshfl.simulator.profiles import get_link_profile
+    from meshfl.stop_signals import catch_stop_signals
 
     rounds = run.rounds
     values = run.default_values | run.setting_values

@@ -41,7 +41,9 @@ def fleet(create_fleet):
 class Endpoint:
     """A transport and a LinkListener that records its calls."""
 
-    def __init__(self, fleet, node, carrier="dtls", *, directory=None, **overrides):
+    def __init__(
+        self, fleet, node, carrier="dtls", *, directory=None, stored_changes=(), **overrides
+    ):
         directory = directory or fleet.get_directory(node)
         config_path = directory / "node.toml"
         self.config = replace(
@@ -51,7 +53,7 @@ class Endpoint:
         self.credentials = Credentials(directory)
         self.changes = ChangeLog(self.credentials.verify_signature)
         provisioning = read_provisioning(config_path)
-        for signed_change in map(bytes, read_provisioned_changes(config_path)):
+        for signed_change in (*map(bytes, read_provisioned_changes(config_path)), *stored_changes):
             self.changes.add_change(signed_change)
         self.peers, self.frames, self.wire_bytes = {}, [], 0
         self.transport = create_transport(
@@ -529,5 +531,50 @@ def test_a_copy_with_a_certificate_that_release_0_3_renewed_is_refused(fleet, ca
         copy.transport.send_frame("node-0", b"copy")
         await await_condition(lambda: copy.transport.duplicates.is_refused)
         assert not original.transport.duplicates.is_refused
+
+    uvloop.run(run_scenario())
+
+
+@pytest.mark.parametrize("has_new_session", [True, False])
+def test_claim_of_a_reset_session_does_not_hide_later_claims(fleet, has_new_session):
+    with open_operator_state(fleet.state) as state:
+        for device_id in "abcde":
+            enroll_devices(state, [NewDevice(device_id, [get_device(fleet, 2).device_id])])
+    *earlier_changes, lost_change, last_change = state.registry.changes
+
+    async def publish_change(sender, receiver, signed_change):
+        sender.receive_change(signed_change)
+        await await_condition(lambda: signed_change in receiver.changes.signed_changes)
+
+    async def run_scenario():
+        sender, receiver = Endpoint(fleet, 0), Endpoint(fleet, 1)
+        await sender.deliver_frame(receiver, b"before")
+        for signed_change in earlier_changes:
+            await publish_change(sender, receiver, signed_change)
+        await receiver.stop()
+        receiver = Endpoint(fleet, 1)
+        if has_new_session:
+            await receiver.deliver_frame(sender, b"after")
+        await publish_change(sender, receiver, lost_change)
+        reset_session, *_ = sender.transport.change_driver.exchange.peers
+        reset_session.close()
+        await publish_change(sender, receiver, last_change)
+
+    uvloop.run(run_scenario())
+
+
+def test_transport_that_starts_revoked_does_not_wait_for_lagging_peers(fleet, monkeypatch):
+    monkeypatch.setattr(field, "REVOCATION_GRACE_SECONDS", 2 * TIMEOUT_SECONDS)
+    old_directory = fleet.get_directory(1)
+    with open_operator_state(fleet.state) as state:
+        replace_device(state, get_device(fleet, 1).device_id)
+
+    async def run_scenario():
+        Endpoint(fleet, 0).transport.block_peers(["node-1"], ["node-1"])
+        revoked = Endpoint(fleet, 1, directory=old_directory, stored_changes=state.registry.changes)
+        revoked.transport.dial_peers()
+        await await_condition(lambda: revoked.transport.get_link_states()["node-0"])
+        assert revoked.transport.change_driver.exchange.has_lagging_peer
+        await asyncio.wait_for(revoked.stop(), TIMEOUT_SECONDS)
 
     uvloop.run(run_scenario())

@@ -178,3 +178,21 @@ def test_a_refused_start_of_a_discarded_enrollment_is_no_duplicate(create_fleet)
     assert fleet.wait_for_exit(4) == ExitCode.REVOKED
     wait_for_epochs(fleet)
     assert "runs twice" not in "".join(map(fleet.read_log, range(4)))
+
+
+def test_a_discarded_node_stops_cleanly_while_it_asks_for_a_later_term(create_fleet):
+    fleet = create_fleet(5, 5, "uniform", "dtls")
+    copy, registry = copy_state(fleet), read_registry(fleet.state)
+    device_id = registry.device_ids[registry.nodes[4].initial_devices[0]]
+    # The kept replacement is the later one, so the peers refuse the discarded key.
+    for state in fleet.state, copy:
+        run_device_command(state, "replace", device_id)
+    fleet.start_all()
+    run_device_command(copy, "publish", "--keep", "local")
+    assert fleet.wait_for_exit(4) == ExitCode.REVOKED
+    log_length = len(fleet.read_log(4))
+    fleet.start_node(4)
+    wait_until(lambda: "opened a session" in fleet.read_log(4)[log_length:])
+    fleet.processes[4].terminate()
+    assert fleet.wait_for_exit(4) == ExitCode.STOPPED
+    assert "Traceback" not in fleet.read_log(4)

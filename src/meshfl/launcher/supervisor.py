@@ -2,10 +2,9 @@
 
 import signal
 import sys
-import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +23,7 @@ from meshfl.node.config import CONFIG_FILE
 from meshfl.node.preparation import ReadingRequest
 from meshfl.readings.fleet import Fleet
 from meshfl.report.progress import ProgressDisplay
+from meshfl.stop_signals import catch_stop_signals, handle_stop_signals
 
 POLL_INTERVAL_SECONDS = 0.05
 # Faults that are aimed at a phase need a quicker reaction.
@@ -78,7 +78,7 @@ def provision_nodes(plan: StatePlan, preloaded: PreloadedProcesses) -> None:
             preloaded.request_preparation(format_node_name(node), request)
 
     # As an exception, a signal removes the partial state and ends the preloaded processes.
-    with _handle_stop_signals(lambda _: sys.exit(128 + signal.SIGINT)):
+    with handle_stop_signals(lambda _: sys.exit(128 + signal.SIGINT)):
         plan.create_state(request_preparations)
 
 
@@ -150,24 +150,3 @@ def check_outcome(local_fleet: LocalFleet) -> None:
     halts = [f"devices halted on {reason}" for reason in local_fleet.observer.halt_reasons]
     if problems := [*local_fleet.failures, *halts]:
         raise MeshflError("\n".join(dict.fromkeys(problems)))
-
-
-@contextmanager
-def catch_stop_signals() -> Iterator[list[int]]:
-    """Yield a list that collects SIGINT and SIGTERM. Only the main thread receives signals.
-
-    An Event would deadlock if a second signal interrupted the handler of the first.
-    """
-    stop_signals: list[int] = []
-    with _handle_stop_signals(stop_signals.append):
-        yield stop_signals
-
-
-@contextmanager
-def _handle_stop_signals(handle_signal: Callable[[int], None]) -> Iterator[None]:
-    is_main_thread = threading.current_thread() is threading.main_thread()
-    with ExitStack() as stack:
-        for signal_number in (signal.SIGINT, signal.SIGTERM) if is_main_thread else ():
-            previous_handler = signal.signal(signal_number, lambda number, _: handle_signal(number))
-            stack.callback(signal.signal, signal_number, previous_handler)
-        yield

@@ -2,7 +2,7 @@
 
 import asyncio
 import socket
-from collections.abc import Container
+from collections.abc import Callable, Container
 from contextlib import closing
 from pathlib import Path
 
@@ -40,11 +40,15 @@ class ChangeListener:
 
 
 async def fetch_later_term(
-    config_path: Path, config: NodeConfig, store: SqliteStore, mesh_socket: socket.socket
+    config_path: Path,
+    config: NodeConfig,
+    store: SqliteStore,
+    mesh_socket: socket.socket,
+    is_stopping: Callable[[], bool],
 ) -> bool:
     """If the stored changes discard the node's directory, store a peer's later term.
 
-    Return whether there was one.
+    Return whether there was one. The wait ends early once `is_stopping()` is true.
     """
     credentials = Credentials(config_path.parent)
     errors: list[BaseException] = []
@@ -60,7 +64,7 @@ async def fetch_later_term(
         transport.duplicates.answers_challenges = False
         transport.apply_access_rules()
         task = asyncio.create_task(transport.run(listener))
-        await _wait_for_term(transport, changes)
+        await _wait_for_term(transport, changes, is_stopping)
         task.cancel()
         await asyncio.wait([task])
         await change_store.store_changes()
@@ -69,11 +73,13 @@ async def fetch_later_term(
     return changes.term > stored_term
 
 
-async def _wait_for_term(transport: Transport, changes: ChangeLog) -> None:
+async def _wait_for_term(
+    transport: Transport, changes: ChangeLog, is_stopping: Callable[[], bool]
+) -> None:
     loop, exchange = asyncio.get_running_loop(), transport.change_driver.exchange
     stored_term, start_time = changes.term, loop.time()
     transport.dial_peers()
-    while changes.term == stored_term:
+    while changes.term == stored_term and not is_stopping():
         newest_term = max((peer.claim.term for peer in exchange.peers.values()), default=0)
         is_downloading = newest_term > stored_term
         timeout_seconds = DOWNLOAD_TIMEOUT_SECONDS if is_downloading else CONTACT_TIMEOUT_SECONDS

@@ -29,6 +29,7 @@ from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFac
 from meshfl.node.speed_monitor import monitor_speed
 from meshfl.node.storage.data_directory import Identity, Stores, open_directory
 from meshfl.node.transport.selection import open_mesh_listener
+from meshfl.stop_signals import catch_stop_signals
 
 __all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
 
@@ -109,7 +110,13 @@ async def _serve(
     try:
         node = create_node()
     except RevokedError:
-        if not await fetch_later_term(options.config_path, config, stores.state, mesh_socket):
+        with catch_stop_signals() as stop_signals:
+            has_later_term = await fetch_later_term(
+                options.config_path, config, stores.state, mesh_socket, lambda: bool(stop_signals)
+            )
+        if stop_signals:
+            return
+        if not has_later_term:
             raise
         node = create_node()
     with closing(node):

@@ -85,7 +85,7 @@ class Peer:
     dial_count: int = 0
     dialer: asyncio.Task[None] | None = None
     host_check: asyncio.Task[None] | None = None
-    # When the peer last dialed from another host than the configured one, or `dial_peers` ran.
+    # When a session was last requested without a held record, such as after a host mismatch.
     mismatch_time: float = -math.inf
     # When the newest session that this node dialed was established.
     dialed_session_time: float = -math.inf
@@ -165,6 +165,7 @@ class FieldTransport(Transport):
         )
 
     async def run(self, listening_socket: socket.socket) -> None:
+        was_revoked = self._changes.is_revoked(self._credentials.certificate)
         await self._carrier.start(listening_socket)
         self._is_listening.set()
         try:
@@ -172,7 +173,8 @@ class FieldTransport(Transport):
                 await self._measure_loop_lag(LAG_INTERVAL_SECONDS)
                 self._close_expired_sessions()
         finally:
-            await self._pass_on_own_revocation()
+            if not was_revoked:
+                await self._pass_on_own_revocation()
             for peer in list(self._peers.values()):
                 self._remove_peer(peer)
             self._carrier.close()
@@ -217,8 +219,7 @@ class FieldTransport(Transport):
 
     def dial_peers(self) -> None:
         for peer in map(self._get_peer, self._addresses):
-            peer.mismatch_time = time.monotonic()
-            self._start_dialer(peer)
+            self._request_session(peer)
 
     def admit_session(self, session: Session) -> None:
         try:
@@ -281,6 +282,11 @@ class FieldTransport(Transport):
         peer = self._peers.get(session.certificate.name)
         if peer is None or peer.name not in self._addresses or session not in peer.sessions:
             return
+        if decode_record(lost_record)[0] != RecordKind.HOST:
+            # Revisions and verdicts are valid only on their own session, so these are not resent.
+            if session is peer.sessions[-1]:
+                self._request_session(peer)
+            return
         self.count_packet(self._carrier.packet_overhead_bytes + len(lost_record))
         if session is peer.sessions[-1]:
             self._hold_record(peer, lost_record)
@@ -326,6 +332,10 @@ class FieldTransport(Transport):
             peer.held_records.append(record)
         self._start_dialer(peer)
 
+    def _request_session(self, peer: Peer) -> None:
+        peer.mismatch_time = time.monotonic()
+        self._start_dialer(peer)
+
     def _start_dialer(self, peer: Peer) -> None:
         if peer.name in self._addresses and (peer.dialer is None or peer.dialer.done()):
             peer.dialer = asyncio.create_task(self._dial_peer(peer, self._addresses[peer.name]))
@@ -368,8 +378,7 @@ class FieldTransport(Transport):
         """Dial a peer that has dialed from another host than `address`, where a copy may run."""
         with suppress(OSError):
             if not await resolves_to_host(address, session.get_remote_host()):
-                peer.mismatch_time = time.monotonic()
-                self._start_dialer(peer)
+                self._request_session(peer)
 
     def _compare_sessions(self, peer: Peer) -> None:
         if len(peer.sessions) == SESSIONS_PER_PEER:
