@@ -6,6 +6,6 @@
 
 **Cause.** The handler inspected every sensor without yielding, so posts and the protocol waited for as long.
 
-**Fix.** It gives way after each 5 ms, as other listings do. The scrape itself is no faster.
+**Fix.** It gives way after each 50 ms. The scrape itself is no faster.
 
 **Test.** `tests/node/test_slow_routes.py`.

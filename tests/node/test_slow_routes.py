@@ -13,19 +13,20 @@ def test_the_metrics_let_the_node_run_between_slow_sensors(monkeypatch):
     def get_sensor_status(index):
         time.sleep(metrics.MAX_SLICE_SECONDS)
         events.append(index)
+        asyncio.get_running_loop().call_soon(run_node)
 
-    async def run_node():
+    def run_node():
         events.append("turn")
         node.host.specs.pop(1, None)
 
     node, events = MagicMock(), []
     node.host.specs = {index: MagicMock(index=index) for index in range(3)}
     node.forecasting.workload.get_sensor_status = get_sensor_status
-    node.driver.request_gate.wait_for_listing_turn = run_node
     monkeypatch.setattr(metrics, "find_stale_causes", lambda *_: [])
     asyncio.run(metrics.NodeCollector(node, MagicMock()).inspect_sensors())
     assert [event for event in events if event != "turn"] == [0, 2]
-    assert events[-2:] == ["turn", 2]
+    assert events[:3] == [0, "turn", 2]
+    assert not node.driver.request_gate.mock_calls
 
 
 def test_unanswered_listings_do_not_block_the_download_of_a_model():

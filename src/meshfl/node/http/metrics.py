@@ -1,5 +1,6 @@
 """Prometheus metrics of a node. None is labeled by device or holds a reading's value."""
 
+import asyncio
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -17,8 +18,9 @@ from meshfl.node.http.staleness import StaleCause, find_stale_causes
 from meshfl.node.http.views import build_fleet_info
 from meshfl.protocol.status import State
 
-# The inspection of sensors lets the node run after this time.
-MAX_SLICE_SECONDS = 0.005
+# The inspection of sensors lets the node run after this time. It takes no turn at the request gate,
+# where a scrape of a busy node would exceed Prometheus's timeout.
+MAX_SLICE_SECONDS = 0.05
 
 
 class NodeCollector(Collector):
@@ -126,7 +128,7 @@ class NodeCollector(Collector):
         slice_end_time = time.monotonic() + MAX_SLICE_SECONDS
         for index in list(node.host.specs):
             if time.monotonic() >= slice_end_time:
-                await node.driver.request_gate.wait_for_listing_turn()
+                await asyncio.sleep(0)
                 slice_end_time = time.monotonic() + MAX_SLICE_SECONDS
             if (spec := node.host.specs.get(index)) is None:
                 continue

@@ -79,7 +79,8 @@ class Checkpointer:
     def close(self) -> None:
         os.close(self._descriptor)
 
-    def _retry_failed_sync(self) -> None:
+    def rewrite_unsynced_pages(self) -> None:
+        """Let every connection read the checkpointed pages from the database file again."""
         if not self.has_sync_failed:
             return
         # After a failed fsync, the kernel takes the pages for clean, or drops them.
@@ -88,7 +89,11 @@ class Checkpointer:
             for page_number, page in {frame.page_number: frame.page for frame in frames}.items():
                 file.seek((page_number - 1) * PAGE_BYTES)
                 file.write(page)
-        self._sync_database()
+
+    def _retry_failed_sync(self) -> None:
+        if self.has_sync_failed:
+            self.rewrite_unsynced_pages()
+            self._sync_database()
 
     def _sync_database(self) -> None:
         try:

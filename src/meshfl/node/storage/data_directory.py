@@ -164,16 +164,22 @@ def open_store(
                 "%s ends inside a frame: a write was interrupted, or the file was truncated",
                 get_log_path(path),
             )
-        try:
-            # An interrupted checkpoint can leave intact rows of different commits. That is
-            # harmless for readings, but not for votes.
-            store = cleanup.enter_context(open_intact_store(path, remove_redundant_log=is_readings))
-            check_owner(store.read_value(IDENTITY_KEY))
-            # Rows can be intact and still refer to rows that are gone.
-            read_states(store)
-        except CorruptStoreError as error:
-            logger.error("%s", error)
-            cleanup.close()
+        # SQLite reports a failed read as corruption, so only a repeated finding counts.
+        for _ in range(2):
+            try:
+                # An interrupted checkpoint can leave intact rows of different commits. That is
+                # harmless for readings, but not for votes.
+                store = open_intact_store(path, remove_redundant_log=is_readings)
+                cleanup.enter_context(store)
+                check_owner(store.read_value(IDENTITY_KEY))
+                # Rows can be intact and still refer to rows that are gone.
+                read_states(store)
+                break
+            except CorruptStoreError as error:
+                cause = str(error)
+                cleanup.close()
+        else:
+            logger.error("%s", cause)
             with salvage_rows(path) as rows:
                 check_owner(rows.get(IDENTITY_KEY))
                 _replace_corrupt_store(path, rows)

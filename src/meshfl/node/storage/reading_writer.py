@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from meshfl.errors import StorageError
+from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.node.event_loop import yield_until_idle
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
@@ -75,7 +75,11 @@ class ReadingWriter:
                 )
             raise StorageError("the readings were not stored: the disk is full or failing")
         async with self._window_lock:
-            await self._apply_entries(entries)
+            try:
+                await self._apply_entries(entries)
+            except CorruptStoreError as error:
+                # The entries are durable, so the request must not be reported as failed.
+                self._fail_node(error)
 
     async def _apply_entries(self, entries: Entries) -> None:
         entries = entries.take(entries["device"].argsort(kind="stable"))

@@ -207,7 +207,7 @@ class SqliteStore:
         self._record_commit(sync_file=not self._checkpointer)
         try:
             self._run_checkpoint()
-        except UnavailableStoreError as error:
+        except StorageError as error:
             self._revert_commit(previous_rows, error)
             raise
         self._deferred_rows.clear()
@@ -356,10 +356,12 @@ class SqliteStore:
                 rows[key] = value
         return rows
 
-    def _revert_commit(self, previous_rows: WriteBatch, cause: UnavailableStoreError) -> None:
+    def _revert_commit(self, previous_rows: WriteBatch, cause: StorageError) -> None:
         try:
+            if self._checkpointer:
+                self._checkpointer.rewrite_unsynced_pages()
             self._commit_batch(previous_rows)
-        except (sqlite3.DatabaseError, OSError):
+        except (sqlite3.DatabaseError, OSError, CorruptStoreError):
             raise UncertainWriteError(str(cause)) from None
         self._record_commit(sync_file=True)
 
