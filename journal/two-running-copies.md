@@ -12,6 +12,8 @@ both.
 **Fix.** The roster names one boot per node and incarnation. A record confirms no other, and ends the confirmation and
 the voucher of any other. A boot's claim travels with its request for a marker, so the epoch that confirmed it before
 still does. A claim from before the present name is ignored, so a dead boot cannot displace its successor.
+A root that joins another tree drops its claims. One that stays a root may still name a copy that has stopped; the
+original then counts as restarted, until the next epoch.
 
 Only the nodes numbered below 1,024 are named, or below 256 on field links.
 
