@@ -358,8 +358,7 @@ class Node:
             case Enrollment() if change.spec.index not in self.changes.revoked_devices:
                 self._apply_enrollment(change, now)
             case DeviceReset() if change.index in self.host.specs:
-                self.host.stop_device(change.index, now)
-                self.host.start_device(change.index, now, wipe=True)
+                self.host.reset_device(change.index, now)
             case DeviceRevocation():
                 if spec := self.host.specs.get(change.index):
                     del self.device_indexes[spec.device_id]

@@ -105,11 +105,11 @@ class Restorer:
         "_is_comparison_outdated",
         "_is_filter_pending",
         "_is_head_unreported",
-        "_is_new_disk",
         "_is_pass_conclusive",
         "_is_pass_due",
         "_member",
         "_needs_all_rounds",
+        "_needs_early_round",
         "_omission_epoch",
         "_pass",
         "_platform",
@@ -165,7 +165,7 @@ class Restorer:
         # The disk is known to lack versions, and the device cannot tell which.
         self._needs_all_rounds = replica.first_unrestored_version == 0 or replica.durable.is_empty
         # The whole node started blank, so an operator is probably waiting for it.
-        self._is_new_disk = replica.head.number < 0 and platform.archive.is_empty()
+        self._needs_early_round = replica.head.number < 0 and platform.archive.is_empty()
         # As of the newest comparison, which a new holder or a revocation can outdate.
         self._has_unreachable_rounds = self._is_comparison_outdated = False
         self._has_uncovered_revocation = False
@@ -206,6 +206,11 @@ class Restorer:
     def _may_lack_versions(self) -> bool:
         has_fetched = self._pass is not None and self._pass.model_bytes > 0
         return has_fetched or self._replica.first_unrestored_version is not None
+
+    def request_confirmation(self) -> None:
+        """Ask for early rounds until the device is confirmed, as on a new disk."""
+        self._needs_early_round = True
+        self._schedule_request()
 
     def draw_nonce(self) -> int:
         return self._member.draw_nonce()
@@ -429,7 +434,7 @@ class Restorer:
             and self._get_succession().check_revocations()
         ):
             self._invalidate_comparison()
-        if self._is_new_disk and not self._replica.is_confirmed:
+        if self._needs_early_round and not self._replica.is_confirmed:
             self._schedule_request()
         if self._pass or self._is_pass_due or self._replica.first_unrestored_version is not None:
             self._continue_restoration()
@@ -488,7 +493,7 @@ class Restorer:
             return True
         if not self._replica.is_confirmed:
             # A few unconfirmed devices cause no early round, and a radio cannot afford one.
-            return self._is_new_disk and not self._port.has_field_links
+            return self._needs_early_round and not self._port.has_field_links
         is_blocked = self._needs_all_rounds and self._has_unreachable_rounds
         return self._may_lack_versions() and self._pass is None and not is_blocked
 
