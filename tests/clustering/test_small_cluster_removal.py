@@ -9,27 +9,29 @@ from meshfl.protocol.records import ClusterEntry, Version
 
 
 @pytest.mark.parametrize(
-    ("member_counts", "is_frozen", "exceptions", "expected"),
+    ("member_counts", "is_frozen", "exceptions", "was_frozen", "expected"),
     [
-        ((2, 5), False, (), [1]),
-        ((2, 5), False, ("g-0",), None),
-        ((2, 5), False, ("g-1",), None),
-        ((2, 0), False, ("g-1",), None),
-        ((2, 5), True, (), None),
-        ((2, 5), True, ("g-0",), [1]),
+        ((2, 5), False, (), False, [1]),
+        ((2, 5), False, ("g-0",), True, None),
+        ((2, 5), False, ("g-1",), False, None),
+        ((2, 0), False, ("g-1",), False, None),
+        ((2, 5), True, (), True, None),
+        ((2, 5), True, ("g-0",), True, [1]),
+        ((2, 5), True, ("g-0",), False, None),
     ],
 )
+@pytest.mark.parametrize("model_hash", [b"model", b""])
 def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
-    monkeypatch, member_counts, is_frozen, exceptions, expected
+    monkeypatch, member_counts, is_frozen, exceptions, was_frozen, expected, model_hash
 ):
     monkeypatch.setattr(epoch_builder, "keep_clusters", lambda _, indexes: indexes)
     entries = tuple(
-        ClusterEntry(Version(f"g-{index}", model_hash=b"model"), count, answered_count=count)
+        ClusterEntry(Version(f"g-{index}", model_hash=model_hash), count, answered_count=count)
         for index, count in enumerate(member_counts)
     )
     policy = Policy(is_frozen=is_frozen, freeze_exceptions=exceptions)
     record = ProposeRecord(frozenset(), b"partition", entries, policy)
     kept = epoch_builder._remove_small_clusters(
-        record, is_surveyed=not is_frozen, needs_version=True
+        record, Policy(is_frozen=was_frozen), is_surveyed=not is_frozen, needs_version=True
     )
     assert kept == expected

@@ -98,7 +98,8 @@ async def _extend_body(
         async with asyncio.timeout_at(deadline):
             while len(body) <= limit_bytes and (chunk := await request.content.readany()):
                 body += chunk
-    except (OSError, HttpProcessingError, web.RequestPayloadError):
+    # aiohttp raises RuntimeError if the connection closed before the read.
+    except (OSError, RuntimeError, HttpProcessingError, web.RequestPayloadError):
         raise InputError("the request body is incomplete") from None
 
 
