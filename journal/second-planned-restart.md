@@ -9,9 +9,12 @@ The third boot got its voucher, but the fleet had no quorum.
 
 **Fix.** It adds that record if the record [names](two-running-copies.md) this boot and follows a listed one. No other
 boot can be confirmed by it, which is what the seal must prove.
+A further test found the same stall if only some of a node's devices had committed
+(`partly_committed_node_loses_seal`). The new seal now lists the others too, without a bound on their versions.
 
 **Cost.** About 43 bytes of seal. An unnamed node lacks that proof, so such a stop still counts as a crash. That matters
 only if the majority of a fleet of over 256 nodes depends on it.
 
-**Test.** `test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum` in
+**Test.** `test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum` and
+`test_a_partly_confirmed_node_seals_its_other_vouched_devices_too` in
 `tests/simulator/test_planned_restart.py`. The search's scope `resealed_original` has no violation in 919,602 states.

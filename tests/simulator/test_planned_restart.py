@@ -5,6 +5,7 @@ import pytest
 from experiments import unsafe_consensus
 from meshfl.checker.verify import verify_entries
 from meshfl.consensus.freshness import FreshnessRelay
+from meshfl.consensus.replica import ReplicaCore
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.group_commit import GroupCommit
 from meshfl.protocol.history import Propose, Save, Vote, Vouch
@@ -105,6 +106,24 @@ def test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, dela
         assert any(entry.node == f"node-{node}" for entry in votes)
         simulation.run_for(delay_seconds)
         restart_node(simulation, node, down_seconds=4)
+        assert simulation.run_until(lambda: is_training(simulation), 30)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_a_partly_confirmed_node_seals_its_other_vouched_devices_too(monkeypatch, node):
+    with start_with_one_node_down(900) as simulation:
+        *_, index = simulation.plan.placement.node_ranges[node]
+        can_confirm = ReplicaCore.can_confirm
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                ReplicaCore, "can_confirm", lambda core: core.index == index and can_confirm(core)
+            )
+            restart_node(simulation, node)
+            assert collect_entries(simulation, 5)
+            simulation.apply_action(StopNode(node, "shutdown"))
+            simulation.run_for(4)
+        simulation.apply_action(StartNode(node))
         assert simulation.run_until(lambda: is_training(simulation), 30)
     check_promises(simulation)
 

@@ -81,6 +81,13 @@ class ReplicaCore(Acceptor):
         """Return whether the head names another boot of this node."""
         return self._names_other_boot(self.head, (self.boot.nonce,))
 
+    def can_renew_voucher(self) -> bool:
+        """Return whether a new seal may list this replica, although it is not confirmed.
+
+        Its disk was vouched for, and that seal counts only on the records that name this boot.
+        """
+        return self.boot.needs_name and bool(self._sealed_hashes)
+
     def can_extend_seal(self, epoch: Epoch) -> bool:
         """Return whether a vouched boot that stops unconfirmed may add `epoch` to its seal.
 
@@ -124,10 +131,7 @@ class ReplicaCore(Acceptor):
         return WRITE
 
     def get_version_bound(self) -> int | None:
-        """Return a bound on the versions that any boot has served; None unless confirmed.
-
-        A seal may list only the replicas that have one.
-        """
+        """Return a bound on the versions that any boot has served; None unless confirmed."""
         if self.status is not VoterStatus.CONFIRMED:
             return None
         if self.cluster_id is None:

@@ -140,7 +140,8 @@ class SealExchange:
             # Newer records may have confirmed another boot of the earlier seal's disk.
             return self._vouched and self._extend_seal(self._vouched)
         hashes = {key for replica in replicas.values() for key in replica.list_epoch_hashes()}
-        devices = BitMap.union(*devices_by_bound.values()).serialize()
+        renewed = BitMap(i for i, replica in replicas.items() if replica.core.can_renew_voucher())
+        devices = renewed.union(*devices_by_bound.values()).serialize()
         bounds = tuple((bound, indexes.serialize()) for bound, indexes in devices_by_bound.items())
         abandoned = {
             index: event
