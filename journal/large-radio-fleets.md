@@ -139,3 +139,24 @@ On imperfect links with 20,000 devices, all 12 runs now get a model and save eve
 - A moved subtree stays counted on its former path until the next wave. The root counted up to 931,000 of 400,000 devices,
   which inflates `min_awaited_count`, and may cause needless elections.
 - With seed 8, the first validation took 49 s instead of 5. It was not traced.
+
+## With release 0.4.0
+
+One run each. The first two preceded the release's last changes to the protocol.
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| 400,000 devices on imperfect links | Epoch 1 confirmed 4 to 10%; no model for 99% in 40 minutes | It confirms 97%. Versions are saved at 2,906 and 3,369 s, and 99% serve one by 3,390 s |
+| `feeders`, 20,000 devices, seed 3 | 44 devices violated P4 | No violation, and a lag of at most 1 round |
+| `feeders`, 2,000 devices, seed 205, no uplinks | No model in 600 s | 245 s |
+
+These runs found [held marker requests](markers-in-choice-waves.md) and [a storm of witness polls](witness-poll-storm.md).
+The causes of the last two rows' former results were not traced. Any protocol change alters a seed's trace, so one run does
+not show that those causes are gone.
+
+Radio seed 489 of the fault campaign takes 13 minutes, and passes. It is no livelock: 1,164 devices on `wisun-50` are under cuts
+and 50% churn for hours, and send a steady 0.1 to 0.7 packets per device and second.
+
+**Slow, and left so.** A repeated choice wave lists the devices that have answered, and each hop stores that request whole. That is
+probably why the two repeats at 400,000 devices took 777 and 387 s, against 210 s for the first wave. The collect wave of round 1 took
+721 s, which was not traced.
