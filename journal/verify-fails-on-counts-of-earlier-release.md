@@ -5,8 +5,9 @@ fleet that was upgraded just after a partition had an `overcount`.
 
 **Cause.** The first record of this release inherits the former's upper bounds.
 
-**Fix.** After a record of an earlier release, `overcount` applies once every device has a label.
-Counting the excess as a surplus failed: it also excused stalls.
+**Fix.** After a record of an earlier release, and until every device has a label, a count may reach the
+roster's size, and rise only by joiners. Counting the excess as a surplus failed: it also excused
+stalls. Skipping the rule failed an independent check: a count of 100,000 among 700 devices passed.
 
 **Test.** `test_a_count_of_release_0_3_is_excused_until_all_have_labels` in
 `tests/checker/test_liveness.py`.

@@ -166,9 +166,19 @@ def test_a_count_above_the_recounted_members_fails_without_a_stall():
     assert get_rules(verify_entries(entries)) == {"overcount"}
 
 
-@pytest.mark.parametrize(("unlabeled", "expected"), [([4], set()), ([], {"overcount"})])
-def test_a_count_of_release_0_3_is_excused_until_all_have_labels(unlabeled, expected):
-    entries = build_versionless_epochs(3, DEVICES, member_count=6)
+@pytest.mark.parametrize(
+    ("unlabeled", "member_count", "expected"),
+    [([4], 5, set()), ([4], 6, {"overcount"}), ([], 5, {"overcount"})],
+)
+def test_a_count_of_release_0_3_is_excused_until_all_have_labels(unlabeled, member_count, expected):
+    entries = build_versionless_epochs(3, DEVICES)
+    head = events.HeadSummary("c2", member_count, 0, 0, "r0", "", "")
+    entries = [
+        replace(entry, event=replace(entry.event, heads=(*entry.event.heads, head)))
+        if isinstance(entry.event, events.Propose)
+        else entry
+        for entry in entries
+    ]
     entries = change_events(entries, events.Propose, unlabeled=encode_indexes(unlabeled))
     entries = [
         entry

@@ -92,18 +92,31 @@ def _list_joiners(record: Propose) -> BitMap:
 
 def check_member_counts(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
     has_upper_bounds = any(not first.settings for first in islice(log.records.values(), 1))
+    bounds: dict[str, int] = {}
     for record, recounts, max_total in recount_members(evidence, log):
         # Releases up to 0.3.0 recorded upper bounds, which stay until every device has a label.
         is_earlier_release = record.epoch_hash not in evidence.collected
         has_upper_bounds = has_upper_bounds and bool(record.unlabeled)
         has_upper_bounds |= is_earlier_release and not record.settings
-        if is_earlier_release or has_upper_bounds:
+        previous_bounds, bounds = bounds, {}
+        if is_earlier_release:
             continue
         counts = [("all clusters", sum(head.member_count for head in record.heads), max_total)]
         counts += [
             (head.cluster_id, head.member_count, member_count + surplus)
             for head, _, member_count, surplus, _ in recounts
         ]
+        if has_upper_bounds:
+            # Such a bound is at most the roster, and rises only by the cluster's joiners.
+            bounds = {
+                head.cluster_id: max(head.member_count, head.max_member_count or 0)
+                for head in record.heads
+            }
+            size = len(expand_ranges(record.roster))
+            counts = [
+                (head.cluster_id, head.member_count, previous_bounds.get(head.cluster_id, size))
+                for head in record.heads
+            ]
         for name, recorded_count, max_count in counts:
             if recorded_count > max_count:
                 message = (
