@@ -6,7 +6,7 @@ Each function saves its signed changes in the registry. meshfl.admin.publishing 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
+from functools import cached_property, partial
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple
@@ -42,17 +42,22 @@ from meshfl.node.changes import (
     CertificateRevocation,
     Change,
     DeviceReset,
+    Enrollment,
     LinkChange,
     NodeContact,
     RevocationBatch,
     build_enrollment_batch,
     list_chain_hashes,
+    open_change,
     sign_change,
+    skip_verification,
+    split_change,
 )
 from meshfl.node.config import NodeEntry, Provisioning
 from meshfl.node.files import write_file
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
+from meshfl.readings.identifiers import normalize_identifier
 
 # In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 25,000 enrollments.
 MAX_CHANGE_BYTES = 6_000_000
@@ -74,12 +79,34 @@ class FleetIndex:
         self.devices = {name: index for index, name in enumerate(registry.device_ids) if name}
         self.nodes = {r.entry.name: r for r in registry.nodes if r.entry.device_count}
         self.hosts = registry.map_device_hosts()
+        self._registry = registry
 
     def find_device(self, device_id: str) -> int:
-        if device_id not in self.devices:
-            message = f"the fleet has no device {device_id!r}, or it is revoked"
-            raise FieldError(message, "device_id", device_id)
-        return self.devices[device_id]
+        """Accept an equivalent spelling, unless the fleet has ever had several of them."""
+        if device_id in self.devices:
+            return self.devices[device_id]
+        spellings = self._spellings.get(normalize_identifier(device_id), set())
+        matches = sorted(spelling for spelling in spellings if spelling in self.devices)
+        if matches and len(spellings) == 1:
+            return self.devices[matches[0]]
+        message = f"the fleet has no device {device_id!r}, or it is revoked"
+        if matches:
+            message += f"; give the exact spelling for {format_names(list(map(ascii, matches)))}"
+        raise FieldError(message, "device_id", device_id)
+
+    @cached_property
+    def _spellings(self) -> dict[str, set[str]]:
+        """The identifiers of all devices, including revoked ones, by normalized form."""
+        specs: list[DeviceSpec] = []
+        for record in self._registry.nodes:
+            specs += msgpack.decode(record.initial_specs, type=list[DeviceSpec])
+        for signed_change in self._registry.changes:
+            changes = split_change(open_change(signed_change, skip_verification), None)
+            specs += (change.spec for change in changes if isinstance(change, Enrollment))
+        spellings = defaultdict(set)
+        for spec in specs:
+            spellings[normalize_identifier(spec.device_id)].add(spec.device_id)
+        return spellings
 
     def get_contact(self, index: int) -> NodeContact:
         record = self.hosts[index]

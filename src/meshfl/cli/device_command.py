@@ -138,9 +138,11 @@ def run_revoke(
         raise InputError("give either DEVICE_ID or --from FILE")
     selection = open_device_ids(path) if path else nullcontext([device_id or ""])
     with selection as device_ids, open_fleet_change(state, urls or ()) as change:
+        previous_count = change.state.registry.device_ids.count(None)
         entries = revoke_devices(change.state, device_ids, force=force)
         if path:
-            print(f"Revoked {len(set(device_ids)):,} devices on {len(entries):,} nodes.")
+            revoked_count = change.state.registry.device_ids.count(None) - previous_count
+            print(f"Revoked {revoked_count:,} devices on {len(entries):,} nodes.")
         else:
             [entry] = entries
             print(f"Revoked {device_id}; {entry.name} has {entry.device_count} devices left.")
