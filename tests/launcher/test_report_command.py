@@ -83,3 +83,15 @@ def test_missing_and_mismatched_inputs_are_explained(run_directory, tmp_path):
         run_command("report", fleet_path, tmp_path)
     with pytest.raises(InputError, match="devices that are not in"):
         run_command("report", generate_fleet(tmp_path / "other", 30, days=7).path, state)
+
+
+@pytest.mark.parametrize(("history_node", "data_node"), [(1, 0), (0, 1)])
+def test_collect_refuses_the_files_of_another_node(
+    run_directory, tmp_path, history_node, data_node
+):
+    state, output_path = run_directory / "state", tmp_path / "node-0.xz"
+    options = ["--history", state / f"node-{history_node}/history.jsonl", "--output", output_path]
+    options += ["--data-dir", state / f"node-{data_node}/data"]
+    with pytest.raises(InputError, match="node-1, but CONFIG is that of node-0"):
+        run_command("collect", state / "node-0/node.toml", *options)
+    assert not output_path.exists()

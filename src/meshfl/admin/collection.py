@@ -12,8 +12,10 @@ from typing import NamedTuple
 from meshfl.admin.compaction import merge_entries, reduce_persist_events, sum_traffic
 from meshfl.checker.files import read_history
 from meshfl.client.results import encode_results
+from meshfl.errors import InputError
 from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.node.config import NodeConfig
+from meshfl.node.storage.data_directory import read_identity
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.history import Entry, Serve
 from meshfl.protocol.records import Version
@@ -74,7 +76,17 @@ def collect_results(
 ) -> CollectedResults:
     # The history is read first: on a running node, the store then has every version that it names.
     entries = list(sum_traffic(list(read_history(history_path))))
+    if other_node := next((entry.node for entry in entries if entry.node != config.name), None):
+        raise InputError(
+            f"--history {history_path} has entries of {other_node}, but CONFIG is that of "
+            f"{config.name}; pass the file that {config.name} wrote"
+        )
     with open_snapshot(data_directory) as store:
+        if (owner := read_identity(store)) and owner.node != config.name:
+            raise InputError(
+                f"--data-dir {data_directory} belongs to {owner.node}, but CONFIG is that of "
+                f"{config.name}; pass the data directory of {config.name}"
+            )
         settings = read_newest_epoch(store).record.policy.override_settings(config.settings)
         versions = [stored.version for stored in list_versions(store)]
         models = {
