@@ -5,10 +5,14 @@ import shutil
 
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from meshfl.admin.discovery import connect_fleet
+from meshfl.cli.status_command import print_clusters
 from meshfl.client.results import read_results
+from meshfl.client.status import build_status
 from meshfl.launcher.collected_run import load_run
+from meshfl.node.config import read_node_list
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.served import find_member_rows
 from tests.support.commands import revoke_devices, run_command
@@ -79,3 +83,32 @@ def test_report_counts_the_rounds_after_a_recovery(tmp_path, uniform_fleet, star
     assert run_command("report", uniform_fleet, "state", *OUTPUT_OPTIONS).exit_code == 0
     rounds = [entry["round"] for entry in read_outputs(tmp_path)[0]["rounds"]]
     assert [rounds.count(number) for number in (1, 2, 3)] == [2, 2, 2]
+
+
+def test_status_omits_a_cluster_without_members(tmp_path, start_up, capsys):
+    start_up().wait_for_output("round 2 served")
+    client = connect_fleet(tmp_path / "state")
+    fleet = client.get_fleet()
+    [cluster] = fleet.clusters
+    fleet = replace(fleet, clusters=[cluster, replace(cluster, cluster_id="empty", member_count=0)])
+    print_clusters(build_status(client.get_summaries(), fleet), fleet)
+    output = capsys.readouterr().out
+    assert f"\n{cluster.cluster_id} " in output and "\nempty " not in output
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="`up` reads no history of a node started by hand"
+)
+def test_rounds_end_after_the_replacement_of_half_the_nodes(tmp_path, start_up, start_command):
+    up, state = start_up("--nodes", 4, "--rounds", 40), tmp_path / "state"
+    up.wait_for_output("round 2/40 served")
+    run_command("fleet", "freeze", "--state", state)
+    for index, client in enumerate(connect_fleet(state).nodes[:2]):
+        device_id = client.list_devices()[0].device_id
+        run_command("device", "replace", device_id, "--whole-node", "--state", state)
+        up.wait_for_output(f"{client.name} failed with exit code 5")
+        assert "error:" not in up.read_output()
+        start_command("node", read_node_list(state)[index].config)
+        wait_until(lambda client=client: client.list_devices()[0].serving)
+    run_command("fleet", "resume", "--state", state)
+    up.wait_for_exit()

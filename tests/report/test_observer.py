@@ -36,8 +36,8 @@ class ScriptedRun:
         self.add_event(devices, history.Provision(tuple(f"d{index}" for index in devices)), node)
         self.add_event(devices, history.Start(epoch), node)
 
-    def decide_round(self, round_number, **fields):
-        epoch, roster = round_number + 1, ((0, DEVICE_COUNT),)
+    def decide_round(self, round_number, roster_size=DEVICE_COUNT, **fields):
+        epoch, roster = round_number + 1, ((0, roster_size),)
         head = history.HeadSummary("c1", DEVICE_COUNT, epoch, round_number, "", "", "")
         self.add_event([7], history.Propose(epoch, f"e{epoch}", "", roster, "", (head,), **fields))
         return self.add_event([7], history.Decide(epoch, f"e{epoch}", roster))
@@ -252,3 +252,27 @@ def test_device_enrolled_again_has_no_model_in_an_earlier_snapshot(run):
     run.add_event([200], history.Provision(("d199",)))
     run.add_event([200], history.Start(-1))
     assert get_row_positions(run.observer, snapshot).tolist() == [-1] + [0] * 199
+
+
+def test_enrolled_voters_without_a_history_are_members_and_delay_no_round(run):
+    run.decide_round(1, roster_size=2 * DEVICE_COUNT)
+    run.serve_round(1)
+    run.save_round(1)
+    assert run.observer.has_finished_round(1)
+    assert (run.observer.member_count, run.observer.count_never_served()) == (2 * DEVICE_COUNT, 0)
+    assert len(run.observer.get_bytes_per_round()) == DEVICE_COUNT
+    run.add_event(ALL, history.Stop())
+    run.decide_round(2, roster_size=3 * DEVICE_COUNT)
+    assert run.observer.completed_round == 1
+
+
+def test_device_enrolled_again_is_cut_off_with_its_new_node(run):
+    run.add_event([0], history.Stop())
+    run.add_event([200], history.Provision(("d0",)), "node-2")
+    run.add_event([200], history.Start(-1), "node-2")
+    run.decide_round(1)
+    run.serve_round(1, range(1, 201))
+    run.add_event(range(150, 153), history.Stop(), "node-2")
+    run.decide_round(2)
+    run.serve_round(2, range(1, 150))
+    assert (run.observer.completed_round, run.observer.connected_count) == (2, 149)

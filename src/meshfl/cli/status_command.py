@@ -70,6 +70,7 @@ def print_clusters(status: FleetStatus, fleet: FleetInfo) -> None:
                 *describe_activity(status, cluster),
             )
             for cluster in fleet.clusters
+            if cluster.member_count or status.activity[cluster.cluster_id].state_counts
         ],
     )
 

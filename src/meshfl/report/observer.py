@@ -5,6 +5,7 @@ A device that has not started yet counts as connected, so that a slow start dela
 device that restarted counts again once it is confirmed, or after RECOVERY_ROUND_LIMIT rounds.
 
 A device is a *member* of the fleet if it is in the newest roster, or runs and awaits admission.
+An enrolled member is *unobserved* while no history names it. It delays no round.
 """
 
 import math
@@ -108,6 +109,9 @@ class RunObserver:
         self._served_positions = np.full(len(device_ids), -1, np.int32)
         self._byte_counts = np.zeros(len(device_ids), np.int64)
         self._was_in_roster = np.zeros(len(device_ids), np.bool_)
+        self._is_unobserved = np.zeros(len(device_ids), np.bool_)
+        # As of the newest epoch.
+        self._unobserved_count = 0
         self._snapshot_limit = snapshot_limit
         self._is_resumed = False
         # Lower versions precede the last reset of `completed_round`, and count as round 0.
@@ -142,7 +146,12 @@ class RunObserver:
 
     @property
     def has_majority(self) -> bool:
-        return 2 * self.connected_count > self.epochs.roster_size
+        present_count = self.connected_count + self._unobserved_count
+        return self.connected_count > 0 and 2 * present_count > self.epochs.roster_size
+
+    def count_never_served(self) -> int:
+        is_observed_member = self.is_member & ~self._is_unobserved
+        return int(np.count_nonzero(self._served_positions[is_observed_member] < 0))
 
     def get_running_count(self) -> int:
         is_stopped = self._exclusions & (_STOPPED | _PAUSED) != 0
@@ -158,7 +167,7 @@ class RunObserver:
         An unfinished round at the end of the run adds bytes only.
         """
         numbers = {served.version for served in self.versions} | self.epochs.frozen_numbers
-        return self._byte_counts[self.is_member] / max(len(numbers), 1)
+        return self._byte_counts[self.is_member & ~self._is_unobserved] / max(len(numbers), 1)
 
     def get_served_positions(self) -> NDArray[np.int32]:
         """Return the position in `versions` of the version each device served last, or -1."""
@@ -247,16 +256,8 @@ class RunObserver:
         self.annotations.append((self._advance_clock(time), text))
 
     def provision_devices(self, node: str, devices: list[int], device_ids: Sequence[str]) -> None:
-        missing_count = max(devices, default=-1) + 1 - self.device_count
-        if missing_count > 0:
-            # An enrolled device joins as a restarted one does.
-            padding = (0, missing_count)
-            self._exclusions = np.pad(self._exclusions, padding, constant_values=_STOPPED)
-            self._has_started = np.pad(self._has_started, padding, constant_values=True)
-            self._served_rounds = np.pad(self._served_rounds, padding)
-            self._served_positions = np.pad(self._served_positions, padding, constant_values=-1)
-            self._byte_counts = np.pad(self._byte_counts, padding)
-            self._was_in_roster = np.pad(self._was_in_roster, padding)
+        self._extend_arrays(max(devices, default=-1) + 1)
+        self._is_unobserved[devices] = False
         self.topology.name_devices(devices, device_ids)
         known = self.node_devices.get(node, np.empty(0, int))
         self.node_devices[node] = np.union1d(known, np.array(devices, int))
@@ -282,6 +283,19 @@ class RunObserver:
         """Replace the known cuts. A link that fails in either direction is cut; None heals all."""
         self.topology.is_link_cut = is_link_cut
         self._refresh_topology()
+
+    def _extend_arrays(self, device_count: int) -> None:
+        missing_count = device_count - self.device_count
+        if missing_count > 0:
+            # An enrolled device joins as a restarted one does.
+            padding = (0, missing_count)
+            self._exclusions = np.pad(self._exclusions, padding, constant_values=_STOPPED)
+            self._has_started = np.pad(self._has_started, padding, constant_values=True)
+            self._served_rounds = np.pad(self._served_rounds, padding)
+            self._served_positions = np.pad(self._served_positions, padding, constant_values=-1)
+            self._byte_counts = np.pad(self._byte_counts, padding)
+            self._was_in_roster = np.pad(self._was_in_roster, padding)
+            self._is_unobserved = np.pad(self._is_unobserved, padding, constant_values=True)
 
     def _advance_clock(self, time: float) -> float:
         if self.start_time is None:
@@ -335,6 +349,7 @@ class RunObserver:
             self._complete_rounds()
 
     def _update_members(self, decision: history.Decide) -> None:
+        self._extend_arrays(max((end for _, end in self.epochs.newest.roster), default=0))
         is_in_roster = build_roster_mask(self.epochs.newest.roster, self.device_count)
         self._was_in_roster |= build_roster_mask(decision.previous_roster, self.device_count)
         is_running = self._has_started & (self._exclusions & _STOPPED == 0)
@@ -343,6 +358,7 @@ class RunObserver:
             self._update_devices(np.flatnonzero(is_member & ~was_member), cleared=_REMOVED)
             self._update_devices(np.flatnonzero(was_member & ~is_member), added=_REMOVED)
             self._is_topology_stale = True
+        self._unobserved_count = int(np.count_nonzero(is_member & self._is_unobserved))
 
     def _reset_completed_round(self, seconds: float) -> None:
         """Follow the new chains of a repartition, a new horizon or model, or a recovery."""

@@ -128,9 +128,7 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
         ),
         "unfinished_round_count": len(unfinished_seconds),
         "stalled_seconds": max(unfinished_seconds, default=0.0),
-        "never_served_count": int(
-            np.count_nonzero(observer.get_served_positions()[observer.is_member] < 0)
-        ),
+        "never_served_count": observer.count_never_served(),
         "restart_rounds": observer.restarts.summarize_waits(),
         "wave_seconds": {
             kind: compute_percentiles(durations)

@@ -69,7 +69,9 @@ class ObservedTopology:
         enrolled later has no known links; it is isolated if most of its node's other devices are.
         """
         is_named = self.row_indexes >= 0
-        is_row_running = ~is_named | is_running[self.row_indexes]
+        # An identifier that was enrolled again has a row, but not that row's links.
+        is_initial = is_named & (self.row_indexes < len(is_named))
+        is_row_running = ~is_named | (is_initial & is_running[self.row_indexes])
         sources, targets = self._links.T
         is_up = is_row_running[sources] & is_row_running[targets]
         if self.is_link_cut is not None:
@@ -79,7 +81,7 @@ class ObservedTopology:
         is_isolated = np.zeros_like(is_running)
         is_isolated[self.row_indexes[is_named & is_row_running & (components != largest)]] = True
         is_enrolled = np.ones_like(is_running)
-        is_enrolled[self.row_indexes[is_named]] = False
+        is_enrolled[self.row_indexes[is_initial]] = False
         for devices in node_devices if is_enrolled.any() else ():
             running = devices[is_running[devices]]
             others = running[~is_enrolled[running]]
