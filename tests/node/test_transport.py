@@ -161,7 +161,9 @@ def test_link_ends_when_a_certificate_expires_and_resumes_after_a_renewal(
     uvloop.run(run_scenario())
 
 
-def test_link_recovers_from_flapping_and_from_a_send_buffer_overflow(create_fleet):
+def test_link_recovers_from_flapping_and_from_a_send_buffer_overflow(create_fleet, monkeypatch):
+    # The peer would otherwise read the burst in time.
+    monkeypatch.setattr("meshfl.node.transport.connection.DRAIN_TIMEOUT_SECONDS", 0)
     fleet, generator = create_fleet(4, 2), random.Random(0)
 
     async def run_scenario():
