@@ -3,6 +3,7 @@
 import pytest
 
 from meshfl.faults.actions import StartNode, StopNode
+from meshfl.protocol.policy import SetFrozen
 from meshfl.protocol.round_messages import Validation
 from meshfl.simulator.light_fleet import (
     LightAggregation,
@@ -10,7 +11,7 @@ from meshfl.simulator.light_fleet import (
     LightWorkload,
     compute_signature_pool,
 )
-from tests.rounds.support import create_simulation, run_to_round
+from tests.rounds.support import create_simulation, restart_node, run_to_round, run_until_ready
 
 
 @pytest.fixture
@@ -92,3 +93,33 @@ def test_the_sample_rotates_through_the_cluster(monkeypatch):
     with create_simulation(LightFleet(400, 5, 1)) as simulation:
         run_to_round(simulation, 20)
     assert len(validators) > 200
+
+
+@pytest.mark.usefixtures("worsening_model")
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("device_count", [5, 40])
+def test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced(
+    device_count, is_frozen
+):
+    with create_simulation(LightFleet(device_count, 5, 1, mean_degree=4)) as simulation:
+        losses = list_served_losses(simulation, 5)
+        simulation.issue_directive(0, SetFrozen(is_frozen))
+        for node in range(5):
+            losses += list_served_losses(simulation, 3)
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+        simulation.issue_directive(0, SetFrozen(False))
+        losses += list_served_losses(simulation, 10)
+    assert 0.104 < max(losses) <= 0.11
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lookup finds a model by hash")
+@pytest.mark.usefixtures("worsening_model")
+def test_a_best_model_that_only_the_archives_hold_still_limits_the_loss():
+    with create_simulation(LightFleet(40, 5, 1)) as simulation:
+        losses = list_served_losses(simulation, 5)
+        for host in simulation.get_hosts().values():
+            for device in host._devices.values():
+                del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
+        losses += list_served_losses(simulation, 10)
+    assert max(losses) <= 0.11
