@@ -9,6 +9,7 @@
 **Fix.** A gap that follows a shift repeats the reading before it, for the detection and the fit of that shift.
 Other gaps do not, so that a lone spike stays lone.
 
-**Cost.** One faulty reading after such a gap counts as part of the shift.
+**Cost.** One faulty reading after such a gap counted as part of the shift, until
+[outage-extended-by-gap.md](outage-extended-by-gap.md).
 
 **Test.** `test_a_gap_neither_ends_nor_extends_a_step` in `tests/learning/test_coarse_meters.py`.

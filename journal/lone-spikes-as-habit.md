@@ -11,6 +11,6 @@ on over half of the days stay too. Of 162 generated histories with two to four s
 was off by over 60%; now 1 has.
 
 **Cost.** A rare load of one coarse reading at changing times, over 3 times the lasting peak (20 times from ten
-days on), is not learned.
+days on), is not learned. [hourly-peak-on-some-weekdays.md](hourly-peak-on-some-weekdays.md) narrows the rule.
 
 **Test.** `test_several_lone_faults_make_no_habit` in `tests/learning/test_coarse_meters.py`.

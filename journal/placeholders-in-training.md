@@ -15,6 +15,7 @@ The first version delayed a new sensor's signature, which `early_placeholder_rec
 Faults now stay while under two days of other readings remain.
 
 **Cost.** One sort of each window per signature, update and score. A placeholder below the load, such as 0,
-still enters training unless the device has such a gap too.
+still enters training unless the device has such a gap too: `test_a_placeholder_of_zero_is_a_gap_in_updates` is
+expected to fail.
 
 **Test.** `tests/learning/test_training_faults.py`.

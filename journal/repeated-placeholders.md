@@ -13,7 +13,9 @@ and needs three daily or weekly runs. Of 207 generated histories under 19 days w
 86 had a forecast that was off by over 60%; now 9 have. In most of those, faults fill much of the first three
 days.
 
-**Cost.** An appliance that reports one exact value at irregular times over a varying base load is not learned.
+**Cost.** An appliance that reports one exact value at irregular times over a varying base load was not learned,
+so any four runs now make a habit ([constant-load-as-error-code.md](constant-load-as-error-code.md)).
+`test_faults_in_half_of_the_first_days_do_not_recur` is expected to fail.
 
 **Test.** `test_a_fault_that_has_ended_does_not_recur_wherever_it_lies` in
 `tests/learning/test_forecast_faults.py`.

@@ -1,4 +1,4 @@
-# After a long gap, forecasts kept the former season
+# After a long gap, forecasts keep the former season (open)
 
 **Found by.** The design in [reading-history.md](reading-history.md).
 
@@ -8,7 +8,7 @@ MAE of 0.55, against 0.20 without their older readings.
 **Cause.** Readings before the gap always counted. Always omitting them is worse on buildings
 ([source-after-long-gap.md](source-after-long-gap.md)).
 
-**Fix.** From two days after the gap, a forecast omits them if their last week predicts the new readings over
+**Attempt.** From two days after the gap, a forecast omitted them if their last week predicted the new readings over
 1.5 times worse than the previous new day does. The solar sites' error after 2, 3 and 7 days fell from 0.60,
 0.55 and 0.30 to 0.25, 0.21 and 0.17. Ratios of 2 and 3 gave 0.23 and 0.26 after 3 days.
 
@@ -16,4 +16,8 @@ MAE of 0.55, against 0.20 without their older readings.
 the former season: without the older readings their day-ahead error is higher, 0.64 against 0.60 on the solar
 sites and 0.13 against 0.09 on the buildings. Training still uses the older readings.
 
-**Test.** `tests/learning/test_seasons.py`.
+**Reverted.** It discarded valid histories, with errors of 2 to 7 times
+([gap-discards-working-week.md](gap-discards-working-week.md), [clock-change-in-gap.md](clock-change-in-gap.md)).
+Only a whole new week shows every day type, and by then the error has halved without the rule.
+
+**Test.** `test_a_solar_site_is_forecast_in_its_new_season` is expected to fail.

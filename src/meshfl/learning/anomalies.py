@@ -95,6 +95,8 @@ class ScreenedReadings(NamedTuple):
     excursions: Floats
     # [device, step] in kW: the median day, from a day before the origins to the last lead.
     usual_loads: Floats
+    # [device, step] in kW: the unscreened readings minus `usual_loads`, and 0 for a gap.
+    deviations: Floats
 
 
 def fit_band(values: Floats, calendar: Calendar) -> Records:
@@ -222,15 +224,17 @@ def _restore_habits(
     for magnitude in np.unique(magnitudes[is_reading & np.isnan(screened)]):
         is_similar = (magnitudes >= magnitude / 2) & (magnitudes <= magnitude * 2)
         is_code = is_error_code(magnitudes[is_similar], others)
-        if is_code and magnitude > FAULT_PEAKS * others.max():
+        is_coarse = is_repeat[is_similar].any()
+        if is_code and not is_coarse and magnitude > FAULT_PEAKS * others.max():
             continue
         min_count = count_required_runs(is_code)
         is_habit = recurs_daily(is_similar, is_reading, slot_count, min_count)
-        if not is_habit and is_repeat[is_similar].any():
+        if not is_habit and is_coarse:
             # Finer readings of such a load would be no lone spikes, whenever it runs.
             steps = np.flatnonzero(is_similar & ~is_repeat)
             is_frequent = len(steps) > max(is_reading.sum() / slot_count / 2, 2)
             is_habit = is_frequent and np.ptp(magnitudes[steps]) > 0
+            is_habit = is_habit or len(steps) > 2 * min_count
             is_habit = is_habit or recurs_weekly(steps, slot_count, min_count)
         if is_habit:
             np.copyto(loads, values, where=magnitudes == magnitude)
@@ -301,7 +305,9 @@ def screen_readings(
     units, is_anomalous = bands["unit"][:, None], is_outside | is_hidden[:, recent]
     is_repeat = np.zeros(values.shape, np.bool_) if is_repeat is None else is_repeat
     is_lone = _find_lone_repeats(is_anomalous, is_repeat[:, recent])
-    sources = find_shift_sources(loads[:, recent], is_anomalous, is_lone, calendar.slot_count)
+    sources = find_shift_sources(
+        loads[:, recent], expected, is_anomalous, is_lone, calendar.slot_count
+    )
     is_anomalous = np.take_along_axis(is_anomalous, sources, axis=1)
     is_lone = _find_lone_repeats(is_anomalous, is_repeat[:, recent])
     shift = forecast_shifts(
@@ -351,6 +357,7 @@ def screen_readings(
         shift=shift,
         excursions=excursions[:, None, -origin_count:],
         usual_loads=recent_limits[:, 0],
+        deviations=np.nan_to_num(values[:, recent] - expected),
     )
 
 

@@ -38,12 +38,13 @@ def convert_error_ratios(ratios: NDArray[np.float64], exponent: int) -> NDArray[
 
 
 def compute_persistence_weights(
-    window: LoadWindow, forecasts: Floats, usual_loads: Floats, power: int
+    window: LoadWindow, forecasts: Floats, usual_loads: Floats, deviations: Floats, power: int
 ) -> Floats:
     """Return the newest reading's weight, [device, lead, origin after the first backtest].
 
     `forecasts`, [device, origin], is the first lead from the last origins of `window`.
     `usual_loads` is the median day, [device, step], up to the end of the last horizon.
+    `deviations` is the unscreened readings minus `usual_loads`, up to the last origin.
     Errors are compared by their norm of order `power`: 1 for a median, and 2 for a mean.
     """
     loads, observed = (array[:, -forecasts.shape[1] :] for array in (window.loads, window.observed))
@@ -57,7 +58,7 @@ def compute_persistence_weights(
     own_errors = np.maximum(own_errors, is_idle * _MIN_DAY_ERROR_SHARE * day_errors)
     # A flat load that a timer switches has small errors too, until the switch that is due.
     own_errors = np.maximum(
-        own_errors[:, None], _find_switches(window, usual_loads, errors.shape[3])
+        own_errors[:, None], _find_switches(window, usual_loads, deviations, errors.shape[3])
     )
     ratios = model_errors[:, None] / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
     shares = _WEIGHT_DECAY ** np.maximum(np.arange(1, window.horizon + 1) - _FULL_WEIGHT_LEADS, 0)
@@ -65,14 +66,14 @@ def compute_persistence_weights(
     return np.asarray(weights * shares[:, None], np.float32)
 
 
-def _find_switches(window: LoadWindow, usual_loads: Floats, origin_count: int) -> Floats:
+def _find_switches(
+    window: LoadWindow, usual_loads: Floats, deviations: Floats, origin_count: int
+) -> Floats:
     """Return [device, lead, origin]: the size of the median day's change up to each lead.
 
     It is 0 unless it exceeds the median day's errors on past changes: the sum of the recent ones,
     plus the largest other one of the last day.
     """
-    past = usual_loads[:, : -window.horizon]
-    deviations = window.loads[:, -past.shape[1] :] - past
     errors = np.abs(np.diff(deviations, prepend=deviations[:, :1]))
     error_sums = stack_lags(errors, _SCORED_STEPS)[:, :, -origin_count:].sum(axis=1, keepdims=True)
     day_errors = stack_lags(errors, window.calendar.slot_count)[:, :, -origin_count:]

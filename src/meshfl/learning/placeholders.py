@@ -66,17 +66,21 @@ def _find_fault(
         # The final run is never removed, but it shows that its value recurs.
         is_event = np.abs(values) >= suspects.min() / MIN_STEP_RATIO
         is_event &= np.abs(values) <= suspects.max() * MIN_STEP_RATIO
-        is_code = is_error_code(suspects, lasting)
-        min_count = count_required_runs(is_code)
+        min_count = count_required_runs(is_error_code(suspects, lasting))
         is_observed, min_day_count = is_reading, min_count
         if len(suspects) < slot_count and np.ptp(suspects) > 0:
             # It can be the first of daily peaks, and a weekend does not disprove that.
             is_observed, min_day_count = is_reading & is_working_day, 1
         run_starts = _find_run_starts(is_event, is_reading)
         if (
-            (len(run_starts) > 2 and not is_code)
+            len(run_starts) > min_count
             or recurs_daily(is_event, is_observed, slot_count, min_day_count)
             or recurs_weekly(run_starts, slot_count, min_count)
+            # Working days do not disprove a load that runs only on other days.
+            or (
+                not is_working_day[is_event].any()
+                and recurs_daily(is_event, is_reading & ~is_working_day, slot_count, min_count)
+            )
         ):
             continue
         is_fault = is_affected & is_beyond
@@ -133,9 +137,10 @@ def recurs_daily(is_event: _Mask, is_observed: _Mask, slot_count: int, min_day_c
 
 
 def recurs_weekly(run_starts: NDArray[np.intp], slot_count: int, min_count: int) -> bool:
-    """Return whether each of `run_starts` follows the previous one by a week, within 6 hours."""
-    is_weekly = np.abs(np.diff(run_starts) / slot_count - _WEEK_DAYS) <= 0.25
-    return len(run_starts) >= min_count and bool(is_weekly.all())
+    """Return whether most of `run_starts` lie a week from another one, within 6 hours."""
+    distance_days = np.abs(run_starts[:, None] - run_starts) / slot_count
+    weekly_count = int((np.abs(distance_days - _WEEK_DAYS) <= 0.25).any(axis=1).sum())
+    return weekly_count >= min_count and 2 * weekly_count > len(run_starts)
 
 
 def _find_run_starts(is_event: _Mask, is_reading: _Mask) -> NDArray[np.intp]:

@@ -62,14 +62,26 @@ def count_shift_steps(slot_count: int) -> int:
 
 
 def find_shift_sources(
-    loads: Floats, is_outside: NDArray[np.bool_], is_lone: NDArray[np.bool_], slot_count: int
+    loads: Floats,
+    expected_loads: Floats,
+    is_outside: NDArray[np.bool_],
+    is_lone: NDArray[np.bool_],
+    slot_count: int,
 ) -> NDArray[np.intp]:
-    """Return each step's own index, or for a gap in a shift, that of the reading before it."""
+    """Return each step's own index, or for a gap in a shift, that of the reading before it.
+
+    The readings on both sides of such a gap are a similar multiple of their `expected_loads`.
+    """
     steps = np.arange(loads.shape[1])
     previous = np.maximum.accumulate(steps * (loads == loads), axis=1)
     shares = stack_lags(is_outside.astype(np.float32), count_shift_steps(slot_count)).mean(axis=1)
     is_shifted = is_outside & ~is_lone & (shares >= _MIN_SHIFT_SHARE)
-    return np.where(np.take_along_axis(is_shifted, previous, axis=1), previous, steps)
+    following = np.minimum.accumulate(np.where(loads == loads, steps, steps[-1])[:, ::-1], axis=1)
+    with np.errstate(all="ignore"):
+        ratios = loads / expected_loads
+        before, after = (np.take_along_axis(ratios, i, 1) for i in (previous, following[:, ::-1]))
+        has_changed = np.abs(after - before) > (_MAX_LEVEL_RATIO - 1) * np.abs(before - 1)
+    return np.where(np.take_along_axis(is_shifted, previous, 1) & ~has_changed, previous, steps)
 
 
 def forecast_shifts(
@@ -97,6 +109,8 @@ def forecast_shifts(
     shares = lags[:, :1] * lags[:, :step_count].mean(axis=1, keepdims=True)
     outside_counts = np.maximum(lags.sum(axis=1, keepdims=True), 1)
     is_shifted = (shares >= _MIN_SHIFT_SHARE) & ~is_lone[origins]
+    # Within a gap, `sources` depends on a reading after the origin.
+    is_shifted &= ~np.isnan(loads[origins])
     if not is_shifted.any():
         return None
     expected_past = expected_loads[:, : loads.shape[1]]
