@@ -6,6 +6,7 @@ from experiments import unsafe_consensus
 from meshfl.checker.verify import verify_entries
 from meshfl.consensus.freshness import FreshnessRelay
 from meshfl.consensus.replica import ReplicaCore
+from meshfl.consensus.seals import SealHolder
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.group_commit import GroupCommit
 from meshfl.protocol.history import Propose, Save, Vote, Vouch
@@ -125,6 +126,24 @@ def test_a_partly_confirmed_node_seals_its_other_vouched_devices_too(monkeypatch
             simulation.run_for(4)
         simulation.apply_action(StartNode(node))
         assert simulation.run_until(lambda: is_training(simulation), 30)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_a_clean_stop_waits_for_a_voucher_in_flight(monkeypatch, profile):
+    requests, verify_seal = [], SealHolder.verify_seal
+    monkeypatch.setattr(
+        SealHolder, "verify_seal", lambda *args: requests.append(args) or verify_seal(*args)
+    )
+    with start_with_one_node_down(900, profile, settling_seconds=2000) as simulation:
+        restart_node(simulation, 1, down_seconds=10)
+        for _ in range(500_000):
+            simulation.run_for(0.0001)
+            if requests:
+                break
+        assert requests and not any(type(entry.event) is Vouch for entry in simulation.entries)
+        restart_node(simulation, 1, down_seconds=10)
+        assert collect_entries(simulation, 2000, Save) and is_training(simulation)
     check_promises(simulation)
 
 

@@ -54,6 +54,10 @@ class SealExchange:
         # The device whose timer repeats `_rejoin_fleet`, and the neighbors that refused to vouch.
         self._rejoining_index = NO_DEVICE
         self._refusing_neighbors: set[int] = set()
+        # The node stops before the answer to its request, which may have spent the stored seal.
+        self._awaits_voucher = False
+        # From `_list_links`, while the devices still ran.
+        self._stop_links: list[tuple[int, int]] = []
         # When to call `send_deposits`.
         self.deadline = math.inf
 
@@ -76,12 +80,18 @@ class SealExchange:
         for device in self._devices.values():
             if device.proposer is not None:
                 device.proposer.abandon_proposal()
+        self._stop_links = self._list_links()
         if (contents := self._build_contents()) is not None:
-            self._unsent = [
-                replace(contents, nonce=nonce, depositor=depositor, holder=holder)
-                for nonce, (depositor, holder) in enumerate(self._list_links(), self._boot_nonce)
-            ]
-            self.send_deposits()
+            self._deposit_seal(contents)
+        else:
+            self._awaits_voucher = self._rejoining_index != NO_DEVICE
+
+    def _deposit_seal(self, contents: Seal) -> None:
+        self._unsent = [
+            replace(contents, nonce=nonce, depositor=depositor, holder=holder)
+            for nonce, (depositor, holder) in enumerate(self._stop_links, self._boot_nonce)
+        ]
+        self.send_deposits()
 
     def send_deposits(self) -> None:
         count = len(self._sent) + 1
@@ -99,7 +109,9 @@ class SealExchange:
 
     def is_sealing(self) -> bool:
         is_writing = self._queues.storage.unwritten_seal is not None
-        return self._is_waiting() or bool(self._unsent) or is_writing
+        seal = self._unanswered if self._awaits_voucher else None
+        is_redeeming = seal is not None and self._reaches_holder(seal)
+        return self._is_waiting() or bool(self._unsent) or is_writing or is_redeeming
 
     def handle_message(self, source: int, target: int, message: SealMessage) -> None:
         if (port := self._ports.get(target)) is None:
@@ -122,12 +134,17 @@ class SealExchange:
                 self._unanswered = None
             if is_vouched:
                 self._apply_seal(seal)
+                if self._awaits_voucher:
+                    self._deposit_seal(seal)
             else:
                 self._refusing_neighbors.add(source)
 
     def _is_waiting(self) -> bool:
-        links = ((self._ports.get(seal.depositor), seal.holder) for seal in self._sent.values())
-        return any(port is not None and port.has_route(holder) for port, holder in links)
+        return any(map(self._reaches_holder, self._sent.values()))
+
+    def _reaches_holder(self, seal: Seal) -> bool:
+        port = self._ports.get(seal.depositor)
+        return port is not None and port.has_route(seal.holder)
 
     def _build_contents(self) -> Seal | None:
         """Return a seal without its nonce and link."""
