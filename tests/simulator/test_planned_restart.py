@@ -111,6 +111,14 @@ def test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, dela
     check_promises(simulation)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record names its boot")
+def test_an_unnamed_node_restarts_twice(monkeypatch):
+    monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 0)
+    for node in 0, 1:
+        for delay_seconds in 0.0, 0.001, 0.002:
+            test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, delay_seconds)
+
+
 @pytest.mark.parametrize("node", [0, 1])
 def test_a_partly_confirmed_node_seals_its_other_vouched_devices_too(monkeypatch, node):
     with start_with_one_node_down(900) as simulation:
