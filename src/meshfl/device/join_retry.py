@@ -139,6 +139,9 @@ class RetriedJoins:
     def __init__(self) -> None:
         # By device index, the head's hash and the cluster index of its newest retry.
         self._retries: dict[int, tuple[bytes, int]] = {}
+        # The devices whose retries the newest select_joiners call saw.
+        self._selected = BitMap()
+        self._repeated_head_hash = b""
 
     def add_retry(self, retry: JoinRetry) -> None:
         for cluster_index, encoded in retry.joiners.items():
@@ -146,19 +149,30 @@ class RetriedJoins:
             self._retries |= dict.fromkeys(devices, (retry.head_hash, cluster_index))
 
     def select_joiners(self, head: Epoch, present: AbstractBitMap) -> dict[int, BitMap]:
-        """Return, by cluster index, the joiners outside the collect wave's `present` devices.
-
-        A record lists a joiner for at least one epoch. A retry is thus valid for its own head and
-        the next; after that, the device may be a member that no record names.
-        """
-        is_same_partition = head.record.unsurveyed is None
-        valid_hashes = (head.hash, head.record.parent_hash) if is_same_partition else (head.hash,)
-        self._retries = {
-            index: retry for index, retry in self._retries.items() if retry[0] in valid_hashes
-        }
+        """Return, by cluster index, the joiners outside the collect wave's `present` devices."""
+        self._retries = self._select_valid_retries(head)
+        self._selected = BitMap(self._retries)
         joiners: dict[int, BitMap] = {}
         for index, (_, cluster_index) in self._retries.items():
             # The next attempt at this epoch may miss a device that is present in this one.
             if index not in present:
                 joiners.setdefault(cluster_index, BitMap()).add(index)
         return joiners
+
+    def take_collect_retry(self, head: Epoch, excluded: AbstractBitMap) -> bool:
+        """Return whether a new joiner has asked since `select_joiners`; True once per `head`."""
+        late = BitMap(self._select_valid_retries(head)) - self._selected - excluded
+        if head.hash == self._repeated_head_hash or all(i in head.joiner_labels for i in late):
+            return False
+        self._repeated_head_hash = head.hash
+        return True
+
+    def _select_valid_retries(self, head: Epoch) -> dict[int, tuple[bytes, int]]:
+        """A retry is valid for its own head and the next.
+
+        A record lists a joiner for at least one epoch. After that, the device may be a member that
+        no record names.
+        """
+        is_same_partition = head.record.unsurveyed is None
+        valid_hashes = (head.hash, head.record.parent_hash) if is_same_partition else (head.hash,)
+        return {index: retry for index, retry in self._retries.items() if retry[0] in valid_hashes}
