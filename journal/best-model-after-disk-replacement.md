@@ -18,3 +18,6 @@ number, which no record has, and a pause until the members have the model. That 
 
 **Tests.** In `tests/rounds/test_comparison.py`: `test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced`, and the
 expected failure `test_a_best_model_that_only_the_archives_hold_still_limits_the_loss`.
+
+At first, devices that still waited to join fetched the model too. On radio, their retries then merged
+less, and `test_retries_of_a_whole_subtree_are_merged_and_expire` failed.

@@ -132,6 +132,10 @@ def test_a_loopback_first_node_does_not_take_the_remote_api_from_new_nodes(
     with open_operator_state(state) as operator:
         device = NewDevice("new", operator.registry.device_ids[:1], address="192.0.2.2:7600")
         [entry] = enroll_devices(operator, [device], api_port)
+        shared = [
+            NewDevice(f"new-{port}", ["new"], address=f"192.0.2.3:{port}") for port in (7701, 7702)
+        ]
+        assert len({entry.api_url for entry in enroll_devices(operator, shared)}) == 2
     assert entry.api_url == "https://192.0.2.2:7700"
 
 

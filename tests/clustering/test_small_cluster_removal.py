@@ -9,7 +9,7 @@ from meshfl.protocol.records import ClusterEntry, Version
 
 
 @pytest.mark.parametrize(
-    ("member_counts", "is_frozen", "exceptions", "was_frozen", "expected"),
+    ("member_counts", "is_frozen", "exceptions", "was_resumed", "expected"),
     [
         ((2, 5), False, (), False, [1]),
         ((2, 5), False, ("g-0",), True, None),
@@ -22,7 +22,7 @@ from meshfl.protocol.records import ClusterEntry, Version
 )
 @pytest.mark.parametrize("model_hash", [b"model", b""])
 def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
-    monkeypatch, member_counts, is_frozen, exceptions, was_frozen, expected, model_hash
+    monkeypatch, member_counts, is_frozen, exceptions, was_resumed, expected, model_hash
 ):
     monkeypatch.setattr(epoch_builder, "keep_clusters", lambda _, indexes: indexes)
     entries = tuple(
@@ -32,6 +32,6 @@ def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
     policy = Policy(is_frozen=is_frozen, freeze_exceptions=exceptions)
     record = ProposeRecord(frozenset(), b"partition", entries, policy)
     kept = epoch_builder._remove_small_clusters(
-        record, Policy(is_frozen=was_frozen), is_surveyed=not is_frozen, needs_version=True
+        record, {"g-0"} if was_resumed else (), is_surveyed=not is_frozen, needs_version=True
     )
     assert kept == expected

@@ -83,6 +83,17 @@ def test_export_reports_missing_rounds_although_all_nodes_respond(nodes, cluster
         run_command("export", *nodes.url_options)
 
 
+def test_export_reports_the_lost_last_rounds_of_a_former_cluster(nodes, tmp_path):
+    set_versions(nodes, c0=[1, 2], c1=range(1, 8), c2=range(1, 8))
+    for node in range(3):
+        update_body(nodes, f"/{node}/v1/fleet", has_former_clusters=True, final_rounds={"c0": 4})
+    command = "export", *nodes.url_options, "--output", tmp_path
+    assert [row["cluster_id"] for row in run_json(*command)] == ["c1", "c2"]
+    for options in ("--cluster", "c0"), ("--all",):
+        with pytest.raises(api.MeshflError, match="round 4, the last of c0"):
+            run_command(*command, *options)
+
+
 def test_the_newest_version_of_a_former_cluster_needs_all_witnesses(nodes, tmp_path):
     set_versions(nodes, c0=[1, 2], c1=range(1, 8), c2=range(1, 8))
     command = "export", *nodes.url_options, "--output", tmp_path

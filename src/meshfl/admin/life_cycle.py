@@ -394,10 +394,12 @@ def _plan_sites(
     used_hosts = {parse_address(record.entry.mesh_address).host for record in others}
     with suppress(InputError):
         # A port that is free on this machine says nothing about another one.
-        if hosts and not any(
-            a.is_loopback or a.host in used_hosts for a in map(parse_address, hosts)
-        ):
-            api_port = api_port or urlsplit((replaced_entry or nodes[0].entry).api_url).port
+        port = urlsplit((replaced_entry or nodes[0].entry).api_url).port
+        own_hosts = {
+            a.host for a in map(parse_address, hosts) if not a.is_loopback and a.port != port
+        }
+        if hosts and len(own_hosts - used_hosts) == len(hosts):
+            api_port = api_port or port
     sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
     owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
     domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}

@@ -172,6 +172,8 @@ class FleetInfo(Struct, frozen=True):
     revoked_voter_count: int = 0
     # An earlier epoch had a cluster that `clusters` lacks.
     has_former_clusters: bool = False
+    # By identifier, the last round of each cluster that has ended in this generation.
+    final_rounds: dict[str, int] = {}
 
 
 class DeviceGroup(Struct, frozen=True):

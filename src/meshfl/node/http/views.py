@@ -156,4 +156,5 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         changed_settings=dict(policy.settings),
         revoked_voter_count=len(BitMap(node.changes.revoked_devices) & epoch.roster),
         has_former_clusters=bool(epoch.partition) and has_former_clusters(epoch.partition),
+        final_rounds=dict(epoch.record.final_rounds),
     )
