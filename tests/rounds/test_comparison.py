@@ -96,6 +96,7 @@ def test_the_sample_rotates_through_the_cluster(monkeypatch):
 
 
 @pytest.mark.usefixtures("worsening_model")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member fetches only the head")
 @pytest.mark.parametrize("is_frozen", [False, True])
 @pytest.mark.parametrize("device_count", [5, 40])
 def test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced(

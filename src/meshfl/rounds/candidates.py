@@ -49,8 +49,6 @@ def build_candidate_sets(
             continue
         if total.base_model is not None:
             models.add_model(total.base_model)
-        if total.comparison and total.comparison.best_model:
-            models.add_model(total.comparison.best_model)
         candidate_set = CandidateSet(entry, total, models.get_model(entry.head.model_hash))
         candidate_set.rejection_count = rejection_counts.get(entry.head.cluster_id, 0)
         candidate_sets.append(candidate_set)

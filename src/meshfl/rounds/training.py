@@ -50,7 +50,6 @@ class TrainingRound(Struct, eq=False):
     on_finished: Callable[[], None]
     update: bytes | None = None
     comparison: Comparison | None = None
-    best_model: bytes | None = None
     # The device has enough history, or is not known to lack it.
     is_eligible: bool = True
     is_finished: bool = False
@@ -60,7 +59,6 @@ class TrainingRound(Struct, eq=False):
     ) -> None:
         if isinstance(losses, tuple):
             self.comparison = build_comparison(*losses, best_model)
-            self.best_model = best_model
 
     def handle_update(self, result: bytes | JobError | None) -> None:
         self.update = result if isinstance(result, bytes) else None
