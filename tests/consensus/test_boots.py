@@ -1,6 +1,7 @@
 """The boots that a record names."""
 
 import pytest
+from pyroaring import BitMap
 
 from meshfl.consensus.boots import build_boot, merge_claims, plan_boots
 from meshfl.consensus.replica import ReplicaCore
@@ -41,7 +42,7 @@ def test_a_roster_keeps_both_boots_and_incarnations():
     ],
 )
 def test_a_record_confirms_only_one_copy_of_a_node(node, has_field_links):
-    boots = (build_boot(node, nonce, has_field_links) for nonce in (7, 8))
+    boots = (build_boot(node, nonce, has_field_links, BitMap([node])) for nonce in (7, 8))
     copies = [ReplicaCore(node, DurableState(HEAD, is_empty=False), boot=boot) for boot in boots]
     claims = filter(None, (replica.build_claim(HEAD.number) for replica in copies))
     child = build_epoch(2, HEAD.roster, parent=HEAD, nonce=2, boots=plan_boots({}, claims, 2))

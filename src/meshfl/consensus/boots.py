@@ -5,9 +5,12 @@ on each record's successor, all copies but one vote as unconfirmed, as old disks
 *claim* travels with its request for a marker, so the first record that is fresh for it names it.
 
 Naming 400,000 nodes would put megabytes on every radio link, so only the first nodes need a name.
+Any boot of an *unnamed* node can be confirmed; see meshfl.consensus.quorum.count_required_voters.
 """
 
 from collections.abc import Iterable
+
+from pyroaring import AbstractBitMap
 
 from meshfl.protocol.boots import NamedBoot, NamedBoots, NodeBoot
 from meshfl.protocol.round_messages import MAX_CLAIM_COUNT, BootClaim
@@ -17,9 +20,11 @@ NAMED_NODE_COUNT = 1024
 FIELD_NAMED_NODE_COUNT = 256
 
 
-def build_boot(node_number: int, nonce: int, has_field_links: bool) -> NodeBoot:
+def build_boot(
+    node_number: int, nonce: int, has_field_links: bool, device_indexes: AbstractBitMap
+) -> NodeBoot:
     named_count = FIELD_NAMED_NODE_COUNT if has_field_links else NAMED_NODE_COUNT
-    return NodeBoot(node_number, nonce, needs_name=node_number < named_count)
+    return NodeBoot(node_number, nonce, node_number < named_count, device_indexes)
 
 
 def merge_claims(older: Iterable[BootClaim], newer: Iterable[BootClaim]) -> tuple[BootClaim, ...]:

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from pyroaring import AbstractBitMap, FrozenBitMap
+
 # A node's number, and the incarnation of its devices.
 BootKey = tuple[int, int]
 
@@ -13,6 +15,8 @@ class NodeBoot(NamedTuple):
     node_number: int
     nonce: int
     needs_name: bool
+    # All that the process has started so far. The host adds to it.
+    device_indexes: AbstractBitMap = FrozenBitMap()
 
 
 class NamedBoot(NamedTuple):

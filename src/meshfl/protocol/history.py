@@ -22,6 +22,8 @@ class Boot(BaseEvent, frozen=True, tag="boot"):
     format_version: int
     fleet_id: str
     failure_domain: int
+    # No record names this boot, so a majority with its votes needs a margin.
+    is_unnamed: bool = False
 
 
 class Provision(BaseEvent, frozen=True, tag="provision"):
