@@ -1,3 +1,4 @@
+from dataclasses import replace
 from itertools import combinations
 
 import pytest
@@ -6,10 +7,10 @@ from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, plan_fleet, run_to_round, set_running, wait_until_served
 
 
-@pytest.mark.parametrize("queue_seconds", [40, 60])
-def test_a_device_with_many_sessions_recovers_from_a_long_radio_queue(queue_seconds):
+@pytest.mark.parametrize(("queue_seconds", "seed"), [(40, 0), (60, 0), (120, 10)])
+def test_a_device_with_many_sessions_recovers_from_a_long_radio_queue(queue_seconds, seed):
     plan = plan_fleet(60, 1, "wisun-50", links=list(combinations(range(60), 2)))
-    with Simulation(plan) as simulation:
+    with Simulation(replace(plan, options=replace(plan.options, seed=seed))) as simulation:
         run_to_round(simulation, 3)
         [host] = simulation.get_hosts().values()
         index = max(set(range(60)) - set(list_roots(simulation)))
