@@ -14,6 +14,9 @@ BURST_BYTES = 10 * MAX_SEND_BUFFER_BYTES
         ({0: BURST_BYTES, 59: BURST_BYTES}, True),
         ({0: BURST_BYTES, 30: 0, 61: BURST_BYTES, 120: BURST_BYTES}, True),
         ({0: BURST_BYTES, 30: BURST_BYTES, 61: BURST_BYTES}, False),
+        ({0: BURST_BYTES, 1: 1 << 30}, True),
+        ({0: BURST_BYTES, 1: (1 << 30) + 1}, False),
+        ({0: (1 << 30) + 1}, False),
     ],
 )
 def test_only_a_send_buffer_that_does_not_drain_closes_the_connection(

@@ -18,9 +18,11 @@ FRAMING_VERSION = 1
 # Framing version, frame kind, payload length.
 HEADER = struct.Struct(">BBI")
 # A peer that stays this far behind for this long loses the connection, and catches up on the next
-# one. With large models, the many device links to one peer can exceed any size at once.
+# one. With large models, the many device links to one peer can exceed the limit at once.
 MAX_SEND_BUFFER_BYTES = max(64 << 20, 2 * MAX_FRAME_BYTES)
 DRAIN_TIMEOUT_SECONDS = 60.0
+# At this multiple of the limit, the connection closes at once. That bounds the memory of a burst.
+MAX_BURST_FACTOR = 16
 
 
 class FrameKind(IntEnum):
@@ -131,8 +133,11 @@ class Connection(asyncio.Protocol):
 
     def _check_send_buffer(self) -> None:
         """Keepalives repeat this check while nothing else is sent."""
-        if self._transport.get_write_buffer_size() <= self._max_buffer_bytes:
+        buffered_bytes = self._transport.get_write_buffer_size()
+        if buffered_bytes <= self._max_buffer_bytes:
             self._drain_deadline = math.inf
+        elif buffered_bytes > (max_bytes := MAX_BURST_FACTOR * self._max_buffer_bytes):
+            self.abort(f"the send buffer exceeded {max_bytes} bytes")
         elif self._drain_deadline == math.inf:
             self._drain_deadline = monotonic() + DRAIN_TIMEOUT_SECONDS
         elif monotonic() >= self._drain_deadline:
