@@ -1,11 +1,13 @@
 """Messages that match the wire schema, but hold a malformed encoding."""
 
+import numpy as np
 import pytest
 
 from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.host.host import Host
 from meshfl.learning.aggregation import ModelAggregation
+from meshfl.learning.codec import encode_updates
 from meshfl.learning.registry import load_model
 from meshfl.protocol.answers import ClusterSum, CollectAnswer, Survey
 from meshfl.protocol.archive_messages import RestoreRequest, WitnessGroup
@@ -85,15 +87,35 @@ def test_a_malformed_encoding_closes_only_its_connection(monkeypatch, profile, m
         lambda serving: ModelTransfer(b"\xff", serving.model_hash),
     ],
 )
-def test_a_message_that_only_the_device_can_decode_is_discarded(monkeypatch, build_message):
-    _, counters = send_from_root(monkeypatch, "wisun-150", build_message)
+def test_a_message_that_only_the_device_can_decode_closes_its_connection(
+    monkeypatch, build_message
+):
+    [error], counters = send_from_root(monkeypatch, "wisun-150", build_message)
+    assert error.startswith("malformed")
     assert counters.invalid_messages == 1
 
 
-def test_a_malformed_update_is_refused():
+@pytest.mark.parametrize(
+    "update", [b"\0", encode_updates(np.ones((1, 2), np.float32), quantize=False)[0]]
+)
+def test_a_malformed_update_is_refused(update):
     aggregation = ModelAggregation(load_model(FleetSettings(fleet_id="fleet")))
     with pytest.raises(ProtocolError, match="malformed Reply"):
-        check_message(build_reply(sums=(ClusterSum(0, 1, update=b"\0"),)), aggregation)
+        check_message(build_reply(sums=(ClusterSum(0, 1, update=update),)), aggregation)
+
+
+@pytest.mark.parametrize("model", ["linear", "mlp"])
+def test_only_a_node_with_the_same_model_settings_checks_the_length(model):
+    sender, receiver = (
+        ModelAggregation(load_model(FleetSettings(fleet_id="fleet", model=model, horizon=horizon)))
+        for horizon in (4, 8)
+    )
+    [own] = sender.encode_updates(np.ones((1, 2), np.float32))
+    for update in (own, sender.merge_updates([own, own]), sender.compact_update(own)):
+        reply = build_reply(sums=(ClusterSum(0, 1, update=update),))
+        check_message(reply, receiver)
+        with pytest.raises(ProtocolError, match="has 2 values"):
+            check_message(reply, sender)
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])

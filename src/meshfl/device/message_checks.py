@@ -45,7 +45,7 @@ def _check_values(values: Iterable[Any], aggregation: Aggregation | None) -> Non
             if check := _CHECKS.get(type(value)):
                 check(value)
             elif aggregation is not None and (update := _get_update(value)) is not None:
-                aggregation.merge_updates((update, update))
+                aggregation.check_update(update)
             _check_values(astuple(value), aggregation)
         elif isinstance(value, tuple | dict):
             _check_values(value.values() if isinstance(value, dict) else value, aggregation)

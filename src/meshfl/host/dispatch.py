@@ -104,6 +104,8 @@ class EventDispatcher:
                     # Only the device can decode a delta or the parts of a proposal.
                     self._router.packets.invalid_count += 1
                     _logger.warning("discarded a message of device index %d: %s", source, error)
+                    reason = f"malformed {type(message).__name__}: {error}"
+                    self._router.refuse_source(source, reason)
                 except _DEVICE_ERRORS as error:
                     # Only the log names the source, so that `meshfl status` groups the devices.
                     error.add_note(f"the message came from device index {source}")

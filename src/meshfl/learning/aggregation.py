@@ -1,6 +1,8 @@
 """Arithmetic on encoded updates and models. Nothing here reaches readings."""
 
+from binascii import crc_hqx
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
 
 import numpy as np
@@ -14,6 +16,8 @@ from meshfl.learning.model import (
     flatten_parameters,
     interpolate_parameters,
 )
+from meshfl.learning.registry import BUILT_IN_MODELS
+from meshfl.protocol.policy import MODEL_SETTINGS
 
 # Shares of the donor in the two blends: the nearest donor, and the mean of all donors.
 NEAREST_DONOR_FRACTION = 0.5
@@ -34,6 +38,9 @@ class ModelAggregation:
         self._initial_model = codec.encode_model(self._initial_parameters)
         # An entry takes up to 10 kB. A batch of devices decodes its model once, in under 0.1 ms.
         self.decode_model = lru_cache(maxsize=32)(self._decode_model)
+        self._check_value_count = lru_cache(maxsize=8)(self._apply_zero_update)
+        values = [getattr(model.settings, name) for name in MODEL_SETTINGS]
+        self._model_tag = (crc_hqx(repr(values).encode(), 0) or 1).to_bytes(2)
 
     def _decode_model(self, model: bytes | None) -> Parameters:
         encoded = self._initial_model if model is None else model
@@ -46,11 +53,28 @@ class ModelAggregation:
             norms = np.sqrt(np.vecdot(vectors, vectors))
             if not norms.max(initial=0) <= max_norm:
                 vectors = vectors * (max_norm / np.maximum(norms, max_norm))[:, None]
-            updates = codec.encode_updates(vectors, quantize=self._model.quantize_updates)
+            updates = codec.encode_updates(
+                vectors, quantize=self._model.quantize_updates, model_tag=self._model_tag
+            )
         return [
             update if is_finite else None
             for update, is_finite in zip(updates, np.isfinite(norms).tolist(), strict=True)
         ]
+
+    def check_update(self, update: bytes) -> None:
+        """Only the sizes of this model are known, and only if it is built in.
+
+        While the settings change, a correct neighbor can send an update with another model tag.
+        """
+        value_count = len(decode_update(update)) - 1
+        is_own_model = codec.get_model_tag(update) in (self._model_tag, codec.NO_MODEL_TAG)
+        if is_own_model and self._model.settings.model in BUILT_IN_MODELS:
+            self._check_value_count(value_count)
+
+    def _apply_zero_update(self, value_count: int) -> None:
+        """Raise ValueError if no update of the model has `value_count` values."""
+        with np.errstate(all="ignore"), suppress(np.linalg.LinAlgError):
+            self._model.apply_update(self.decode_model(None), np.zeros(value_count, np.float32), 1)
 
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         total, *others = _decode_operands(updates)

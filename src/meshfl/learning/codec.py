@@ -1,10 +1,11 @@
 """Byte formats of updates and models. Decoders raise ValueError for malformed bytes.
 
-An update is a 4-byte header (format version, encoding, two zero bytes), its weight as a
+An update is a 4-byte header (format version, encoding, 2-byte model tag), its weight as a
 little-endian float32, and the weighted sum of the devices' vectors in the named encoding:
 0 is float32; 1 is a float32 unit followed by int16 multiples of it. The latter is as large as
 float16, more precise, and faster to convert (journal/update-encoding.md). Encoding 2 is a uint32
 count, then the mean instead of the sum: the upper 3 bytes of each float32, without trailing zeros.
+The model tag identifies the settings under which the update was computed.
 """
 
 import struct
@@ -25,9 +26,10 @@ RESIDUAL_TENSOR = "residual"
 # Sums of more devices use float32, since 16 bits would round a single device's contribution away.
 MAX_QUANTIZED_WEIGHT = 256
 
-_FLOAT32_HEADER = bytes([UPDATE_FORMAT_VERSION, 0, 0, 0])
-_INT16_HEADER = bytes([UPDATE_FORMAT_VERSION, 1, 0, 0])
-_FLOAT24_HEADER = bytes([UPDATE_FORMAT_VERSION, 2, 0, 0])
+_FLOAT32_HEADER = bytes([UPDATE_FORMAT_VERSION, 0])
+_INT16_HEADER = bytes([UPDATE_FORMAT_VERSION, 1])
+_FLOAT24_HEADER = bytes([UPDATE_FORMAT_VERSION, 2])
+NO_MODEL_TAG = bytes(2)
 # Bounds the memory for the omitted zeros of an update. No frame holds more values.
 _MAX_VALUE_COUNT = 1 << 23
 _FLOAT32 = np.dtype("<f4")
@@ -40,15 +42,19 @@ _MODEL_HEADER_PREFIX = b'{"__metadata__":{"meshfl":"%d"}' % MODEL_FORMAT_VERSION
 
 
 def encode_updates(
-    vectors: NDArray[np.float32], *, quantize: bool, weight: float = 1
+    vectors: NDArray[np.float32],
+    *,
+    quantize: bool,
+    weight: float = 1,
+    model_tag: bytes = NO_MODEL_TAG,
 ) -> list[bytes]:
     """Encode each row of `vectors` as one update."""
     if not quantize:
-        prefix = _FLOAT32_HEADER + struct.pack("<f", weight)
+        prefix = _FLOAT32_HEADER + model_tag + struct.pack("<f", weight)
         return [prefix + row.tobytes() for row in vectors.astype(_FLOAT32, copy=False)]
     units = np.abs(vectors).max(axis=1, keepdims=True) / _MAX_MULTIPLE + _MIN_UNIT
     return [
-        _INT16_HEADER + struct.pack("<ff", weight, unit) + row.tobytes()
+        _INT16_HEADER + model_tag + struct.pack("<ff", weight, unit) + row.tobytes()
         for (unit,), row in zip(units.tolist(), _quantize_values(vectors, units), strict=True)
     ]
 
@@ -58,9 +64,13 @@ def _quantize_values(values: NDArray[np.float32], units: ArrayLike) -> NDArray[n
     return np.asarray(np.rint(multiples, out=multiples), _INT16)
 
 
+def get_model_tag(update: bytes) -> bytes:
+    return update[2:4] or NO_MODEL_TAG
+
+
 def decode_update(update: bytes) -> NDArray[np.float32]:
     """Return the weight followed by the weighted sum. The array may be read-only."""
-    header = update[:4]
+    header = update[:2]
     if header == _FLOAT32_HEADER and len(update) > 8:
         return np.frombuffer(update, _FLOAT32, -1, 4)
     if header == _INT16_HEADER and len(update) > 12:
@@ -77,14 +87,15 @@ def decode_update(update: bytes) -> NDArray[np.float32]:
 
 def compact_update(update: bytes) -> bytes:
     """Convert a float32 update to 24 bits per value. Return any other unchanged."""
-    if update[:4] != _FLOAT32_HEADER:
+    if update[:2] != _FLOAT32_HEADER:
         return update
     total = decode_update(update)
     # A term that rounding removes from a mean leaves it unbiased. From a sum, it would shrink it.
     mean = total[1 : (total != 0).tobytes().rfind(1) + 1] / total[0]
     values = bytearray((mean.view(np.uint32) + 0x80).astype("<u4", copy=False).data)
     del values[::4]
-    return _FLOAT24_HEADER + struct.pack("<fI", total[0], len(total) - 1) + values
+    header = _FLOAT24_HEADER + get_model_tag(update)
+    return header + struct.pack("<fI", total[0], len(total) - 1) + values
 
 
 def _decode_compact_update(update: bytes) -> NDArray[np.float32]:
@@ -103,13 +114,14 @@ def _decode_compact_update(update: bytes) -> NDArray[np.float32]:
 
 def encode_sum(total: NDArray[np.float32], operand: bytes) -> bytes:
     """Encode the result of arithmetic on decoded updates, of which `operand` was one."""
-    if operand[:4] == _INT16_HEADER and (weight := total.item(0)) <= MAX_QUANTIZED_WEIGHT:
+    model_tag = get_model_tag(operand)
+    if operand[:2] == _INT16_HEADER and (weight := total.item(0)) <= MAX_QUANTIZED_WEIGHT:
         values = total[1:]
         # For one short row, `argmax` takes a third of the time of `max`.
         unit = abs(values.item(np.abs(values).argmax())) / _MAX_MULTIPLE + _MIN_UNIT
         multiples = _quantize_values(values, unit)
-        return _INT16_HEADER + struct.pack("<ff", weight, unit) + multiples.tobytes()
-    return _FLOAT32_HEADER + total.astype(_FLOAT32, copy=False).tobytes()
+        return _INT16_HEADER + model_tag + struct.pack("<ff", weight, unit) + multiples.tobytes()
+    return _FLOAT32_HEADER + model_tag + total.astype(_FLOAT32, copy=False).tobytes()
 
 
 def encode_model(parameters: Parameters) -> bytes:

@@ -40,6 +40,9 @@ class Aggregation(Protocol):
     def has_local_steps(self) -> bool:
         """Whether Workload.refine_updates changes an update, so that gossip can influence it."""
 
+    def check_update(self, update: bytes) -> None:
+        """Raise ValueError if `update` is malformed or has a size that its model never produces."""
+
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         """Return the weighted sum of two or more updates that were computed from one model."""
 

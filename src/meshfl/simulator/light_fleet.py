@@ -97,6 +97,9 @@ class LightAggregation:
     def __init__(self, has_local_steps: bool) -> None:
         self.has_local_steps = has_local_steps
 
+    def check_update(self, update: bytes) -> None:
+        _decode_update(update)
+
     def merge_updates(self, updates: Sequence[bytes]) -> bytes:
         return _encode_update(sum(map(_decode_update, updates)))
 
