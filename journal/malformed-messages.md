@@ -8,12 +8,12 @@ which the host then restarted. A malformed `ProposalPart` raised an exception th
 
 **Fix.** `device/message_checks.py` decodes those strings when a message arrives from another node, and an error
 closes that connection. The link goes down too, since it has lost a message. Model deltas and proposal parts need
-the device's state, and are discarded there.
+the device's state, and are discarded there; the node then refuses that peer's next frame, which closes the connection.
 
 Ignoring every exception of a handler was rejected. A handler may have changed half of its state, and votes are
 decoded only when they are merged, so the error can arise in a later message of an innocent neighbor.
 
-An update that decodes, but has [another length](wrong-length-update.md), is dropped. Other content that decodes and is
+An update of a built-in model with [the wrong length](wrong-length-update.md) closes the connection too. Other content that decodes and is
 false is outside the fault model.
 
 **Cost.** Each such encoding is decoded once more. Messages within a node are not checked.

@@ -10,6 +10,6 @@ them before the peer has had the time to read.
 **Fix.** The connection closes only if its buffer stays over the limit for 60 s. A silent peer times out sooner, as before.
 The run at 0.3 Gbit/s then had no such closure. Some clusters still missed up to 2 of 14 rounds on that machine, which was not traced.
 
-**Cost.** A peer that sends keepalives but does not read holds up to 60 s of further output in memory.
+**Cost.** A peer that sends keepalives but does not read holds more output in memory, up to [a second limit](unbounded-send-buffer.md).
 
 **Test.** `tests/node/test_send_buffer.py`.
