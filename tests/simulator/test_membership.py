@@ -7,6 +7,7 @@ from benchmarks.fault_campaign import limit_roll_calls
 from meshfl.clustering.member_counts import MemberCounter
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
+from meshfl.protocol.history import Choose
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
@@ -243,3 +244,22 @@ def test_a_directive_passes_a_node_whose_devices_are_all_revoked():
         simulation.issue_directive(0, SetSettings((("gossip_steps", 2),)))
         simulation.run_for(10)
         assert get_newest_epoch(simulation).record.policy.change_count == 1
+
+
+def test_the_minority_check_counts_devices_that_chose_a_cluster_and_never_committed_it(monkeypatch):
+    with start_simulation(LightFleet(200, 4, 3, drift_epoch=10)) as simulation:
+        check = MinorityCheck(simulation)
+        simulation.run_for(3)
+        _, members = find_smallest_cluster(simulation)
+        # The others drift to a new cluster.
+        remaining = [index for index in members if index % 3]
+        entries, entry_count = simulation.entries, len(simulation.entries)
+        assert simulation.run_until(
+            lambda: any(isinstance(entry.event, Choose) for entry in entries[entry_count:]), 60
+        )
+        set_running(simulation, remaining[: len(remaining) // 2 + 1], False)
+        simulation.run_for(4)
+        assert not check.violations
+        seed_counts_that_follow_silence(monkeypatch)
+        simulation.run_for(4)
+    assert check.violations.keys() == {"cluster_minority"}

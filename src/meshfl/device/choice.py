@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pyroaring import AbstractBitMap
 
 from meshfl.clustering.choices import apply_choices, is_choice_anonymous, merge_choices
+from meshfl.clustering.partition_ids import compute_partition_id
 from meshfl.clustering.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import decode_vote_set
@@ -74,5 +75,7 @@ class ChoiceDriver:
             self._on_restart()
         else:
             record = apply_choices(self._record, self._head, self._partition, self._choices)
-            self._port.record(Choose(compute_hash(record.partition).hex(), encode_indexes(heard)))
+            partition_hash = compute_hash(record.partition).hex()
+            partition_id = compute_partition_id(self._partition).hex()
+            self._port.record(Choose(partition_hash, encode_indexes(heard), partition_id))
             self._on_finished(record)

@@ -96,12 +96,22 @@ class Collect(BaseEvent, frozen=True, tag="collect"):
     voters: bytes
 
 
+class ClusterChoice(BaseEvent, frozen=True, tag="cluster_choice"):
+    """The device answered a choice wave with a cluster of the planned partition."""
+
+    # From compute_partition_id.
+    partition_id: str
+    cluster_index: int
+
+
 class Choose(BaseEvent, frozen=True, tag="choose"):
     """The device, as proposer, counted a new partition's members."""
 
     partition_hash: str
     # From encode_indexes: the devices that chose a cluster. They may never commit it.
     choosers: bytes
+    # That of their ClusterChoice events.
+    partition_id: str = ""
 
 
 class Propose(BaseEvent, frozen=True, tag="propose"):
@@ -227,6 +237,7 @@ Event = (
     | Vote
     | Vouch
     | Collect
+    | ClusterChoice
     | Choose
     | Propose
     | Decide

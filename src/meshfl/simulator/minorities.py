@@ -9,8 +9,8 @@ from itertools import chain, starmap
 
 from pyroaring import BitMap
 
-from meshfl.protocol.history import Commit, Entry, Propose
-from meshfl.protocol.records import get_cluster_number
+from meshfl.protocol.history import Choose, ClusterChoice, Commit, Entry, Propose
+from meshfl.protocol.records import decode_indexes, get_cluster_number
 from meshfl.simulator.simulation import Simulation
 
 
@@ -37,6 +37,11 @@ class MinorityCheck:
         self._commits: dict[int, Commit] = {}
         # By epoch hash and cluster identifier, the devices that committed the epoch as members.
         self._members: dict[tuple[str, str], BitMap] = defaultdict(BitMap)
+        # The cluster index that each device chose: by partition identifier; by partition hash, if
+        # the choice reached the proposer; and by the hash of the record that counted it.
+        self._choices: dict[str, dict[int, int]] = defaultdict(dict)
+        self._counted_choices: dict[str, dict[int, int]] = {}
+        self._record_choices: dict[str, dict[int, int]] = {}
         self._newest_epoch = 0
         simulation.entry_listeners.append(self._observe_entry)
 
@@ -44,11 +49,18 @@ class MinorityCheck:
         event = entry.event
         if isinstance(event, Commit) and event.epoch_hash in self._proposals:
             self._observe_commit(entry.devices, event)
+        elif isinstance(event, ClusterChoice):
+            self._choices[event.partition_id] |= dict.fromkeys(entry.devices, event.cluster_index)
+        elif isinstance(event, Choose):
+            self._observe_choose(event)
         elif isinstance(event, Propose) and event.epoch_hash not in self._proposals:
             self._proposals[event.epoch_hash] = event
             self._rosters[event.epoch_hash] = BitMap(chain(*starmap(range, event.roster)))
             self._check_roster(event)
             parent = self._proposals.get(event.parent_hash)
+            if parent and parent.partition_hash != event.partition_hash:
+                choices = self._counted_choices.get(event.partition_hash, {})
+                self._record_choices[event.epoch_hash] = choices
             # A record whose parent already has a committed successor is never decided.
             if parent and parent.epoch >= self._newest_epoch:
                 self._check_clusters(event, parent)
@@ -92,25 +104,30 @@ class MinorityCheck:
                 f"epoch {record.epoch} removes {len(evicted)} voters that were not revoked",
             )
 
-    def _list_survey_epochs(self, record: Propose) -> set[int]:
-        """Return the ancestors of `record` whose successor has a new partition."""
-        numbers = set()
+    def _observe_choose(self, event: Choose) -> None:
+        choices = self._choices[event.partition_id]
+        self._counted_choices[event.partition_hash] = {
+            device: choices[device] for device in decode_indexes(event.choosers)
+        }
+
+    def _find_chosen_clusters(self, record: Propose) -> dict[int, str]:
+        """Return the clusters in `record` of the devices that chose one after their last commit."""
+        cluster_ids: dict[int, str] = {}
         while parent := self._proposals.get(record.parent_hash):
-            if parent.partition_hash != record.partition_hash and not _is_rename(record, parent):
-                numbers.add(parent.epoch)
+            for device, cluster_index in self._record_choices.get(record.epoch_hash, {}).items():
+                if device in self._commits and self._commits[device].epoch < record.epoch:
+                    cluster_ids.setdefault(device, record.heads[cluster_index].cluster_id)
             record = parent
-        return numbers
+        return cluster_ids
 
     def _check_clusters(self, record: Propose, parent: Propose) -> None:
         member_counts: Counter[str] = Counter()
         absent_counts: Counter[str] = Counter()
-        # A survey may have reassigned a device that was last heard in it, to a cluster that the
-        # device has yet to commit.
-        survey_epochs = self._list_survey_epochs(parent)
+        chosen_ids = self._find_chosen_clusters(parent)
         for device, commit in self._commits.items():
             is_absent = commit.epoch < parent.epoch
-            if commit.epoch not in survey_epochs and not (is_absent and device in self._revoked):
-                number = get_cluster_number(commit.cluster_id or "")
+            if not (is_absent and device in self._revoked):
+                number = get_cluster_number(chosen_ids.get(device, commit.cluster_id or ""))
                 member_counts[number] += 1
                 absent_counts[number] += is_absent
         rounds = {head.cluster_id: head.round for head in record.heads}

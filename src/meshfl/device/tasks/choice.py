@@ -4,8 +4,10 @@ from collections.abc import Sequence
 
 from meshfl.clustering.choices import build_choice, merge_choices
 from meshfl.clustering.membership import Membership
+from meshfl.clustering.partition_ids import compute_partition_id
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
 from meshfl.protocol.answers import Answer, ChoiceAnswer
+from meshfl.protocol.history import ClusterChoice
 from meshfl.protocol.round_messages import ChoiceRequest
 
 
@@ -33,6 +35,8 @@ class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):
             own := build_choice(self.membership, self.request, head, self.is_first_wave)
         ):
             parts += (own,)
+            cluster_index = self.membership.choose_cluster(partition := self.request.partition)
+            self.port.record(ClusterChoice(compute_partition_id(partition).hex(), cluster_index))
         return (merge_choices(parts, self.port.has_field_links),)
 
     def _apply_request(self) -> bool:
