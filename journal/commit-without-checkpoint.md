@@ -20,9 +20,7 @@
 **Cost.** A commit of readings first reads the rows that it replaces. A full disk refuses the few posts that fitted into
 the log only.
 
-**Open.** A checkpoint overwrites pages in place. If a crash or a disk error interrupts it, and the log is then truncated too,
-rows that a page split was moving are lost. Only a third copy of each page would close that; it was not built.
-`test_an_interrupted_checkpoint_survives_a_truncated_log` is expected to fail.
+**Later.** An [interrupted checkpoint](interrupted-checkpoint.md) still depended on the log.
 
 **Test.** The last three tests of `tests/node/test_checkpoints.py`. The copy-on-write case is simulated by failing SQLite's
 writes.

@@ -7,7 +7,9 @@ import re
 import subprocess
 import sys
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -65,18 +67,19 @@ def test_a_commit_of_the_state_syncs_the_log_and_then_the_counter(tmp_path):
         assert calls[-3:] == [("sync", "wal"), ("pwrite64", "commits"), ("sync", "commits")]
 
 
-def test_a_commit_syncs_the_log_and_then_the_database_once(tmp_path):
+def test_a_commit_syncs_the_log_the_doublewrite_file_and_the_database_once(tmp_path):
     sync_counts = Counter()
     for commit in trace_commits(tmp_path, "readings"):
         calls = [line for line in commit.splitlines() if READINGS_FILE in line]
         log_calls = [call for call in calls if f"{LOG_NAME}>" in call]
         database_calls = [call for call in calls if f"{READINGS_FILE}>" in call]
-        assert [call for call in calls if COUNT_NAME not in call] == log_calls + database_calls
-        assert "sync(" in log_calls[-1] and "sync(" in database_calls[-1]
+        stages = log_calls, [call for call in calls if "-doublewrite>" in call], database_calls
+        assert [call for call in calls if COUNT_NAME not in call] == list(chain(*stages))
+        assert all("sync(" in stage[-1] for stage in stages)
         sync_counts[commit.count("sync(")] += 1
-    # The third is that of the header of a restarted log.
-    assert sync_counts.keys() == {2, 3}
-    assert sync_counts[2] >= 54
+    # The fourth is that of the header of a restarted log.
+    assert sync_counts.keys() == {3, 4}
+    assert sync_counts[3] >= 54
     assert (tmp_path / LOG_NAME).stat().st_size < 2 * READINGS_LOG_BYTES
 
 
@@ -148,6 +151,23 @@ def test_a_failed_sync_of_the_database_loses_nothing(tmp_path, monkeypatch, does
     with open_directory(tmp_path, IDENTITY) as stores:
         assert stores.readings.read_value(b"reverted") is None
     assert not any(tmp_path.glob("corrupt-*"))
+
+
+def test_a_read_during_a_failing_sync_sees_no_discarded_page(tmp_path, monkeypatch):
+    def discard_page_and_read(descriptor):
+        if os.path.samefile(descriptor, store.path):
+            os.pwrite(descriptor, bytes(PAGE_BYTES), os.fstat(descriptor).st_size - PAGE_BYTES)
+            reads.append(executor.submit(store.scan_prefix, b"row/"))
+            reads[-1].exception()
+            raise OSError(errno.EIO, "simulated failure")
+
+    rows, reads = {b"row/%d" % number: b"\1" * 900 for number in range(8)}, []
+    with open_directory(tmp_path, IDENTITY) as (_, store), ThreadPoolExecutor(1) as executor:
+        store.write_batch(rows)
+        monkeypatch.setattr(os, "fdatasync", discard_page_and_read)
+        with pytest.raises(UnavailableStoreError, match="simulated failure"):
+            store.write_batch(batch := dict.fromkeys(rows, b"\2" * 3000))
+        assert dict(reads[0].result()) in (rows, batch)
 
 
 def test_a_log_that_cannot_grow_is_restarted(tmp_path):
@@ -244,7 +264,6 @@ def test_a_split_that_is_reverted_during_a_read_repeats_no_reading(tmp_path):
         assert np.array_equal(np.concatenate([*runs, newest_run]), readings[1:])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint overwrites in place")
 def test_an_interrupted_checkpoint_survives_a_truncated_log(tmp_path):
     old_rows = {b"row/%d" % number: b"\1" * 900 for number in range(8)}
     with open_directory(tmp_path / "live", IDENTITY) as (_, store):

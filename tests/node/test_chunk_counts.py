@@ -43,7 +43,7 @@ def test_a_damaged_cell_count_or_child_pointer_hides_no_reading(tmp_path, is_res
         ]
         for position in positions:
             flip_bit(store.path, *position)
-            store._reader.execute("PRAGMA shrink_memory")
+            store._default_reader.execute("PRAGMA shrink_memory")
             for check in checks:
                 try:
                     assert check(), position

@@ -15,7 +15,7 @@ from tests.node.test_write_ahead_log import IDENTITY, flip_bit
 
 def drop_cached_pages(store):
     store._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-    for connection in (store._reader, store._writer):
+    for connection in (store._default_reader, store._writer):
         connection.execute("PRAGMA shrink_memory")
 
 

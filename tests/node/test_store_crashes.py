@@ -105,12 +105,19 @@ def check_start_without_repair(directory, *possible_rows):
     assert not any(directory.glob("corrupt-*"))
 
 
-@pytest.mark.parametrize("commits_per_checkpoint", [1, 3])
-def test_a_crash_at_each_write_of_a_commit_loses_nothing(tmp_path, caplog, commits_per_checkpoint):
+@pytest.mark.parametrize(
+    ("commits_per_checkpoint", "is_log_restart_paused"), [(1, False), (1, True), (3, False)]
+)
+def test_a_crash_at_each_write_of_a_commit_loses_nothing(
+    tmp_path, caplog, commits_per_checkpoint, is_log_restart_paused
+):
     generator, rows = random.Random(0), {}
     with open_directory(tmp_path / "live", IDENTITY) as stores:
+        for store in stores:
+            store.is_log_restart_paused = is_log_restart_paused
         for number in range(10):
-            skip_checkpoints(stores.readings, number % commits_per_checkpoint > 0)
+            if commits_per_checkpoint > 1:
+                skip_checkpoints(stores.readings, number % commits_per_checkpoint > 0)
             with record_crashes(tmp_path / "live") as crashes:
                 stores.readings.write_batch(batch := draw_batch(generator))
                 stores.state.write_batch({b"number": b"%d" % number})

@@ -1,4 +1,4 @@
-"""Makes each commit durable in the database file too, with one further fsync.
+"""Makes each commit durable in the database file too, with one fsync after that of doublewrite.py.
 
 SQLite needs three: its checkpoint syncs the log again and then the database, and the next commit
 restarts the log and syncs the new header. So checkpoints run on a connection that never syncs, and
@@ -7,15 +7,14 @@ a read transaction defers the restart until the log is long.
 
 import os
 import sqlite3
-from collections.abc import Callable
-from contextlib import suppress
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from meshfl.node.storage.doublewrite import RESERVED_PAGE, get_doublewrite_path, save_pages
 from meshfl.node.storage.pages import PAGE_BYTES
-from meshfl.node.storage.write_ahead_log import FRAME_BYTES, read_log
-
-# The content of a reserved page until a checkpoint overwrites it. SQLite writes no such page.
-RESERVED_PAGE = b"\xff" * PAGE_BYTES
+from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LogPosition, get_log_path, read_log
 
 
 class Checkpointer:
@@ -28,8 +27,14 @@ class Checkpointer:
         self._connection.execute("PRAGMA synchronous=OFF")
         # Its transaction starts before a checkpoint, so it reads those pages from the log.
         self.log_reader = connect()
+        # While this is true, reads use `log_reader`. It changes only between two reads.
+        self._is_database_unsynced = False
+        self._read_lock = threading.RLock()
         # Closing any descriptor of the file would release SQLite's POSIX locks.
-        self._descriptor = os.open(path, os.O_WRONLY)
+        self._descriptor = os.open(path, os.O_RDWR)
+        # How much of the log the database file and the doublewrite file have received.
+        self._synced_position: LogPosition | None = None
+        self._saved_position: LogPosition | None = None
         self._unsynced_frame_count = 0
         # SQLite then takes the log for redundant, although it holds the only durable copy.
         self.has_sync_failed = False
@@ -42,11 +47,14 @@ class Checkpointer:
         self.allow_log_restart()
         self.log_reader.executescript("BEGIN; SELECT 1 FROM sqlite_master")
         self.reserve_pages(self._connection)
-        [result] = self._connection.execute("PRAGMA wal_checkpoint(FULL)")
-        is_busy, frame_count, self._unsynced_frame_count = result
-        self._sync_database()
+        position = self.save_pending_pages()
+        with self._redirect_reads():
+            [result] = self._connection.execute("PRAGMA wal_checkpoint(FULL)")
+            is_busy, frame_count, self._unsynced_frame_count = result
+            self._sync_database()
         if is_busy:
             raise TimeoutError("a read blocks the checkpoint")
+        self._synced_position = position
         if frame_count * FRAME_BYTES >= self._max_log_bytes and not is_restart_paused:
             self.allow_log_restart()
         self.has_checkpoint_failed = False
@@ -55,8 +63,33 @@ class Checkpointer:
         """Return whether SQLite may run a checkpoint of its own."""
         with suppress(sqlite3.DatabaseError, OSError):
             self.reserve_pages(self._connection)
-            return not self.has_checkpoint_failed
+            if not self.has_checkpoint_failed:
+                self.save_pending_pages()
+                return True
         return False
+
+    def save_pending_pages(self) -> LogPosition | None:
+        """Copy the next checkpoint's pages to the doublewrite file. Return the end of the log.
+
+        A disk that refuses this copy refuses no commit, since the log has the same pages.
+        """
+        position = None
+        with suppress(OSError):
+            log = read_log(self._path, start := self._synced_position)
+            frames = log.frames[: log.list_commit_ends()[-1]]
+            skipped_count = start.frame_count if start and start.salt == log.salt else 0
+            position = LogPosition(log.salt, skipped_count + len(frames))
+            if frames and position != self._saved_position:
+                pages = {frame.page_number: frame.page for frame in frames}
+                save_pages(self._path, self._descriptor, pages, self._max_log_bytes)
+                self._saved_position = position
+        return position
+
+    @contextmanager
+    def select_reader(self, default_reader: sqlite3.Connection) -> Iterator[sqlite3.Connection]:
+        """Yield a connection that reads no page which a failed fsync could discard."""
+        with self._read_lock:
+            yield self.log_reader if self._is_database_unsynced else default_reader
 
     def reserve_pages(self, connection: sqlite3.Connection) -> None:
         """Extend the database file to the size that `connection` sees, or raise.
@@ -78,6 +111,10 @@ class Checkpointer:
 
     def close(self) -> None:
         os.close(self._descriptor)
+        with suppress(OSError):
+            # SQLite deletes the log only after a complete checkpoint.
+            if not (self.has_checkpoint_failed or get_log_path(self._path).exists()):
+                get_doublewrite_path(self._path).unlink()
 
     def rewrite_unsynced_pages(self) -> None:
         """Let every connection read the checkpointed pages from the database file again."""
@@ -92,8 +129,19 @@ class Checkpointer:
 
     def _retry_failed_sync(self) -> None:
         if self.has_sync_failed:
-            self.rewrite_unsynced_pages()
-            self._sync_database()
+            with self._redirect_reads():
+                self.rewrite_unsynced_pages()
+                self._sync_database()
+
+    @contextmanager
+    def _redirect_reads(self) -> Iterator[None]:
+        with self._read_lock:
+            self._is_database_unsynced = True
+        try:
+            yield
+        finally:
+            with self._read_lock:
+                self._is_database_unsynced = self.has_sync_failed
 
     def _sync_database(self) -> None:
         try:

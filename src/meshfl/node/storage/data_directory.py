@@ -17,6 +17,7 @@ from meshfl.host.store import Store
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_file, sync_directory
 from meshfl.node.files import lock_directory as lock_directory
 from meshfl.node.storage.commit_counter import COMMIT_COUNT_KEY, get_counter_path, read_counter_file
+from meshfl.node.storage.doublewrite import complete_checkpoint, get_doublewrite_path
 from meshfl.node.storage.repair import (
     QUARANTINE_PREFIX,
     finish_repair,
@@ -155,10 +156,11 @@ def open_store(
     with translate_os_errors(path), ExitStack() as cleanup:
         finish_repair(path)
         # Earlier releases and `cp` let all users read these files.
-        for file_path in (path, get_log_path(path)):
+        for file_path in (path, get_log_path(path), get_doublewrite_path(path)):
             with suppress(OSError):
                 file_path.chmod(file_path.stat().st_mode & PRIVATE_FILE_MODE)
         replace_unreadable_files(path)
+        complete_checkpoint(path)
         if is_log_truncated(path):
             logger.warning(
                 "%s ends inside a frame: a write was interrupted, or the file was truncated",

@@ -11,8 +11,8 @@ from itertools import accumulate
 from pathlib import Path
 from typing import NamedTuple
 
-from meshfl.node.storage.checkpointer import RESERVED_PAGE
 from meshfl.node.storage.commit_counter import find_commit_count, read_counter_file
+from meshfl.node.storage.doublewrite import RESERVED_PAGE
 from meshfl.node.storage.pages import PAGE_BYTES
 from meshfl.node.storage.write_ahead_log import Frame, Log, is_database_empty, read_log
 
@@ -51,10 +51,15 @@ def find_log_damage(database_path: Path) -> DamagedLog | None:
     # If the counter file lags, the last commit in the log may have been acknowledged too.
     last_count = file_count if file_count == completed_count else logged_count
     frames = _list_current_frames(log, salt)
-    if database_count == completed_count:
-        end = _find_commit_end(frames, counts, database_count)
-        if _is_checkpointed(database_path, frames[:end] if end else [*frames, _LOST_FRAME]):
-            return DamagedLog(frame_index, [])
+    end = _find_commit_end(frames, counts, database_count)
+    # A log that ends inside the database's last commit has nothing of a later one.
+    is_newest = database_count == completed_count or (
+        database_count == logged_count > 0 and not end
+    )
+    if is_newest and _is_checkpointed(
+        database_path, frames[:end] if end else [*frames, _LOST_FRAME]
+    ):
+        return DamagedLog(frame_index, [])
     return DamagedLog(frame_index, frames[: _find_commit_end(frames, counts, last_count)])
 
 

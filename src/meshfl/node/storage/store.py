@@ -177,8 +177,8 @@ class SqliteStore:
             bounds = start, stop
             if len(rows) == row_count:
                 bounds = (rows[-1][0], stop) if descending else (start, rows[-1][0] + b"\0")
-            with self._translate_errors():
-                if counts.is_range_complete(self._reader, *bounds, key_suffix, len(rows)):
+            with self._select_reader() as reader:
+                if counts.is_range_complete(reader, *bounds, key_suffix, len(rows)):
                     return rows
             attempt_count = attempt_count + 1 if counts is self._key_counts else 0
         raise CorruptStoreError(f"{self.path} has an index that lacks entries")
@@ -220,8 +220,8 @@ class SqliteStore:
 
     def start_counting_keys(self) -> None:
         """Let reads and writes raise CorruptStoreError if the index loses keys from now on."""
-        with self._translate_errors():
-            self._key_counts = split_range(self._reader) if self._has_schema else KeyCounts()
+        with self._select_reader() as reader:
+            self._key_counts = split_range(reader) if self._has_schema else KeyCounts()
 
     def start_counting_commits(self) -> int:
         """Return how many counted commits the store has lost. Counting adds a page to a commit."""
@@ -267,8 +267,8 @@ class SqliteStore:
         if not self._has_schema:
             return
         expected_schema = list(_connect_empty_store(threading.get_ident()).execute(SELECT_SCHEMA))
-        with self._translate_errors():
-            schema = self._reader.execute(SELECT_SCHEMA).fetchall()
+        with self._select_reader() as reader:
+            schema = reader.execute(SELECT_SCHEMA).fetchall()
             is_intact = schema == expected_schema and self._run_integrity_check()
         if not is_intact:
             raise CorruptStoreError(f"{self.path} failed the integrity check")
@@ -282,8 +282,8 @@ class SqliteStore:
         parameters, row_id, byte_count = (after_row_id, SCRUB_ROW_COUNT), 0, 0
         with (
             suppress(UnavailableStoreError),
-            self._translate_errors(),
-            closing(self._reader.execute(SCRUB_ROWS, parameters)) as cursor,
+            self._select_reader() as reader,
+            closing(reader.execute(SCRUB_ROWS, parameters)) as cursor,
         ):
             for row_id, indexed_row_id, key, checksum, value in cursor:
                 self._check_row(key, checksum, value)
@@ -292,18 +292,21 @@ class SqliteStore:
                     break
         return row_id
 
-    @property
-    def _reader(self) -> sqlite3.Connection:
-        if self._checkpointer and self._checkpointer.has_sync_failed:
-            return self._checkpointer.log_reader
-        return self._default_reader
+    @contextmanager
+    def _select_reader(self) -> Iterator[sqlite3.Connection]:
+        with self._translate_errors():
+            if self._checkpointer:
+                with self._checkpointer.select_reader(self._default_reader) as reader:
+                    yield reader
+            else:
+                yield self._default_reader
 
     def _run_scan(
         self, query: str, start: bytes, stop: bytes, row_count: int, key_suffix: bytes
     ) -> list[tuple[bytes, bytes]]:
         rows = []
         parameters = {"start": start, "stop": stop, "suffix": key_suffix, "row_count": row_count}
-        with self._translate_errors(), closing(self._reader.execute(query, parameters)) as cursor:
+        with self._select_reader() as reader, closing(reader.execute(query, parameters)) as cursor:
             for is_entry_intact, key, checksum, value in cursor:
                 self._check_index(is_entry_intact and isinstance(key, bytes))
                 if not start <= key < stop:
@@ -364,6 +367,8 @@ class SqliteStore:
         except (sqlite3.DatabaseError, OSError, CorruptStoreError):
             raise UncertainWriteError(str(cause)) from None
         self._record_commit(sync_file=True)
+        if self._checkpointer:
+            self._checkpointer.save_pending_pages()
 
     def _remove_failed_commit(self) -> None:
         """SQLite leaves a commit whose fsync failed in the log, and would use it after a crash."""
@@ -391,8 +396,8 @@ class SqliteStore:
 
     def _verify_neighbors(self, key: bytes) -> None:
         """A search for `key` is right if the two index entries between which it ends are."""
-        with self._translate_errors():
-            [(are_intact,)] = self._reader.execute(ARE_NEIGHBORS_INTACT, {"key": key})
+        with self._select_reader() as reader:
+            [(are_intact,)] = reader.execute(ARE_NEIGHBORS_INTACT, {"key": key})
         self._check_index(are_intact)
 
     def _check_index(self, is_intact: bool) -> None:
@@ -426,8 +431,8 @@ class SqliteStore:
     def _select_rows(self, clause: str, *parameters: bytes | int) -> Iterator[tuple[bytes, bytes]]:
         if not self._has_schema:
             return
-        with self._translate_errors():
-            for key, checksum, value in self._reader.execute(f"{SELECT_ROWS} {clause}", parameters):
+        with self._select_reader() as reader:
+            for key, checksum, value in reader.execute(f"{SELECT_ROWS} {clause}", parameters):
                 self._check_row(key, checksum, value)
                 yield key, value
 

@@ -7,6 +7,7 @@ each frame can still be verified by itself.
 
 import os
 import struct
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,6 +38,11 @@ class Frame(NamedTuple):
     is_intact: bool
 
 
+class LogPosition(NamedTuple):
+    salt: bytes | None
+    frame_count: int
+
+
 class Log(NamedTuple):
     # The salt of the frames since the log's last restart; None if the header is damaged.
     salt: bytes | None
@@ -65,9 +71,15 @@ def is_database_empty(database_path: Path) -> bool:
     return read_file_size(database_path) <= 1
 
 
-def read_log(database_path: Path) -> Log:
+def read_log(database_path: Path, start: LogPosition | None = None) -> Log:
+    """Omit the frames before `start`, unless the log was restarted since."""
     try:
-        content = get_log_path(database_path).read_bytes()
+        with get_log_path(database_path).open("rb") as file:
+            predecessor = content = file.read(LOG_HEADER_BYTES)
+            if start and start.frame_count and start.salt == content[16:24]:
+                file.seek(LOG_HEADER_BYTES + (start.frame_count - 1) * FRAME_BYTES)
+                predecessor = file.read(FRAME_BYTES)[: _FRAME_HEADER.size]
+            content += file.read()
     except FileNotFoundError:
         content = b""
     if (frame_count := (len(content) - LOG_HEADER_BYTES) // FRAME_BYTES) < 1:
@@ -81,7 +93,7 @@ def read_log(database_path: Path) -> Log:
         _compute_checksums(header[:, :24], zeros, word_type) == header[:, 24:]
     ).all()
     salt = content[16:24] if is_header_intact and content[:4] in _WORD_TYPES else None
-    seeds = np.vstack([header[:, 24:], rows[:-1, _CHECKSUM]])
+    seeds = np.vstack([np.frombuffer(predecessor[-8:], np.uint8), rows[:-1, _CHECKSUM]])
     word_type = word_type if salt else "=u4"
     frames = list(map(_decode_frame, rows, _verify_frames(rows, seeds, word_type).tolist()))
     valid_count = [*(f.is_intact and f.salt == salt for f in frames), False].index(False)
@@ -137,9 +149,20 @@ def _compute_frame_checksums(rows: _Bytes, seeds: _Bytes, word_type: str) -> _By
 
 def _compute_checksums(data: _Bytes, seeds: _Bytes, word_type: str) -> _Bytes:
     """Compute SQLite's checksum for all rows of `data` at once."""
-    words = np.ascontiguousarray(data).view(word_type).T
-    first, second = np.ascontiguousarray(seeds).view(">u4").T.astype(np.uint32)
-    for even_words, odd_words in zip(words[::2], words[1::2], strict=True):
-        first += even_words + second
-        second += odd_words + first
-    return np.column_stack([first, second]).astype(">u4").view(np.uint8)
+    words = np.ascontiguousarray(data).view(word_type)
+    terms = np.hstack([np.ascontiguousarray(seeds).view(">u4"), words])
+    checksums: _Bytes = (terms @ _compute_weights(words.shape[1])).astype(">u4").view(np.uint8)
+    return checksums
+
+
+@cache
+def _compute_weights(word_count: int) -> NDArray[np.uint32]:
+    """Return the factors of the two seed words, and of each data word, in the two checksum words.
+
+    Each sum adds a word to the two previous sums, so the factors are Fibonacci numbers.
+    """
+    fibonacci = [0, 1]
+    for _ in range(word_count):
+        fibonacci.append(sum(fibonacci[-2:]) % (1 << 32))
+    indexes = word_count - 1, *range(word_count, -1, -1)
+    return np.array([fibonacci[index : index + 2] for index in indexes], np.uint32)
