@@ -13,6 +13,7 @@ from meshfl.client.results import read_results
 from meshfl.client.status import build_status
 from meshfl.launcher.collected_run import load_run
 from meshfl.node.config import read_node_list
+from meshfl.node.history_file import get_history_path
 from meshfl.readings.fleet import open_fleet
 from meshfl.report.served import find_member_rows
 from tests.support.commands import revoke_devices, run_command
@@ -96,9 +97,6 @@ def test_status_omits_a_cluster_without_members(tmp_path, start_up, capsys):
     assert f"\n{cluster.cluster_id} " in output and "\nempty " not in output
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="`up` reads no history of a node started by hand"
-)
 def test_rounds_end_after_the_replacement_of_half_the_nodes(tmp_path, start_up, start_command):
     up, state = start_up("--nodes", 4, "--rounds", 40), tmp_path / "state"
     up.wait_for_output("round 2/40 served")
@@ -112,3 +110,34 @@ def test_rounds_end_after_the_replacement_of_half_the_nodes(tmp_path, start_up, 
         wait_until(lambda client=client: client.list_devices()[0].serving)
     run_command("fleet", "resume", "--state", state)
     up.wait_for_exit()
+    report, predictions = read_outputs(tmp_path)
+    assert report["device_count"] == len(set(predictions["device_id"])) == 60
+    assert run_command("verify", state).exit_code == 0
+
+
+def wait_for_further_rounds(up):
+    round_count = up.read_output().count(" served")
+    wait_until(lambda: up.read_output().count(" served") >= round_count + 8)
+
+
+def test_up_follows_a_fleet_whose_nodes_were_all_replaced(tmp_path, start_up, start_command):
+    up, state, successors = start_up("--nodes", 3), tmp_path / "state", []
+    up.wait_for_output("round 2 served")
+    for index, client in enumerate(connect_fleet(state).nodes):
+        device_id = client.list_devices()[0].device_id
+        run_command("device", "replace", device_id, "--whole-node", "--state", state)
+        up.wait_for_output(f"{client.name} failed with exit code 5")
+        successors.append(start_command("node", read_node_list(state)[index].config))
+        wait_until(lambda client=client: all(device.serving for device in client.list_devices()))
+    wait_for_further_rounds(up)
+    successors[2].process.kill()
+    up.wait_for_output("node-2, which was started by hand, has ended")
+    wait_for_further_rounds(up)
+    up.process.terminate()
+    up.wait_for_exit()
+    assert len(set(read_outputs(tmp_path)[1]["device_id"])) == 60
+
+    history_path = get_history_path(config_path := read_node_list(state)[2].config)
+    history = history_path.read_bytes()
+    start_command("node", config_path).wait_for_output("hosts 20 devices")
+    assert history_path.read_bytes() == history

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from meshfl.errors import InputError
 from meshfl.node.config import NodeConfig, decode_file, read_config
-from meshfl.node.files import sync_directory, write_file
+from meshfl.node.files import is_locked, sync_directory, write_file
 from meshfl.protocol.policy import find_exceeded_limits
 from meshfl.protocol.settings import FleetSettings
 
@@ -100,6 +100,18 @@ def write_run_record(state_directory: Path, settings: FleetSettings) -> None:
     sync_directory(state_directory)
 
 
+def read_run_record(state_directory: Path) -> RunRecord | None:
+    path = state_directory / RUN_FILE
+    return decode_file(path, msgspec.json.Decoder(RunRecord).decode) if path.exists() else None
+
+
+def find_current_run(config_path: Path) -> RunRecord | None:
+    """Return the record of the `up` that is running the state directory of a node.toml, if any."""
+    state_directory = config_path.resolve().parent.parent
+    is_running = (state_directory / RUN_FILE).exists() and is_locked(state_directory)
+    return read_run_record(state_directory) if is_running else None
+
+
 def write_changed_settings(state_directory: Path, values: Mapping[str, Any]) -> None:
     write_file(state_directory / CHANGED_SETTINGS_FILE, msgspec.json.encode(values) + b"\n")
     sync_directory(state_directory)
@@ -115,8 +127,7 @@ def read_run_config(config_path: Path | str) -> NodeConfig:
     """Read a node.toml, with the settings of its state directory's latest `up` and `fleet set`."""
     config, state_directory = read_config(config_path), Path(config_path).resolve().parent.parent
     values = read_changed_settings(state_directory)
-    if (record_path := state_directory / RUN_FILE).exists():
-        record = decode_file(record_path, msgspec.json.Decoder(RunRecord).decode)
+    if record := read_run_record(state_directory):
         values.setdefault("round_interval_seconds", record.round_interval_seconds)
         values["train_fraction"] = record.train_fraction
     return replace(config, settings=replace(config.settings, **values))

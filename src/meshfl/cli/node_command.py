@@ -62,10 +62,22 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
     gc.disable()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     _import_http_server()
-    from meshfl.admin.settings import convert_values
+    from meshfl.admin.settings import convert_values, find_current_run
     from meshfl.launcher.preloading import wait_for_start_request
     from meshfl.node import process
+    from meshfl.node.history_file import get_history_path
 
+    # `up` observes only histories, and its report needs the same held-out range on all nodes.
+    if arguments.history is None and (run := find_current_run(arguments.config)):
+        arguments.history = get_history_path(arguments.config)
+        if arguments.round_interval is None:
+            arguments.round_interval = run.round_interval_seconds
+        if arguments.train_fraction is None:
+            arguments.train_fraction = run.train_fraction
+        logging.getLogger(__name__).info(
+            "joining the run of `meshfl up`: --history %s --round-interval %s --train-fraction %s",
+            *(arguments.history, arguments.round_interval, arguments.train_fraction),
+        )
     faults = {
         "churn_per_hour": arguments.churn,
         "replay_steps": arguments.replay,

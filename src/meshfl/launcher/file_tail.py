@@ -4,11 +4,11 @@ from pathlib import Path
 
 
 class FileTail:
-    """Starts at the present end of the file, which need not exist yet."""
+    """Starts at `offset`, or at the present end of the file, which need not exist yet."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, offset: int | None = None) -> None:
         self._path = path
-        self._offset = self._get_size()
+        self._offset = self._get_size() if offset is None else offset
 
     def read_lines(self) -> list[bytes]:
         """Return the complete new lines."""

@@ -14,12 +14,13 @@ import psutil
 
 from meshfl.admin.settings import read_run_config
 from meshfl.errors import MeshflError
+from meshfl.launcher.external_nodes import ExternalNodes
 from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
 from meshfl.launcher.preloading import PreloadedProcesses
 from meshfl.launcher.stored_models import StoredModels
-from meshfl.node.config import read_node_list
+from meshfl.node.config import DATA_DIRECTORY, NodeEntry, read_node_list
 from meshfl.node.files import lock_directory
 from meshfl.node.options import ExitCode
 from meshfl.protocol.history import Entry, Start
@@ -68,7 +69,10 @@ class LocalFleet:
         # One message for each node that exited with an error.
         self.failures: list[str] = []
         self._preloaded_processes = preloaded_processes
-        self._tails: list[HistoryTail] = []
+        self._external_nodes = ExternalNodes(state_directory)
+        # By node name. A replaced node's entries change when its successor starts.
+        self._current_history_paths = {node.name: node.history_path for node in self.nodes}
+        self._tails: dict[str, HistoryTail] = {}
         self._log_tails = [LogTail(node.log_path) for node in self.nodes]
         self._started_nodes: set[str] = set()
         self._start_time = 0.0
@@ -83,7 +87,7 @@ class LocalFleet:
             cleanup.callback(self._stop_nodes)
             if self.settings.train_fraction < 1:
                 self.observer.trained_range.add_histories(self.history_paths)
-            self._tails = [HistoryTail(node.history_path) for node in self.nodes]
+            self._tails = {node.name: HistoryTail(node.history_path) for node in self.nodes}
             self._start_time, self.observer.start_time = time.monotonic(), time.time()
             if orphan_count:
                 self.add_annotation(f"restarting {orphan_count} nodes of an earlier `meshfl up`")
@@ -107,13 +111,15 @@ class LocalFleet:
         return [node.history_path for node in self.nodes if node.history_path.exists()]
 
     def has_running_nodes(self) -> bool:
-        """Include nodes that someone else restarted, which only their histories reveal."""
-        return any(node.pid for node in self.nodes) or self.observer.get_running_count() > 0
+        """Include nodes that someone else has started."""
+        return any(node.pid for node in self.nodes) or bool(self._external_nodes.running_paths)
 
     def build_model_reader(self) -> ModelReader:
         """Return a reader of the models that the nodes have stored so far."""
         nodes = sorted(self.nodes, key=lambda node: node.name != self.observer.proposer_node)
-        return StoredModels([node.data_directory for node in nodes]).read_model
+        directories = [node.data_directory for node in nodes]
+        directories += (path.with_name(DATA_DIRECTORY) for path in self._external_nodes.entries)
+        return StoredModels(dict.fromkeys(directories)).read_model
 
     def add_annotation(self, text: str) -> None:
         self.observer.add_annotation(text, time.time())
@@ -121,7 +127,10 @@ class LocalFleet:
     def poll_nodes(self) -> None:
         """Observe new entries and exits. Raise MeshflError if the run cannot go on."""
         exit_codes = [node.poll_exit_code() for node in self.nodes]
+        own_paths = {node.history_path for node in self.nodes if node.pid}
+        started_paths, ended_paths = self._external_nodes.poll_changes(own_paths)
         self._read_histories()
+        self._follow_external_nodes(started_paths, ended_paths)
         for node, log_tail, exit_code in zip(self.nodes, self._log_tails, exit_codes, strict=True):
             node.flush_commands()
             for message in log_tail.read_errors():
@@ -145,7 +154,7 @@ class LocalFleet:
         self.wait_for_exit(node)
 
     def _read_histories(self) -> None:
-        batches = [entries for tail in self._tails if (entries := tail.read_entries())]
+        batches = [entries for tail in self._tails.values() if (entries := tail.read_entries())]
         for entry in merge(*batches, key=attrgetter("time")):
             if isinstance(entry.event, Start):
                 self._started_nodes.add(entry.node)
@@ -153,6 +162,23 @@ class LocalFleet:
                     self._startup_cleanup.close()
             for listener in self.entry_listeners:
                 listener(entry)
+
+    def _follow_external_nodes(self, started_paths: set[Path], ended_paths: set[Path]) -> None:
+        for name, path in self._current_history_paths.items():
+            if path in ended_paths:
+                self.observer.stop_node(name)
+                self.add_annotation(f"{name}, which was started by hand, has ended")
+        for path in started_paths:
+            name = self._external_nodes.entries[path].name
+            if path != self._current_history_paths.get(name):
+                self._current_history_paths[name] = path
+                self._tails[name] = HistoryTail(path, offset=0)
+
+    def _find_successor(self, node: NodeProcess) -> NodeEntry | None:
+        for path, entry in self._external_nodes.entries.items():
+            if entry.name == node.name and path != node.history_path:
+                return entry
+        return None
 
     def _record_failure(self, node: NodeProcess, exit_code: int | None) -> None:
         if exit_code is None or exit_code == ExitCode.REVOKED:
@@ -162,7 +188,12 @@ class LocalFleet:
 
     def _handle_exit(self, node: NodeProcess, exit_code: int) -> None:
         description = node.describe_exit(exit_code)
-        self.observer.stop_node(node.name)
+        if self._current_history_paths[node.name] == node.history_path:
+            self.observer.stop_node(node.name)
+        if exit_code == ExitCode.REVOKED and (successor := self._find_successor(node)):
+            command = shlex.join(["meshfl", "node", successor.config])
+            self.add_annotation(f"{description}; its replacement starts with: {command}")
+            return
         is_fatal = exit_code > 0 and not self.observer.has_majority
         has_failed_start = node.name not in self._started_nodes and exit_code != ExitCode.REVOKED
         if is_fatal or has_failed_start:

@@ -17,17 +17,16 @@ import psutil
 from meshfl.launcher.fault_commands import FaultCommand, encode_command
 from meshfl.launcher.preloading import PreloadedProcesses, StartRequest
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry
+from meshfl.node.history_file import get_history_path
 
 # In the node directory, and outside the data directory so that they outlast a replaced disk.
-HISTORY_FILE = "history.jsonl"
 LOG_FILE = "node.log"
 PID_FILE = "node.pid"
 
 
 def build_arguments(config_path: str, options: Sequence[str]) -> list[str]:
     """Return the arguments of `meshfl` that run a node with `options` and a history."""
-    history_path = Path(config_path).parent.resolve() / HISTORY_FILE
-    return ["node", config_path, "--history", str(history_path), *options]
+    return ["node", config_path, "--history", str(get_history_path(config_path)), *options]
 
 
 def build_command(arguments: Sequence[str], fault_control: bool) -> list[str]:
@@ -41,7 +40,7 @@ class NodeProcess:
         self.name = entry.name
         self.directory = Path(entry.config).parent.resolve()
         self.data_directory = self.directory / DATA_DIRECTORY
-        self.history_path = self.directory / HISTORY_FILE
+        self.history_path = get_history_path(entry.config)
         self.log_path = self.directory / LOG_FILE
         self.arguments = build_arguments(entry.config, arguments)
         self._fault_control = fault_control

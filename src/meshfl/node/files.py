@@ -62,6 +62,19 @@ def write_file(path: Path, content: bytes, mode: int = PUBLIC_FILE_MODE) -> None
     temporary_path.replace(path)
 
 
+def is_locked(path: Path) -> bool:
+    """Return whether a process holds a lock of `fcntl.flock` on `path`."""
+    with suppress(OSError):
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        finally:
+            os.close(descriptor)
+    return False
+
+
 @contextmanager
 def lock_directory(path: Path) -> Iterator[None]:
     """Hold an exclusive lock on `path`. The kernel releases it when the process ends."""

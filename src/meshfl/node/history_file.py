@@ -1,18 +1,27 @@
 """A node's history file: one JSON entry per line, appended across restarts."""
 
+import fcntl
 import logging
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
 
 from meshfl.protocol.history import Entry, Event
 
+# In the node directory, and outside the data directory so that it outlasts a replaced disk.
+HISTORY_FILE = "history.jsonl"
 # Lines wait in memory while the disk is full. Beyond this size, new lines are dropped.
 MAX_PENDING_BYTES = 64 << 20
 
 logger = logging.getLogger(__name__)
+
+
+def get_history_path(config_path: Path | str) -> Path:
+    """Return the history of a node in a state directory of `meshfl up`."""
+    return Path(config_path).parent.resolve() / HISTORY_FILE
 
 
 class HistoryFile:
@@ -20,6 +29,9 @@ class HistoryFile:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._path, self._node_name = path, node_name
         self._descriptor = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o644)
+        # Shows `meshfl up` that a node which it has not started is running.
+        with suppress(OSError):
+            fcntl.flock(self._descriptor, fcntl.LOCK_SH)
         self._encoder = json.Encoder()
         self._pending = bytearray()
         self._is_failing = False

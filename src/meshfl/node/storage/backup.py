@@ -15,7 +15,7 @@ from pathlib import Path
 
 from meshfl.errors import CorruptStoreError, InputError, StorageError
 from meshfl.host.backups import mark_backup
-from meshfl.node.files import PRIVATE_DIRECTORY_MODE, sync_directory, sync_trees
+from meshfl.node.files import PRIVATE_DIRECTORY_MODE, is_locked, sync_directory, sync_trees
 from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
 from meshfl.node.storage.log_damage import find_log_damage
@@ -103,12 +103,7 @@ def copy_database(database_path: Path, copy_directory: Path) -> None:
 
 
 def is_being_copied(database_path: Path) -> bool:
-    with suppress(OSError), get_log_path(database_path).open("rb") as log:
-        try:
-            fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
-    return False
+    return is_locked(get_log_path(database_path))
 
 
 def _is_torn_copy(copy_path: Path, database_path: Path) -> bool:
