@@ -1,32 +1,31 @@
-# A correction that is appended to a reading file is averaged (open)
+# A correction that was appended to a reading file was averaged
 
 **Found by.** An independent test of the clients, as a lead without a script.
 
-**Symptom.** Two rows with one timestamp give their mean, whereas the later of two posts stays.
+**Symptom.** Two rows with one timestamp gave their mean, whereas the later of two posts stays.
 
-**Cause.** The streaming pass and its checkpoint keep only each step's mean and count.
+**Cause.** The streaming pass and its checkpoint keep only each step's mean and count. A 2 GB file has 67 million rows.
 
-**Attempt.** Keeping every row is too large: a 2 GB file has 67 million. A prototype for CSV files kept the last
-row of each timestamp within a chunk, and recorded the steps in which a chunk overlapped earlier rows. Before the
-checkpoint, it rebuilt those steps in further passes over the file, 2 million rows at a time to bound memory.
-It applied an appended correction, also after a restart. One run each, on 8 million rows and a loaded machine:
+**Fix.** Timestamps are parsed to the microsecond, as in posts. Each chunk keeps the last row of a timestamp, and a row
+without a load withdraws it, unless its line is unfinished. The pass notes each step to which a chunk returns, other than
+by continuing the previous chunk's last step. Before the checkpoint, it reads the rows of those steps again. The checkpoint
+of a CSV file lists the range of steps in each segment of about 2 MB, so only those segments are parsed. The shared
+decoder of `readings.parquet` passes rows to the nodes instead of means, and so needs no second pass.
 
-| Read | Today | Prototype |
+**Failed attempt.** A prototype without segments parsed the whole file at each poll if a logger repeated its last row
+(1.4 s instead of 0.17 s for 8 million rows). It also took rows within one second for duplicates.
+
+**Cost.** CPU time of two alternating runs on a loaded machine:
+
+| Read | Before | After |
 |---|---|---|
-| Sorted file | 1.4 s | 1.5 s |
-| After appending a new row | 0.17 s | 0.17 s |
-| After appending a row again | 0.17 s | 1.4 s |
-| Shuffled file without duplicates | 1.8 s | 13 s |
+| Sorted CSV file of 8 million rows | 1.6 to 1.7 s | 1.8 to 2.0 s |
+| After appending its last row again | 0.2 s | 0.2 s |
+| The same rows shuffled | 1.8 to 2.1 s, 120 MB | 11 s, 375 MB |
+| 4,000 devices from the shared decoder | 0.1 s | 0.7 to 0.8 s |
 
-It was rejected, because it harms files that are read correctly today:
+A shuffled file with readings finer than the step takes a further pass for each 4 million rows. A Parquet file has no
+segments, so a duplicate across chunks costs one pass over its device's row groups. Earlier caches are rebuilt once.
 
-- A logger that repeats its last row causes a full pass at every poll.
-- An unsorted file takes quadratic time: 34 more passes at 2 GB (computed).
-- Timestamps are parsed to whole seconds, so loads of 9 and 1 within one second gave 1 instead of 5.
-- An unfinished last line that ended after the comma withdrew its timestamp's load.
-
-The last two can be repaired. The first two need an index from steps to byte ranges in the checkpoint, and the
-parallel decoder of `readings.parquet` would need an equivalent. Not tried: storing the row at each step's start
-separately, for 4 more bytes per step, which would correct only those rows. A correction in place or by post works.
-
-**Test.** `test_an_appended_row_corrects_its_timestamp` is expected to fail.
+**Test.** `tests/readings/test_duplicate_rows.py` compares growing files of all three kinds, and the shared decoder, with
+a dictionary of their rows.

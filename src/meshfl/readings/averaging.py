@@ -1,16 +1,23 @@
-"""Averages the rows of a reading file per step, in any order and any number of chunks."""
+"""Averages the rows of a reading file per step, in any order and any number of chunks.
+
+As with posts, the last row of a timestamp counts, and one without a load withdraws earlier ones.
+Across chunks, that needs duplicate_rows.py.
+"""
 
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from meshfl.readings.log import READING_TYPE, Readings, sort_readings
 from meshfl.readings.outliers import describe_outliers, find_outliers, is_plausible_run
+from meshfl.readings.posted import MICROSECONDS_PER_SECOND
 from meshfl.readings.series import EMPTY_SERIES, MAX_PLAUSIBLE_LOAD_KW, Series
 
 # Steps are dense only within a block, so that a row with an outlying date costs no memory for the
 # decades in between. A block spans 341 days of 15-minute steps.
 BLOCK_STEPS = 1 << 15
+_NO_STEPS = np.empty(0, np.int64)
 
 # First step, float32 means, unsigned counts of any one width, and the final timestamps.
 EncodedBlock = tuple[int, bytes, bytes, list[int]]
@@ -45,12 +52,23 @@ class StepAverager:
 
     def __init__(self, step_seconds: int) -> None:
         self.step_seconds = step_seconds
+        self.step_us = step_seconds * MICROSECONDS_PER_SECOND
+        # The ascending steps whose means may count one timestamp of several chunks.
+        self.revisited_steps = _NO_STEPS
         self._blocks: dict[int, _Block] = {}
+        # The previous chunk's newest row. Its step has no newer one, or else is revisited.
+        self.previous_us = -1
 
-    def add_readings(self, timestamps: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
-        """Add readings at Unix seconds. A load beyond MAX_PLAUSIBLE_LOAD_KW is a gap."""
-        if not (is_valid := np.abs(loads) <= MAX_PLAUSIBLE_LOAD_KW).all():
-            timestamps, loads = timestamps[is_valid], loads[is_valid]
+    def add_readings(self, timestamps_us: NDArray[np.int64], loads: NDArray[np.floating]) -> None:
+        """Add the file's next chunk of rows."""
+        if not len(readings := select_last_rows(timestamps_us, loads)):
+            return
+        if self._blocks:
+            self._record_revisited_steps(readings["timestamp_us"])
+        self.previous_us = int(readings["timestamp_us"][-1])
+        timestamps, loads = readings["timestamp_us"] // MICROSECONDS_PER_SECOND, readings["load_kw"]
+        if (is_gap := np.isnan(loads)).any():
+            timestamps, loads = timestamps[~is_gap], loads[~is_gap]
         steps = timestamps // self.step_seconds
         while len(steps):
             first_step = int(steps.min())
@@ -60,6 +78,20 @@ class StepAverager:
             means, counts = _average_steps(first_step, steps[rows], loads[rows])
             self._add_block(_Block(means, counts, self._select_final_timestamps(timestamps[rows])))
             steps, timestamps, loads = steps[~is_inside], timestamps[~is_inside], loads[~is_inside]
+
+    def get_counts(self, steps: NDArray[np.int64]) -> NDArray[np.int64]:
+        """Return the number of readings in each of the ascending `steps`."""
+        counts = np.zeros(len(steps), np.int64)
+        for block in self._blocks.values():
+            rows = _find_block_steps(block, steps)
+            counts[rows] = block.counts[steps[rows] - block.means.first_step]
+        return counts
+
+    def remove_steps(self, steps: NDArray[np.int64]) -> None:
+        """Forget all readings of the ascending `steps`."""
+        self.revisited_steps = np.setdiff1d(self.revisited_steps, steps, assume_unique=True)
+        blocks = {key: self._clear_steps(block, steps) for key, block in self._blocks.items()}
+        self._blocks = {key: block for key, block in blocks.items() if block}
 
     def count_readings(self) -> int:
         return sum(int(block.counts.sum()) for block in self._blocks.values())
@@ -96,9 +128,31 @@ class StepAverager:
             series.values[steps - steps[0]] = means[~is_outlier]
         return History(series, outliers, self._measure_cadence(series.end_step))
 
+    def _record_revisited_steps(self, timestamps_us: NDArray[np.int64]) -> None:
+        steps = timestamps_us // self.step_us
+        is_continuation = steps == self.previous_us // self.step_us
+        is_continuation &= timestamps_us > self.previous_us
+        if (is_revisited := (self.get_counts(steps) > 0) & ~is_continuation).any():
+            self.revisited_steps = np.union1d(self.revisited_steps, steps[is_revisited])
+
+    def _clear_steps(self, block: _Block, steps: NDArray[np.int64]) -> _Block | None:
+        """Return `block` without `steps`, from its first to its last remaining reading."""
+        first_step = block.means.first_step
+        means, counts = block.means.values.copy(), block.counts.copy()
+        offsets = steps[_find_block_steps(block, steps)] - first_step
+        means[offsets], counts[offsets] = np.nan, 0
+        if not (remaining := counts.nonzero()[0].tolist()):
+            return None
+        part = slice(remaining[0], remaining[-1] + 1)
+        timestamps = [t for t in block.final_timestamps if t // self.step_seconds not in steps]
+        return _Block(Series(first_step + part.start, means[part]), counts[part], timestamps)
+
     def _measure_cadence(self, end_step: int) -> Cadence | None:
         timestamps = self._blocks[(end_step - 1) // BLOCK_STEPS].final_timestamps
         if len(timestamps) < 3 or timestamps[1] - timestamps[0] >= self.step_seconds:
+            return None
+        if timestamps[2] // self.step_seconds < end_step - 1:
+            # The last step's timestamps were not kept, since a later step was withdrawn.
             return None
         return Cadence(timestamps[2], timestamps[1] - timestamps[0])
 
@@ -115,6 +169,18 @@ class StepAverager:
             timestamps = np.array(old.final_timestamps + block.final_timestamps)
             block = _Block(*_merge_blocks(old, block), self._select_final_timestamps(timestamps))
         self._blocks[key] = block
+
+
+def select_last_rows(timestamps_us: NDArray[np.int64], loads: NDArray[np.floating]) -> Readings:
+    """Return the last row of each timestamp, in time order. An implausible load becomes NaN."""
+    readings = np.empty(len(loads), READING_TYPE)
+    readings["timestamp_us"] = timestamps_us
+    readings["load_kw"] = np.where(np.abs(loads) <= MAX_PLAUSIBLE_LOAD_KW, loads, np.nan)
+    return sort_readings(readings)
+
+
+def _find_block_steps(block: _Block, steps: NDArray[np.int64]) -> slice:
+    return slice(*steps.searchsorted((block.means.first_step, block.means.end_step)))
 
 
 def _average_steps(

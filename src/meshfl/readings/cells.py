@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
+from meshfl.readings.posted import MICROSECONDS_PER_SECOND
 from meshfl.readings.tables import FORMULA_TEXT, TableFile
 
 # Matches a lowercase cell that stands for a gap. In every language, a spreadsheet error is "#" and
@@ -17,6 +18,8 @@ NULL_PATTERN = r"^(|null|na|n/a|nan|none|--?|\?|\\n|#[^\s\d#!?]+(0!|[!?])?|err:\
 NO_TIMESTAMP = np.iinfo(np.int64).min
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+# More distant dates are clipped, so that they cannot overflow into plausible ones.
+_MAX_MICROSECONDS = 1 << 62
 
 
 def parse_text(column: pa.Array) -> pa.Array:
@@ -104,34 +107,58 @@ def cast_instants(
 
     Text must have offsets, unless `zone` is None: then it must have none.
     """
+    return _convert_to_seconds(cast_microseconds(column, zone), rounds_to_nearest)
+
+
+def cast_microseconds(column: pa.Array, zone: str | None = "UTC") -> NDArray[np.int64]:
+    """Like `cast_instants`, but return Unix microseconds."""
     if not pa.types.is_timestamp(column.type):
         # A failing cast formats an error for every cell, so try one cell first.
         for part in (column[:1], column):
             column = part.cast(pa.string()).cast(pa.timestamp("us", zone))
     ticks = np.asarray(column.cast(pa.int64()).fill_null(NO_TIMESTAMP))
     tick_rate = _UNITS_PER_SECOND[column.type.unit]
-    seconds = (ticks + tick_rate // 2 if rounds_to_nearest else ticks) // tick_rate
-    return np.where(ticks == NO_TIMESTAMP, ticks, seconds)
+    if factor := MICROSECONDS_PER_SECOND // tick_rate:
+        max_ticks = _MAX_MICROSECONDS // factor
+        microseconds = ticks.clip(-max_ticks, max_ticks) * factor
+    else:
+        microseconds = ticks // (tick_rate // MICROSECONDS_PER_SECOND)
+    return np.where(ticks == NO_TIMESTAMP, ticks, microseconds)
+
+
+def _convert_to_seconds(
+    microseconds: NDArray[np.int64], rounds_to_nearest: bool = False
+) -> NDArray[np.int64]:
+    offset_us = MICROSECONDS_PER_SECOND // 2 if rounds_to_nearest else 0
+    seconds = (microseconds + offset_us) // MICROSECONDS_PER_SECOND
+    return np.where(microseconds == NO_TIMESTAMP, microseconds, seconds)
 
 
 def parse_instants(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
     """Return Unix seconds, or NO_TIMESTAMP. A Parquet timestamp without a zone is in UTC."""
+    return _convert_to_seconds(_parse_microseconds(table, column))
+
+
+def _parse_microseconds(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
     try:
-        seconds = cast_instants(column)
+        return cast_microseconds(column)
     except pa.ArrowInvalid:
         texts, indexes = encode_text(column)
         distinct = [
-            int(parse_instant(table, text).timestamp()) if text else NO_TIMESTAMP for text in texts
+            round(parse_instant(table, text).timestamp() * MICROSECONDS_PER_SECOND)
+            if text
+            else NO_TIMESTAMP
+            for text in texts
         ]
-        seconds = np.array(distinct, np.int64)[indexes]
-    return seconds
+        return np.array(distinct, np.int64)[indexes]
 
 
 def parse_readings(
     table: TableFile, timestamp_column: pa.Array, load_column: pa.Array
 ) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
-    """Return Unix seconds and loads. A blank row has NO_TIMESTAMP and a NaN load."""
-    timestamps, loads = parse_instants(table, timestamp_column), parse_numbers(table, load_column)
+    """Return Unix microseconds and loads. A blank row has NO_TIMESTAMP and a NaN load."""
+    timestamps = _parse_microseconds(table, timestamp_column)
+    loads = parse_numbers(table, load_column)
     check_present(table, timestamps == NO_TIMESTAMP, loads, "timestamp")
     return timestamps, loads
 

@@ -1,10 +1,10 @@
-"""The step means of readings.parquet, decoded once for all nodes of a machine.
+"""The rows of readings.parquet, decoded once for all nodes of a machine.
 
 If identifiers are unrelated to position, every node has devices in every row group, and would
 decode the whole file. `meshfl up` and `meshfl simulate` therefore decode it first, into a file in
 memory. That file is only a shortcut: a node that finds it absent or outdated reads the original.
 
-It holds the header's length, the header and an index sorted by key. The encoded blocks are in one
+It holds the header's length, the header and an index sorted by key. The encoded rows are in one
 shard file per core, because the kernel lets only one process at a time write to a file.
 """
 
@@ -19,7 +19,8 @@ import numpy as np
 from msgspec import DecodeError, Struct, msgpack
 from numpy.typing import NDArray
 
-from meshfl.readings.averaging import EncodedBlock, History, StepAverager
+from meshfl.readings.averaging import History, StepAverager
+from meshfl.readings.log import Readings, decode_chunk, encode_chunk, join_readings
 
 # Tells a node the path of the decoded file.
 DECODED_PATH_VARIABLE = "MESHFL_DECODED_READINGS"
@@ -27,7 +28,8 @@ DECODED_PATH_VARIABLE = "MESHFL_DECODED_READINGS"
 INDEX_TYPE = np.dtype([("key", "S16"), ("shard", "<i8"), ("offset", "<i8"), ("length", "<i8")])
 _MAGIC = b"meshfl-decoded"
 _LENGTH_BYTES = 2
-_BLOCKS_DECODER = msgpack.Decoder(list[EncodedBlock])
+_CHUNK_READINGS = 1 << 15
+_CHUNKS_DECODER = msgpack.Decoder(list[bytes])
 
 
 class Header(Struct):
@@ -49,10 +51,13 @@ class DecodedFile:
         starts, stops = index["key"].searchsorted(keys), index["key"].searchsorted(keys, "right")
         entries, histories = np.asarray(index), []
         for start, stop in zip(starts.tolist(), stops.tolist(), strict=True):
-            averager = StepAverager(self.header.step_seconds)
+            chunks: list[bytes] = []
             for _, shard, offset, length in entries[start:stop].tolist():
                 content = os.pread(self._shards[shard].fileno(), length, offset)
-                averager.add_encoded_blocks(_BLOCKS_DECODER.decode(content))
+                chunks += _CHUNKS_DECODER.decode(content)
+            readings = join_readings(map(decode_chunk, chunks))
+            averager = StepAverager(self.header.step_seconds)
+            averager.add_readings(readings["timestamp_us"], readings["load_kw"])
             histories.append(averager.build_history())
         return histories
 
@@ -80,6 +85,11 @@ def _open_shard(index_path: Path, descriptor: int, inode: int) -> BinaryIO:
     if path.stat().st_ino != inode:
         raise FileNotFoundError(f"{path} no longer names the shard with inode {inode}")
     return path.open("rb", buffering=0)
+
+
+def encode_readings(readings: Readings) -> bytes:
+    starts = range(0, len(readings), _CHUNK_READINGS)
+    return msgpack.encode([encode_chunk(readings[start:][:_CHUNK_READINGS]) for start in starts])
 
 
 def encode_head(header: Header, index: NDArray[np.void]) -> bytes:

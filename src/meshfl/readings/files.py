@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -15,12 +16,15 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.averaging import History, StepAverager
-from meshfl.readings.cells import encode_text, parse_readings
-from meshfl.readings.history_cache import Averagers, HistoryCache
+from meshfl.readings.cells import NO_TIMESTAMP, encode_text, parse_readings
+from meshfl.readings.duplicate_rows import DeviceRows, DeviceSteps, rebuild_revisited_steps
+from meshfl.readings.history_cache import Averagers, HistoryCache, Segment
 from meshfl.readings.tables import PARQUET_BATCH_ROWS, TableFile, open_named_columns
 
 _LINE_ENDINGS = (b"\n", b"\r")
 _TAIL_BLOCK_BYTES = 4096
+# A shorter segment is extended by the next rows, so that polls do not lengthen the list.
+_MIN_SEGMENT_BYTES = 1 << 20
 
 
 def open_reading_file(path: Path) -> tuple[TableFile, list[int]]:
@@ -88,16 +92,54 @@ def _scan_csv(
     offset = cache.restore_checkpoint() or table.data_offset
     line_end = max(_find_last_line_end(table), offset)
     with cache.create_checkpoint(line_end):
-        _add_csv_rows(replace(table, end_offset=line_end), columns, averager, offset)
+        _add_csv_rows(
+            replace(table, end_offset=line_end), columns, averager, offset, cache.segments
+        )
     # An unterminated line may still grow, so it stays out of the checkpoint.
-    _add_csv_rows(table, columns, averager, line_end)
+    _add_csv_rows(table, columns, averager, line_end, cache.segments)
 
 
 def _add_csv_rows(
-    table: TableFile, columns: list[int], averager: StepAverager, offset: int
+    table: TableFile,
+    columns: list[int],
+    averager: StepAverager,
+    offset: int,
+    segments: list[Segment],
 ) -> None:
+    for start, stop, timestamps_us, loads in _parse_csv_blocks(table, columns, offset):
+        averager.add_readings(timestamps_us, loads)
+        first, last = (
+            int(t) // averager.step_us for t in (timestamps_us.min(), timestamps_us.max())
+        )
+        if segments and start - segments[-1].start_offset < _MIN_SEGMENT_BYTES:
+            start, _, previous_first, previous_last = segments.pop()
+            first, last = min(first, previous_first), max(last, previous_last)
+        segments.append(Segment(start, stop, first, last))
+    read_rows = partial(_read_csv_steps, table, columns, segments)
+    rebuild_revisited_steps({table.path.stem: averager}, read_rows)
+
+
+def _parse_csv_blocks(
+    table: TableFile, columns: list[int], offset: int
+) -> Iterator[tuple[int, int, NDArray[np.int64], NDArray[np.float64]]]:
+    """Yield the start and end offset, Unix microseconds and loads of each block that has rows."""
     for block in table.read_blocks(offset):
-        averager.add_readings(*parse_readings(table, *table.parse_block(block, columns)))
+        timestamps_us, loads = parse_readings(table, *table.parse_block(block, columns))
+        # An unterminated line withdraws no reading, since its load may still be written.
+        rows = timestamps_us != NO_TIMESTAMP if block.endswith(_LINE_ENDINGS) else ~np.isnan(loads)
+        if rows.any():
+            yield offset, offset + len(block), timestamps_us[rows], loads[rows]
+        offset += len(block)
+
+
+def _read_csv_steps(
+    table: TableFile, columns: list[int], segments: list[Segment], selection: DeviceSteps
+) -> Iterator[DeviceRows]:
+    [(device_id, steps)] = selection.items()
+    for start, stop, first_step, last_step in segments:
+        if steps.searchsorted(first_step) < steps.searchsorted(last_step, "right"):
+            blocks = _parse_csv_blocks(replace(table, end_offset=stop), columns, start)
+            yield from ((device_id, timestamps_us, loads) for _, _, timestamps_us, loads in blocks)
 
 
 def _scan_parquet(
@@ -112,7 +154,20 @@ def _scan_parquet(
     for part in filter(None, (groups[:-1], groups[-1:])):
         with cache.create_checkpoint(_find_group_end(table, part[-1])):
             for chunk in read_parquet_chunks(table, columns, part):
-                _add_parquet_chunk(table, chunk, averagers)
+                for device_id, timestamps_us, loads in _parse_chunk(table, chunk, averagers):
+                    averagers[device_id].add_readings(timestamps_us, loads)
+            read_rows = partial(_read_parquet_steps, table, columns, part[-1] + 1)
+            rebuild_revisited_steps(averagers, read_rows)
+
+
+def _read_parquet_steps(
+    table: TableFile, columns: list[int], group_count: int, selection: DeviceSteps
+) -> Iterator[DeviceRows]:
+    groups: Sequence[int] = range(group_count)
+    if len(columns) > 2:
+        groups = [i for i in _select_row_groups(table, columns[2], list(selection)) if i in groups]
+    for chunk in read_parquet_chunks(table, columns, groups):
+        yield from _parse_chunk(table, chunk, selection)
 
 
 def read_parquet_chunks(
@@ -135,17 +190,17 @@ def _join_chunks(chunks: list[list[pa.Array]]) -> list[pa.Array]:
     return chunks[0] if len(chunks) == 1 else list(map(pa.concat_arrays, zip(*chunks, strict=True)))
 
 
-def _add_parquet_chunk(table: TableFile, chunk: list[pa.Array], averagers: Averagers) -> None:
+def _parse_chunk(
+    table: TableFile, chunk: list[pa.Array], device_ids: Container[str]
+) -> Iterable[DeviceRows]:
     if len(chunk) == 2:
-        averagers[table.path.stem].add_readings(*parse_readings(table, *chunk))
-        return
-    for device_id, timestamps, loads in split_devices(table, chunk, averagers):
-        averagers[device_id].add_readings(timestamps, loads)
+        return [(table.path.stem, *parse_readings(table, *chunk))]
+    return split_devices(table, chunk, device_ids)
 
 
 def split_devices(
     table: TableFile, chunk: list[pa.Array], device_ids: Container[str] | None = None
-) -> Iterator[tuple[str, NDArray[np.int64], NDArray[np.float64]]]:
+) -> Iterator[DeviceRows]:
     """Parse the timestamp, load_kw and device_id columns, only for `device_ids` if given."""
     timestamp_column, load_column, identifiers = chunk
     if not len(identifiers):

@@ -8,12 +8,13 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from meshfl.readings.averaging import EncodedBlock, StepAverager
 
-CACHE_FORMAT_VERSION = 4
+CACHE_FORMAT_VERSION = 5
 # With fewer readings per device, parsing the file again takes under 20 ms per device.
 MIN_CACHED_READINGS = 100_000
 _HASH_BLOCK_BYTES = 1 << 18
@@ -22,12 +23,22 @@ _CHECKSUM_BYTES = 32
 Averagers = dict[str, StepAverager]
 
 
+class Segment(NamedTuple):
+    """A half-open range of bytes of a CSV file, and the first and last step of its rows."""
+
+    start_offset: int
+    end_offset: int
+    first_step: int
+    last_step: int
+
+
 class _Checkpoint(msgspec.Struct, array_like=True):
     # The devices' state after the file's first `offset` bytes, whose SHA-256 is `fingerprint`.
     offset: int
     fingerprint: bytes
-    # By device_id.
-    devices: dict[str, list[EncodedBlock]]
+    # By device_id, the blocks and StepAverager.previous_us.
+    devices: dict[str, tuple[list[EncodedBlock], int]]
+    segments: list[Segment]
 
 
 class _CacheFile(msgspec.Struct):
@@ -48,6 +59,8 @@ class HistoryCache:
         self._cache_path = directory / f"{name}.history" if directory else None
         self._path = path
         self._averagers = averagers
+        # Of the CSV rows that the averagers hold. The caller extends it.
+        self.segments: list[Segment] = []
         # The hash of the file's first `_hashed_bytes` bytes.
         self._digest, self._hashed_bytes = hashlib.sha256(), 0
         status = path.stat()
@@ -65,8 +78,10 @@ class HistoryCache:
         ]
         if not checkpoints:
             return 0
-        for device_id, blocks in checkpoints[-1].devices.items():
+        for device_id, (blocks, previous_us) in checkpoints[-1].devices.items():
             self._averagers[device_id].add_encoded_blocks(blocks)
+            self._averagers[device_id].previous_us = previous_us
+        self.segments = checkpoints[-1].segments.copy()
         return checkpoints[-1].offset
 
     @contextmanager
@@ -87,8 +102,11 @@ class HistoryCache:
         reading_count = sum(averager.count_readings() for averager in averagers.values())
         if reading_count < MIN_CACHED_READINGS * len(averagers):
             return
-        devices = {name: averager.encode_blocks() for name, averager in averagers.items()}
-        checkpoints.append(_Checkpoint(offset, fingerprint, devices))
+        devices = {
+            name: (averager.encode_blocks(), averager.previous_us)
+            for name, averager in averagers.items()
+        }
+        checkpoints.append(_Checkpoint(offset, fingerprint, devices, self.segments.copy()))
         del checkpoints[:-2]
         body = msgspec.msgpack.encode(self._content)
         with suppress(OSError):

@@ -195,7 +195,7 @@ class ReadingLog:
         pending = self.get_pending_readings(slot)
         if len(pending):
             timestamps = pending["timestamp_us"]
-            pending = _sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
+            pending = sort_readings(pending[(timestamps >= start_us) & (timestamps < stop_us)])
         for chunk_start_us, chunk in self._iterate_chunks(slot, stop_us):
             # If a split is reverted between two scans, the next chunk overlaps this one.
             readings, stop_us = _clip_readings(chunk, start_us, stop_us), chunk_start_us
@@ -213,7 +213,7 @@ class ReadingLog:
     def build_chunk_rows(self, slot: int, readings: Readings) -> dict[bytes, bytes]:
         """Return the rows that merge `readings`, in order of arrival, into the chunks of `slot`."""
         rows: dict[bytes, bytes] = {}
-        readings = _sort_readings(readings)
+        readings = sort_readings(readings)
         while len(readings):
             chunks = self._iterate_chunks(slot, int(readings["timestamp_us"][-1]) + 1)
             start_us, chunk = next(chunks, (0, readings[:0]))
@@ -230,7 +230,7 @@ class ReadingLog:
                 size = math.ceil(len(merged) / math.ceil(len(merged) / size))
             for offset in range(0, max(len(merged), 1), size):
                 key_us = int(merged["timestamp_us"][offset]) if offset else start_us
-                rows[_CHUNK_KEY.pack(b"c", slot, key_us)] = _encode_chunk(merged[offset:][:size])
+                rows[_CHUNK_KEY.pack(b"c", slot, key_us)] = encode_chunk(merged[offset:][:size])
         return rows
 
     def _iterate_chunks(self, slot: int, stop_us: int) -> Iterator[tuple[int, Readings]]:
@@ -242,7 +242,7 @@ class ReadingLog:
             if not (rows := self._store.scan_backward(start_key, stop_key, row_count)):
                 return
             for key, value in rows:
-                yield _CHUNK_KEY.unpack(key)[2], _decode_chunk(value)
+                yield _CHUNK_KEY.unpack(key)[2], decode_chunk(value)
             stop_key, row_count = rows[-1][0], min(3 * row_count, _MAX_SCAN_CHUNK_COUNT)
 
 
@@ -275,12 +275,12 @@ def join_readings(parts: Iterable[Readings]) -> Readings:
 
 def _merge_readings(*parts: Readings) -> Readings:
     """Return the readings that remain if each part corrects or withdraws those of earlier ones."""
-    readings = _sort_readings(join_readings(parts))
+    readings = sort_readings(join_readings(parts))
     is_withdrawn = np.isnan(readings["load_kw"])
     return readings.compress(~is_withdrawn) if is_withdrawn.any() else readings
 
 
-def _sort_readings(readings: Readings) -> Readings:
+def sort_readings(readings: Readings) -> Readings:
     """Return `readings` in time order. Of equal timestamps, only the last remains."""
     timestamps = readings["timestamp_us"]
     if (timestamps[1:] > timestamps[:-1]).all():
@@ -294,7 +294,7 @@ def _clip_readings(readings: Readings, start_us: int, stop_us: int) -> Readings:
     return readings[start:stop]
 
 
-def _encode_chunk(readings: Readings) -> bytes:
+def encode_chunk(readings: Readings) -> bytes:
     """The count, the loads, and the deflated byte planes of the timestamps' differences.
 
     Loads are not compressed, so that neither the size nor the time of a write depends on them.
@@ -306,7 +306,7 @@ def _encode_chunk(readings: Readings) -> bytes:
     return header + readings["load_kw"].tobytes() + zlib.compress(planes, zlib.Z_BEST_SPEED)
 
 
-def _decode_chunk(value: bytes) -> Readings:
+def decode_chunk(value: bytes) -> Readings:
     readings = np.empty(int.from_bytes(value[:_COUNT_BYTES]), READING_TYPE)
     readings["load_kw"] = loads = np.frombuffer(value, "<f4", len(readings), _COUNT_BYTES)
     readings["timestamp_us"] = _decode_timestamps(value[_COUNT_BYTES + loads.nbytes :])

@@ -9,25 +9,26 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from msgspec import msgpack
 from numpy.typing import NDArray
 
-from meshfl.readings.averaging import StepAverager
+from meshfl.readings.averaging import select_last_rows
 from meshfl.readings.decoded_file import (
     INDEX_TYPE,
     Header,
     compute_key,
     encode_head,
+    encode_readings,
     read_source_version,
 )
 from meshfl.readings.files import open_reading_file, read_parquet_chunks, split_devices
 from meshfl.readings.fleet import Fleet
 from meshfl.readings.forked_workers import map_in_forks
 from meshfl.readings.history_cache import MIN_CACHED_READINGS
+from meshfl.readings.log import READING_TYPE
 from meshfl.readings.tables import TableFile
 from meshfl.readings.time_range import find_time_range
 
-# A task takes about 0.2 s and 40 MB.
+# A task takes about 0.2 s and 70 MB.
 ROWS_PER_TASK = 4_000_000
 # Each task writes at its own multiple of this offset. The holes between them take no memory.
 _TASK_STRIDE_BYTES = 1 << 40
@@ -70,7 +71,7 @@ def _write_files(
         return False
     tasks = np.array_split(np.arange(group_count), min(row_count // ROWS_PER_TASK + 1, group_count))
     columns = [*columns, table.require_column("device_id")]
-    decode_task = partial(_decode_row_groups, table, columns, step_seconds, shards)
+    decode_task = partial(_decode_row_groups, table, columns, shards)
     worker_count, task_numbers = min(len(tasks), len(shards)), range(1, len(tasks) + 1)
     with map_in_forks(worker_count, decode_task, task_numbers, tasks) as results:
         time_range = find_time_range([table])
@@ -84,19 +85,18 @@ def _write_files(
 def _decode_row_groups(
     table: TableFile,
     columns: list[int],
-    step_seconds: int,
     shards: list[int],
     task_number: int,
     groups: NDArray[np.int64],
 ) -> NDArray[np.void]:
-    """Write the blocks of each device in `groups`, and return their index entries."""
-    averagers: dict[str, StepAverager] = defaultdict(partial(StepAverager, step_seconds))
+    """Write the readings of each device in `groups`, and return their index entries."""
+    records: dict[str, bytearray] = defaultdict(bytearray)
     for chunk in read_parquet_chunks(table, columns, groups.tolist()):
         for device_id, timestamps, loads in split_devices(table, chunk):
-            averagers[device_id].add_readings(timestamps, loads)
+            records[device_id] += select_last_rows(timestamps, loads).tobytes()
     entries, shard, offset = [], task_number % len(shards), task_number * _TASK_STRIDE_BYTES
-    for device_id, averager in averagers.items():
-        content = msgpack.encode(averager.encode_blocks())
+    for device_id, device_records in records.items():
+        content = encode_readings(np.frombuffer(device_records, READING_TYPE))
         _write_content(shards[shard], content, offset)
         entries.append((compute_key(device_id), shard, offset, len(content)))
         offset += len(content)

@@ -1,0 +1,53 @@
+"""Keeps the last row of each timestamp of a reading file, also across the chunks of its pass.
+
+The pass keeps no rows, so it only notes the steps to which a chunk returns (see averaging.py).
+Their rows are read again here.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from meshfl.readings.averaging import StepAverager, select_last_rows
+from meshfl.readings.log import READING_TYPE
+
+# Bounds the memory of one further pass to about 250 MB.
+MAX_ROWS_PER_PASS = 4_000_000
+
+# Ascending steps, by device_id.
+DeviceSteps = dict[str, NDArray[np.int64]]
+# The device_id, Unix microseconds and loads.
+DeviceRows = tuple[str, NDArray[np.int64], NDArray[np.float64]]
+
+
+def rebuild_revisited_steps(
+    averagers: Mapping[str, StepAverager], read_rows: Callable[[DeviceSteps], Iterable[DeviceRows]]
+) -> None:
+    """`read_rows` yields at least the added rows of the given steps, in the file's order."""
+    for steps in _split_passes(averagers):
+        records: dict[str, bytearray] = defaultdict(bytearray)
+        for device_id, timestamps_us, loads in read_rows(steps):
+            rows = np.isin(timestamps_us // averagers[device_id].step_us, steps[device_id])
+            records[device_id] += select_last_rows(timestamps_us[rows], loads[rows]).tobytes()
+        for device_id, device_steps in steps.items():
+            readings = np.frombuffer(records[device_id], READING_TYPE)
+            averagers[device_id].remove_steps(device_steps)
+            averagers[device_id].add_readings(readings["timestamp_us"], readings["load_kw"])
+
+
+def _split_passes(averagers: Mapping[str, StepAverager]) -> Iterator[DeviceSteps]:
+    selection: DeviceSteps = {}
+    row_count = 0
+    for device_id, averager in averagers.items():
+        steps = averager.revisited_steps
+        while len(steps):
+            totals = row_count + averager.get_counts(steps).cumsum()
+            stop = min(int(totals.searchsorted(MAX_ROWS_PER_PASS)) + 1, len(steps))
+            selection[device_id], steps = steps[:stop], steps[stop:]
+            if (row_count := int(totals[stop - 1])) >= MAX_ROWS_PER_PASS:
+                yield selection
+                selection, row_count = {}, 0
+    if selection:
+        yield selection
