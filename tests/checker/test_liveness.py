@@ -279,6 +279,21 @@ def test_majority_that_outlives_the_last_epoch_has_stalled():
     assert verify_entries(build_idle_history(1, 60)[:-3]).passed
 
 
+def test_a_bare_majority_with_unnamed_voters_neither_stalls_nor_decides():
+    stops = build_entries(events.Stop(), [3, 4], 4)
+    idle = build_idle_history(1, 60, *stops)[:-2]
+    decided = build_history() + build_epoch(4, range(3))
+    for entries, named_rules, unnamed_rules in (
+        (idle, {"stalled_fleet"}, set()),
+        (build_idle_history(1, 60, stops[1])[:-1], {"stalled_fleet"}, {"stalled_fleet"}),
+        (decided, set(), {"no_quorum"}),
+        (build_history() + build_epoch(4, range(4)), set(), set()),
+    ):
+        assert get_rules(verify_entries(entries, assume_complete=True)) == named_rules
+        unnamed = change_events(entries, events.Boot, is_unnamed=True)
+        assert get_rules(verify_entries(unnamed, assume_complete=True)) == unnamed_rules
+
+
 def test_stall_without_a_quorum_is_a_violation_only_after_the_faults():
     census = build_entries(events.WaveEnd("census", 2, 0.1, False), [0], 50)
     entries = build_idle_history(1, 60, *census)

@@ -11,7 +11,6 @@ from meshfl.protocol.records import build_epoch, open_bundle
 from meshfl.protocol.round_messages import BootClaim
 
 HEAD = build_epoch(1, range(2001))
-UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node needs no name")
 
 
 def test_a_delayed_claim_does_not_displace_a_later_boot():
@@ -32,15 +31,7 @@ def test_a_roster_keeps_both_boots_and_incarnations():
     assert (opened.incarnations, opened.boots) == ({4: 20}, boots)
 
 
-@pytest.mark.parametrize(
-    ("node", "has_field_links"),
-    [
-        (255, True),
-        (1023, False),
-        pytest.param(256, True, marks=UNNAMED),
-        pytest.param(1024, False, marks=UNNAMED),
-    ],
-)
+@pytest.mark.parametrize(("node", "has_field_links"), [(255, True), (1023, False)])
 def test_a_record_confirms_only_one_copy_of_a_node(node, has_field_links):
     boots = (build_boot(node, nonce, has_field_links, BitMap([node])) for nonce in (7, 8))
     copies = [ReplicaCore(node, DurableState(HEAD, is_empty=False), boot=boot) for boot in boots]

@@ -24,6 +24,8 @@ from experiments import unsafe_consensus, unsafe_variants
         ("unnamed_copy", {"majority"}),
         ("named_copy", {"confirmed_successor"}),
         ("sealed_original", {"confirmed_successor"}),
+        ("one_halved_vote", {"confirmed_successor", "recovery"}),
+        ("all_unnamed", {"confirmed_successor", "recovery"}),
     ],
 )
 def test_no_state_has_a_violation(scope, expected_outcomes):
@@ -46,6 +48,8 @@ def test_no_state_has_a_violation(scope, expected_outcomes):
         (unsafe_consensus.keep_other_boot_confirmed, "named_copy"),
         (unsafe_consensus.confirm_every_boot, "unnamed_copy"),
         (unsafe_consensus.vouch_beside_named_copy, "sealed_original"),
+        (unsafe_consensus.count_unnamed_in_full, "one_halved_vote"),
+        (unsafe_consensus.count_unnamed_in_full, "all_unnamed"),
     ],
 )
 def test_seeded_bug_gives_a_fork(seed_bug, scope):

@@ -5,6 +5,8 @@ import shutil
 from msgspec.structs import replace
 
 from meshfl.admin.discovery import connect_fleet
+from meshfl.admin.registry import read_registry
+from meshfl.consensus.boots import FIELD_NAMED_NODE_COUNT
 from meshfl.host.group_commit import GroupCommit
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
@@ -25,16 +27,16 @@ def block_nodes(fleet, nodes, blocked_nodes):
         fleet.send_command(node, BlockPeers(*[[f"node-{peer}" for peer in blocked_nodes]] * 2))
 
 
-def prepare_copy(fleet):
+def prepare_copy(fleet, original=ORIGINAL):
     """Link the original to nodes 0 and 1, and the copy to 2 and 3. Return its path and client."""
-    paths = [fleet.get_directory(node) / "node.toml" for node in range(5)]
+    paths = [fleet.get_directory(node) / "node.toml" for node in (*range(4), original)]
     copy_path = shutil.copytree(paths[ORIGINAL].parent, fleet.state / "copy") / "node.toml"
     mesh_listen, api_listen = (f"127.0.0.1:{port}" for port in allocate_ports(2))
     edit_config(copy_path, mesh_listen=mesh_listen, api_listen=api_listen)
     for path, peers in (paths[ORIGINAL], (0, 1)), (copy_path, (2, 3)):
         edit_config(path, peers={f"node-{n}": fleet.get_entry(n).mesh_address for n in peers})
     for path in paths[2:4]:
-        edit_config(path, peers=read_config(path).peers | {"node-4": mesh_listen})
+        edit_config(path, peers=read_config(path).peers | {f"node-{original}": mesh_listen})
     return copy_path, connect_fleet(fleet.state, urls=[f"http://{api_listen}"]).nodes[0]
 
 
@@ -98,3 +100,29 @@ def test_a_copy_takes_the_vote_of_the_original_until_it_stops(create_fleet):
     fleet.wait_for_new_version(*range(5))
     fleet.kill_nodes(2, 3)
     fleet.wait_for_new_version(0, 1, ORIGINAL)
+
+
+def test_two_confirmed_copies_of_an_unnamed_node_do_not_fork_the_chain(create_fleet):
+    fleet, unnamed = create_fleet(4, 4, "uniform", "dtls"), FIELD_NAMED_NODE_COUNT
+    device_ids = read_registry(fleet.state).device_ids
+    # The nodes in between never start, so no roster admits them.
+    rows = [f"new-{node},{device_ids[node % 4]}" for node in range(4, unnamed)]
+    path = fleet.directory / "new.csv"
+    path.write_text("\n".join(["device_id,neighbors", *rows, f"last,{' '.join(device_ids)}"]))
+    run_device_command(fleet.state, "enroll", "--from", path)
+    copy_path, copy_client = prepare_copy(fleet, unnamed)
+    for node in (*range(4), unnamed):
+        fleet.start_node(node)
+    fleet.wait_for_new_version(*range(4), unnamed)
+    block_nodes(fleet, [unnamed], [2, 3])
+    fleet.start_node(COPY, config=copy_path)
+    block_nodes(fleet, [COPY], [0, 1])
+    wait_until(lambda: copy_client.list_devices()[0].serving)
+    block_nodes(fleet, [0, 1], [2, 3])
+    expected = "no quorum: 3 voters present, 4 required"
+    for client in fleet.get_client(unnamed), copy_client:
+        wait_until(lambda client=client: expected in (client.list_devices()[0].reason or ""))
+
+    fleet.kill_nodes(COPY)
+    block_nodes(fleet, [0, 1], [])
+    fleet.wait_for_new_version(*range(4), unnamed)

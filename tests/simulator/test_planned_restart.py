@@ -19,8 +19,19 @@ from tests.support.simulated_fleet import (
 )
 
 
-def start_with_one_node_down(round_interval_seconds=1.0, profile="lan", settling_seconds=6):
-    fleet = LightFleet(18, 3, 1, round_interval_seconds=round_interval_seconds)
+@pytest.fixture(params=["named", "unnamed"])
+def fleet_size(request, monkeypatch):
+    """The device and node counts with which 12 devices are the smallest quorum of whole nodes."""
+    if request.param == "named":
+        return 18, 3
+    monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 0)
+    return 16, 4
+
+
+def start_with_one_node_down(
+    round_interval_seconds=1.0, profile="lan", settling_seconds=6, fleet_size=(18, 3)
+):
+    fleet = LightFleet(*fleet_size, 1, round_interval_seconds=round_interval_seconds)
     simulation = start_simulation(fleet, profile)
     simulation.run_for(settling_seconds)
     simulation.apply_action(StopNode(2, "crash"))
@@ -100,8 +111,10 @@ def test_a_seal_is_redeemed_after_the_revocation_of_an_end_of_its_link(
 
 @pytest.mark.parametrize("node", [0, 1])
 @pytest.mark.parametrize("delay_seconds", [0.0, 0.001, 0.002])
-def test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, delay_seconds):
-    with start_with_one_node_down(900) as simulation:
+def test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(
+    fleet_size, node, delay_seconds
+):
+    with start_with_one_node_down(900, fleet_size=fleet_size) as simulation:
         restart_node(simulation, node)
         votes = (e for _ in range(100_000) for e in collect_entries(simulation, 0.0001, Vote))
         assert any(entry.node == f"node-{node}" for entry in votes)
@@ -111,17 +124,9 @@ def test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, dela
     check_promises(simulation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record names its boot")
-def test_an_unnamed_node_restarts_twice(monkeypatch):
-    monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 0)
-    for node in 0, 1:
-        for delay_seconds in 0.0, 0.001, 0.002:
-            test_a_second_clean_restart_after_a_vouched_vote_keeps_the_quorum(node, delay_seconds)
-
-
 @pytest.mark.parametrize("node", [0, 1])
-def test_a_partly_confirmed_node_seals_its_other_vouched_devices_too(monkeypatch, node):
-    with start_with_one_node_down(900) as simulation:
+def test_a_partly_confirmed_node_seals_its_other_vouched_devices_too(monkeypatch, fleet_size, node):
+    with start_with_one_node_down(900, fleet_size=fleet_size) as simulation:
         *_, index = simulation.plan.placement.node_ranges[node]
         can_confirm = ReplicaCore.can_confirm
         with monkeypatch.context() as patch:

@@ -21,6 +21,18 @@ def test_moving_cuts_between_two_copies_give_no_fork(seed):
     assert list_failed_rules(seed, is_copy=True) == []
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_moving_cuts_between_two_copies_of_an_unnamed_node_give_no_fork(monkeypatch, seed):
+    monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 0)
+    assert list_failed_rules(seed, is_copy=True) == []
+
+
+def test_an_unnamed_copy_with_a_full_vote_gives_a_fork(monkeypatch):
+    monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 0)
+    with unsafe_consensus.count_unnamed_in_full():
+        assert any("epoch_fork" in list_failed_rules(seed, is_copy=True) for seed in range(12))
+
+
 def test_a_copy_that_stays_confirmed_gives_a_fork():
     with unsafe_consensus.keep_other_boot_confirmed():
         assert any("epoch_fork" in list_failed_rules(seed, is_copy=True) for seed in range(12))

@@ -10,7 +10,9 @@ import numpy as np
 
 from meshfl.admin.mesh_graph import Mask, MeshGraph, find_separated_devices
 from meshfl.admin.placement import Integers
+from meshfl.consensus.boots import FIELD_NAMED_NODE_COUNT
 from meshfl.consensus.majority import count_required_members
+from meshfl.consensus.quorum import count_required_voters
 
 # Of all devices. A batch takes about two round intervals, so a fleet takes 6 hours at 15 minutes.
 MAX_BATCH_FRACTION = 0.1
@@ -44,9 +46,11 @@ class BatchPlanner:
         """
         device_nodes = self._graph.device_nodes
         is_down = is_down | (device_nodes < 0)
-        voter_count = np.count_nonzero(device_nodes >= 0)
-        # The last quorum is that of the whole fleet.
-        required_counts = [*map(count_required_members, member_counts), voter_count // 2 + 1]
+        voter_count = int(np.count_nonzero(device_nodes >= 0))
+        # The running devices of each node that is unnamed on any transport.
+        sizes = np.bincount(device_nodes[~is_down])[FIELD_NAMED_NODE_COUNT:]
+        fleet_count = count_required_voters(voter_count, sizes.sum(), sizes.max(initial=0))
+        required_counts = [*map(count_required_members, member_counts), fleet_count]
 
         def count_devices(owners: Integers) -> Integers:
             """Return [node, quorum]: the running devices that are absent while the node is."""

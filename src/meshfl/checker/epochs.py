@@ -1,5 +1,6 @@
 """Rules on the epoch log: one record per number, real quorums, one cluster per device."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
@@ -101,10 +102,12 @@ class EpochLog:
         )
         confirmed |= vouched
         installed = expand_ranges(decide.installed if decide.epoch == 1 else ()) & roster
-        if is_quorum(len(roster), confirmed, unconfirmed, empty, installed):
+        unnamed = self._evidence.unnamed_voters[decide.epoch_hash, decide.ballot] & confirmed
+        margin = count_halved_voters(self._evidence, unnamed, len(roster))
+        if is_quorum(len(roster), confirmed, unconfirmed, empty, installed, margin):
             return
         unrecorded = self._evidence.find_unrecorded_devices(roster, decide.epoch)
-        if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty, installed):
+        if is_quorum(len(roster), confirmed | unrecorded, unconfirmed, empty, installed, margin):
             self._findings.unverified_counts["quorums"] += 1
             return
         message = (
@@ -141,12 +144,25 @@ class EpochLog:
         self._findings.add_violation("P3", "two_clusters", message, *entries, device=device)
 
 
+def count_halved_voters(evidence: Evidence, unnamed: BitMap, roster_size: int) -> int:
+    """Return how many of `unnamed`, the confirmed voters on unnamed nodes, count half."""
+    if not unnamed:
+        return 0
+    node_size = max(map(unnamed.intersection_cardinality, evidence.node_devices.values()))
+    return min(len(unnamed), max(math.ceil(roster_size / 100), node_size), roster_size - 1)
+
+
 def is_quorum(
-    roster_size: int, confirmed: BitMap, unconfirmed: BitMap, empty: BitMap, installed: BitMap
+    roster_size: int,
+    confirmed: BitMap,
+    unconfirmed: BitMap,
+    empty: BitMap,
+    installed: BitMap,
+    halved_count: int = 0,
 ) -> bool:
     """Apply the quorum rule. It is restated here so that the checker shares no protocol logic."""
     full_voters = confirmed | unconfirmed
     if len(full_voters & installed) > max(roster_size / 2, len(installed) * 3 / 4):
         return True
     weight = len(full_voters) + len(empty - full_voters) / 2
-    return len(confirmed) > roster_size / 2 or weight > roster_size * 3 / 4
+    return len(confirmed) - halved_count / 2 > roster_size / 2 or weight > roster_size * 3 / 4

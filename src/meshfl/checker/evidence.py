@@ -68,6 +68,8 @@ class Evidence:
         self.save_epochs: dict[Save, int] = {}
         # Keyed by (epoch hash, ballot, voter status).
         self.voters: dict[tuple[str, Ballot, str], BitMap] = defaultdict(BitMap)
+        # Those on unnamed nodes, by epoch hash and ballot.
+        self.unnamed_voters: dict[tuple[str, Ballot], BitMap] = defaultdict(BitMap)
         # Keyed by the record's hash and the hashes in the voters' seal.
         self.vouched_votes: dict[tuple[str, tuple[str, ...]], Entry] = {}
         # By epoch hash, the devices that committed it before the first Serve since their start.

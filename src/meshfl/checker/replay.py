@@ -30,6 +30,7 @@ class NodeReplay:
         self._findings = findings
         self.devices = evidence.node_devices[node]
         self.last_time = 0.0
+        self.is_unnamed = False
         # Time of each stopped device's Stop event; used by the liveness check only.
         self.stop_times: dict[int, float] = {}
         # When the node first committed its newest epoch, or booted.
@@ -123,7 +124,7 @@ class NodeReplay:
                 f"{history.HISTORY_FORMAT_VERSION}; verify it with the meshfl that wrote it"
             )
         self.mark_truncation()
-        self.commit_time = entry.time
+        self.commit_time, self.is_unnamed = entry.time, event.is_unnamed
         self.running.clear()
         self._confirmed.clear()
 
@@ -195,6 +196,8 @@ class NodeReplay:
             message = f"voted as {event.voter_status}, which no commit since its start justifies"
             self._report("P2", "overstated_standing", overstated.min(), message, entry)
         self._evidence.voters[event.epoch_hash, event.ballot, event.voter_status] |= devices
+        if self.is_unnamed:
+            self._evidence.unnamed_voters[event.epoch_hash, event.ballot] |= devices
         if unserved := devices - self.serving:
             self._evidence.unserved_voters[event.epoch_hash] |= unserved
 

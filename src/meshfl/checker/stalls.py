@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
-from meshfl.checker.epochs import EpochLog
+from meshfl.checker.epochs import EpochLog, count_halved_voters
 from meshfl.checker.evidence import Evidence, expand_ranges
 from meshfl.checker.liveness import MAX_LAG_ROUNDS, MAX_UNSTABLE_EPOCH_COUNT
 from meshfl.checker.members import recount_members
@@ -140,13 +140,16 @@ def check_fleet_stall(
             reached_count = max(reached_count, replay.census_count)
         waiting |= replay.find_confirmed_devices(start_time + timeout_seconds)
     roster = expand_ranges(record.roster)
-    if 2 * (waiting_count := len(waiting & roster)) <= len(roster):
+    unnamed = BitMap().union(*(replay.devices for replay in replays if replay.is_unnamed))
+    halved_count = count_halved_voters(evidence, unnamed & waiting & roster, len(roster))
+    max_minority_count = (len(roster) + halved_count) // 2
+    if (waiting_count := len(waiting & roster)) <= max_minority_count:
         return
     message = (
         f"no epoch follows epoch {record.epoch}, although {waiting_count:,} of {len(roster):,} "
         f"voters ran for over {timeout_seconds:,.0f} s more"
     )
-    reaches_majority = reached_count - (len(roster) - waiting_count) > len(roster) / 2
+    reaches_majority = reached_count - (len(roster) - waiting_count) > max_minority_count
     if may_be_cut and not reaches_majority:
         findings.notes.append(f"{message}; unless the mesh was cut, pass --faults-end-time")
     else:

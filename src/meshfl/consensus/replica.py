@@ -30,15 +30,19 @@ device with `assign_cluster`, before it starts a write. It may omit a call that 
 replica's cluster. Omitting one for another replica only delays the confirmation.
 """
 
+from collections.abc import Iterable
+
 from meshfl.consensus.acceptor import NOTHING, WRITE, Acceptor, Ready
-from meshfl.consensus.quorum import VoterStatus
+from meshfl.consensus.quorum import VoterStatus, encode_unnamed_vote
 from meshfl.protocol.boots import NamedBoot, NodeBoot
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import Epoch, Version, is_later_nonce
 from meshfl.protocol.round_messages import BootClaim
+from meshfl.protocol.votes import Votes
 
 # A new root may recover the record of a former one, so a replica keeps the markers of several.
 MAX_MARKER_COUNT = 4
+# Without `device_indexes`, its votes count in full, so it must never run twice.
 _UNNAMED_BOOT = NodeBoot(node_number=0, nonce=0, needs_name=False)
 
 
@@ -81,20 +85,27 @@ class ReplicaCore(Acceptor):
         """Return whether the head names another boot of this node."""
         return self._names_other_boot(self.head, (self.boot.nonce,))
 
-    def can_renew_voucher(self) -> bool:
-        """Return whether a new seal may list this replica, although it is not confirmed.
+    def can_renew_voucher(self, epochs: Iterable[Epoch], confirmed_number: int) -> bool:
+        """Return whether a new seal of `epochs` may list this unconfirmed replica.
 
         Its disk was vouched for, and that seal counts only on the records that name this boot.
+        On an unnamed node, no earlier boot can have been confirmed by a record that was sealed
+        before, or that is as new as `confirmed_number`, the head of a confirmed replica.
         """
-        return self.boot.needs_name and bool(self._sealed_hashes)
+        return bool(self._sealed_hashes) and (
+            self.boot.needs_name
+            or all(e.number >= confirmed_number or e.hash in self._sealed_hashes for e in epochs)
+        )
 
     def can_extend_seal(self, epoch: Epoch) -> bool:
         """Return whether a vouched boot that stops unconfirmed may add `epoch` to its seal.
 
         Its vote may have decided `epoch`, which can confirm no other boot if it names this one.
+        If it is fresh for an unnamed boot, it can confirm only a copy that ran at the same time,
+        for which the quorum rule allows.
         """
-        is_named = self.boot.needs_name and self._admits_boot(epoch)
-        return is_named and epoch.record.parent_hash in self._sealed_hashes
+        is_exclusive = self._admits_boot(epoch) if self.boot.needs_name else self._is_fresh(epoch)
+        return is_exclusive and epoch.record.parent_hash in self._sealed_hashes
 
     def add_marker(self, marker: int) -> None:
         """Take a nonce that a root drew after this boot."""
@@ -192,9 +203,19 @@ class ReplicaCore(Acceptor):
         ):
             self._set_status(VoterStatus.UNCONFIRMED)
             self.cluster_id = None
+        elif is_changed and not self.boot.needs_name:
+            # The grant depends on the node's share of the roster.
+            self._set_status(self.status)
         if self._sealed_hashes:
             self._apply_seal()
         return ready
+
+    def _build_grant(self, status: VoterStatus) -> Votes:
+        roster = self.head.roster
+        is_unnamed = status <= VoterStatus.VOUCHED and not self.boot.needs_name
+        if is_unnamed and (size := roster.intersection_cardinality(self.boot.device_indexes)):
+            return Votes(encode_unnamed_vote(self.index, status, size, len(roster)), 1)
+        return Acceptor._build_grant(self, status)
 
     def _apply_seal(self) -> None:
         if self.status is not VoterStatus.CONFIRMED:

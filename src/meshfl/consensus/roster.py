@@ -6,7 +6,6 @@ a quorum to a minority of the devices that were admitted and not revoked.
 """
 
 from collections.abc import Mapping
-from dataclasses import replace
 
 from pyroaring import AbstractBitMap
 
@@ -19,10 +18,7 @@ def select_admitted(roster: AbstractBitMap, tally: Tally) -> AbstractBitMap:
     A roster of mostly blank disks would have no quorum. So unconfirmed devices are admitted only if
     `tally` would still be a quorum with each new device as an empty voter.
     """
-    new_count = tally.present.difference_cardinality(roster)
-    enlarged = replace(
-        tally, roster_size=len(roster) + new_count, empty_count=tally.empty_count + new_count
-    )
+    enlarged = tally.add_empty_voters(tally.present.difference_cardinality(roster))
     has_quorum = enlarged.has_confirmed_majority() or enlarged.has_supermajority()
     return tally.present if has_quorum else tally.confirmed
 

@@ -96,7 +96,8 @@ def _describe_missing_quorum(device: Device) -> str | None:
     if not roster_size:
         return "blank disk: waiting for 1 neighbor to send the newest epoch"
     if shortfall := device.tree.shortfall:
-        cause = " after unplanned restarts" if shortfall[1] > roster_size // 2 + 1 else ""
+        needs_supermajority = shortfall[1] == 3 * roster_size // 4 + 1 > roster_size // 2 + 1
+        cause = " after unplanned restarts" if needs_supermajority else ""
         counts = f"{NO_QUORUM}: {shortfall[0]} voters present, {shortfall[1]} required"
         remedy = "start or reconnect more nodes"
         if not device.get_head().partition:

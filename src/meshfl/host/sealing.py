@@ -12,10 +12,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from meshfl.consensus.quorum import VoterStatus
+from meshfl.consensus.replica import ReplicaCore
 from meshfl.consensus.seals import Seal, SealHolder
 from meshfl.device.device import Device
 from meshfl.host.port import DevicePort, HostQueues
 from meshfl.protocol.history import Vouch
+from meshfl.protocol.records import Epoch
 from meshfl.protocol.seal_messages import SealMessage, SealStep
 from meshfl.protocol.wire import NO_DEVICE
 
@@ -27,6 +29,10 @@ DEPOSIT_INTERVAL_SECONDS = SEAL_TIMEOUT_SECONDS / 6
 # handshake and a round trip; the last is 1.6 s on a LAN and 52 s on radio.
 MIN_RETRY_HOP_COUNT = 50
 MAX_RETRY_HOP_COUNT = 800
+
+
+def _collect_epochs(cores: list[ReplicaCore]) -> set[Epoch]:
+    return {epoch for core in cores for epoch in (core.head, core.accepted) if epoch}
 
 
 class SealExchange:
@@ -156,8 +162,10 @@ class SealExchange:
         if not devices_by_bound:
             # Newer records may have confirmed another boot of the earlier seal's disk.
             return self._vouched and self._extend_seal(self._vouched)
-        hashes = {key for replica in replicas.values() for key in replica.list_epoch_hashes()}
-        renewed = BitMap(i for i, replica in replicas.items() if replica.core.can_renew_voucher())
+        cores = [replica.core for replica in replicas.values()]
+        epochs = _collect_epochs(cores)
+        number = min(core.head.number for core in cores if core.status is VoterStatus.CONFIRMED)
+        renewed = BitMap(core.index for core in cores if core.can_renew_voucher(epochs, number))
         devices = renewed.union(*devices_by_bound.values()).serialize()
         bounds = tuple((bound, indexes.serialize()) for bound, indexes in devices_by_bound.items())
         abandoned = {
@@ -170,7 +178,7 @@ class SealExchange:
             NO_DEVICE,
             NO_DEVICE,
             devices,
-            tuple(sorted(hashes)),
+            tuple(sorted({epoch.hash for epoch in epochs})),
             bounds,
             abandoned,
             (self._boot_nonce,),
@@ -179,7 +187,7 @@ class SealExchange:
     def _extend_seal(self, seal: Seal) -> Seal:
         devices = filter(None, map(self._devices.get, BitMap.deserialize(seal.devices)))
         cores = [device.replica.core for device in devices]
-        epochs = {epoch for core in cores for epoch in (core.head, core.accepted) if epoch}
+        epochs = _collect_epochs(cores)
         hashes = sorted(
             epoch.hash for epoch in epochs if all(core.can_extend_seal(epoch) for core in cores)
         )
