@@ -5,14 +5,15 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshfl.faults.actions import SetDeviceRunning
+from meshfl.faults.actions import SetDeviceRunning, StopNode
 from meshfl.host.archive import format_store
 from meshfl.protocol.answers import ClusterSum
+from meshfl.protocol.member_table import UNCOUNTED
 from meshfl.protocol.policy import Policy, SetFrozen
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
 from meshfl.rounds.head_recovery import HeadRecovery
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet
-from tests.rounds.support import run_to_round
+from tests.rounds.support import restart_node, run_to_round, run_until_ready
 from tests.support.simulated_fleet import (
     check_promises,
     find_smallest_cluster,
@@ -79,13 +80,11 @@ def test_a_round_is_repeated_once_if_too_few_members_had_the_heads_model():
     assert (list(cached.values()), requests) == ([b"model"], [True])
 
 
-@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
-@pytest.mark.parametrize("mode", ["shared-tree", "cluster-aggregators"])
-@pytest.mark.parametrize("is_frozen", [False, True])
-def test_a_recovered_chain_starts_from_a_model_that_only_a_non_member_has(
-    monkeypatch, is_frozen, mode, profile
-):
-    fleet = LightFleet(20, 20, 2, round_interval_seconds=900, aggregation_mode=mode)
+def prepare_recovery(monkeypatch, fleet, profile, is_frozen, has_lost_members=False):
+    """Start the next simulation as `recover` does, with the models on one non-member's disk.
+
+    Return the models by cluster, and the members of the smallest cluster.
+    """
     with start_simulation(fleet, profile) as simulation:
         run_to_round(simulation, 1)
         epoch, hosts = get_newest_epoch(simulation), simulation.get_hosts()
@@ -94,14 +93,14 @@ def test_a_recovered_chain_starts_from_a_model_that_only_a_non_member_has(
             {i for h in hosts.values() if not h.get_proposers() for i in h.specs} - {*members}
         )
     models = {cluster_id: compute_hash(cluster_id.encode()) for cluster_id in epoch.cluster_indexes}
+    roster = set(epoch.roster).difference(members if has_lost_members else ())
+    table = bytes(label if i in roster else UNCOUNTED for i, label in enumerate(epoch.member_table))
     entries = tuple(
-        ClusterEntry(Version(cluster_id, model_hash=compute_hash(model)), entry.member_count)
-        for (cluster_id, model), entry in zip(models.items(), epoch.record.clusters, strict=True)
+        ClusterEntry(Version(cluster_id, model_hash=compute_hash(model)), table.count(index))
+        for index, (cluster_id, model) in enumerate(models.items())
     )
     policy = Policy(is_frozen=is_frozen)
-    first = build_epoch(
-        0, epoch.roster, epoch.partition, entries, policy=policy, member_table=epoch.member_table
-    )
+    first = build_epoch(0, roster, epoch.partition, entries, policy=policy, member_table=table)
     monkeypatch.setattr(
         "meshfl.simulator.node.format_store",
         lambda store, devices, _: format_store(
@@ -113,7 +112,40 @@ def test_a_recovered_chain_starts_from_a_model_that_only_a_non_member_has(
         LightAggregation, "build_candidate", lambda _, model, __: model or b"initial"
     )
     monkeypatch.setattr(LightAggregation, "build_blends", lambda *_: [])
+    return models, members
+
+
+@pytest.mark.parametrize("mode", ["shared-tree", "cluster-aggregators"])
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_a_recovered_chain_starts_from_a_model_that_only_a_non_member_has(
+    monkeypatch, is_frozen, mode, profile
+):
+    fleet = LightFleet(20, 20, 2, round_interval_seconds=900, aggregation_mode=mode)
+    models, _ = prepare_recovery(monkeypatch, fleet, profile, is_frozen)
     with start_simulation(fleet, profile) as simulation:
         run_to_round(simulation, 1)
+        for status in simulation.get_statuses().values():
+            assert status.served_model == models[status.cluster_id]
+
+
+@pytest.mark.parametrize("mode", ["shared-tree", "cluster-aggregators"])
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_the_recovered_model_of_absent_members_survives_disk_replacements(
+    monkeypatch, mode, profile
+):
+    fleet = LightFleet(20, 20, 2, round_interval_seconds=900, aggregation_mode=mode)
+    models, members = prepare_recovery(monkeypatch, fleet, profile, True, has_lost_members=True)
+    with start_simulation(fleet, profile) as simulation:
+        lost_nodes = simulation.plan.placement.get_nodes(list(members)).tolist()
+        for node in lost_nodes:
+            simulation.apply_action(StopNode(node, "power_loss"))
+        run_to_round(simulation, 1)
+        for node in sorted(set(range(20)).difference(lost_nodes)):
+            restart_node(simulation, node, "empty")
+            run_until_ready(simulation, node)
+        for node in lost_nodes:
+            restart_node(simulation, node, "empty")
+        run_to_round(simulation, 1, timeout_seconds=4000)
         for status in simulation.get_statuses().values():
             assert status.served_model == models[status.cluster_id]
