@@ -6,9 +6,11 @@ from collections import Counter
 import pytest
 
 from meshfl import api
-from meshfl.host.archive import read_model, read_newest_epoch
-from meshfl.node.storage.data_directory import read_identity
+from meshfl.errors import MeshflError
+from meshfl.host.archive import build_version_name, read_model, read_newest_epoch
+from meshfl.node.storage.data_directory import STATE_FILE, read_identity
 from meshfl.node.storage.export import open_snapshot
+from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.records import compute_hash
 from tests.support.commands import run_command, run_json
 from tests.support.running_fleet import post_next_reading
@@ -240,3 +242,23 @@ def test_a_repeated_recovery_counts_the_members_on_the_added_disks(create_fleet,
     run_json("recover", "--state", fleet.state)
     with open_snapshot(directories[0]) as store:
         assert [entry.member_count for entry in read_newest_epoch(store).record.clusters] == [12]
+
+
+def test_export_reports_the_last_round_that_a_recovery_lacks(create_fleet, tmp_path):
+    fleet = create_fleet(12, 1)
+    fleet.start_all()
+    fleet.wait_for_new_version(0)
+    fleet.stop_node(0)
+    head, directory = read_head(fleet, 0), fleet.get_directory(0) / "data"
+    # As on a disk that has committed the last versions, but not witnessed them.
+    names = tuple(build_version_name(head.version + offset, head.cluster_id) for offset in (0, 1))
+    with SqliteStore(directory / STATE_FILE) as store:
+        store.write_batch({k: None for k, _ in store.scan_prefix(b"host/") if k.endswith(names)})
+    for _ in range(2):
+        run_json("recover", "--state", fleet.state)
+    expected = f"round {head.round}, the last of {head.cluster_id}, was not found"
+    arguments = "export", "--cluster", head.cluster_id, "--output", tmp_path / "models"
+    assert expected in run_command(*arguments, "--data-dir", directory).output
+    fleet.start_all()
+    with pytest.raises(MeshflError, match=expected):
+        run_command(*arguments, "--state", fleet.state)

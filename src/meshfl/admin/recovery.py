@@ -64,6 +64,7 @@ from meshfl.protocol.records import (
     build_epoch,
     compute_hash,
 )
+from meshfl.protocol.round_coverage import list_final_rounds
 
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
 # fleet-wide restarts, each of which skips up to a million numbers.
@@ -276,7 +277,13 @@ def build_first_epoch(
     )
     policy = replace(policy, freeze_exceptions=tuple(exceptions), rollbacks=())
     epoch = build_epoch(
-        generation.first_epoch, roster, partition, tuple(entries), policy=policy, member_table=table
+        generation.first_epoch,
+        roster,
+        partition,
+        tuple(entries),
+        policy=policy,
+        member_table=table,
+        final_rounds=list_final_rounds(None, previous, entries),
     )
     return epoch, models, clusters
 

@@ -58,6 +58,17 @@ class VersionSelection(NamedTuple):
                 )
         return gaps
 
+    def describe_missing_ends(
+        self, found: list[SavedVersion], final_rounds: dict[str, int]
+    ) -> dict[str, str]:
+        """Return a message for each selected former cluster whose last round `found` lacks."""
+        found_rounds = {(saved.cluster_id, saved.round) for saved in found}
+        return {
+            cluster_id: f"round {last_round}, the last of {cluster_id}, was not found"
+            for cluster_id, last_round in sorted(final_rounds.items() - found_rounds)
+            if self.version is None and self.cluster_id in (None, cluster_id)
+        }
+
 
 class VersionListing(NamedTuple):
     versions: list[SavedVersion]
@@ -111,8 +122,9 @@ class VersionCatalog:
                 found = [saved for saved in found if saved.cluster_id not in former_ids]
             elif former_ids or (selection.cluster_id is None and self._fleet.has_former_clusters):
                 gaps.append(f"{problem}, so query all nodes or select a present --cluster")
-        elif selection.version is None:
-            for cluster_id, problem in self._describe_missing_ends(selection, found).items():
+        else:
+            missing_ends = selection.describe_missing_ends(found, self._fleet.final_rounds)
+            for cluster_id, problem in missing_ends.items():
                 if selection.newest_only and selection.cluster_id is None:
                     warnings.append(f"{cluster_id} is omitted: {problem}")
                     found = [saved for saved in found if saved.cluster_id != cluster_id]
@@ -152,17 +164,6 @@ class VersionCatalog:
         former = (saved for saved in found if saved.cluster_id in former_ids)
         former_heads = VersionSelection(newest_only=True).select_versions(former)
         return selection.describe_gaps(found, [*self._fleet.clusters, *former_heads])
-
-    def _describe_missing_ends(
-        self, selection: VersionSelection, found: list[SavedVersion]
-    ) -> dict[str, str]:
-        """Return a message for each selected former cluster whose last round `found` lacks."""
-        found_rounds = {(saved.cluster_id, saved.round) for saved in found}
-        return {
-            cluster_id: f"round {last_round}, the last of {cluster_id}, was not found"
-            for cluster_id, last_round in sorted(self._fleet.final_rounds.items() - found_rounds)
-            if selection.cluster_id in (None, cluster_id)
-        }
 
     def _query_nodes(
         self, selection: VersionSelection, include_unsaved: bool = False, needs_page: bool = False

@@ -55,10 +55,12 @@ class VersionReader:
         """
         found = list(map(build_saved_version, list_versions(self._store)))
         heads: dict[str, SavedVersion | Version] = {saved.cluster_id: saved for saved in found}
+        gaps: list[str] = []
         with suppress(CorruptStoreError):
-            entries = read_newest_epoch(self._store).record.clusters
-            heads.update((entry.head.cluster_id, entry.head) for entry in entries)
-        gaps = selection.describe_gaps(found, heads.values())
+            record = read_newest_epoch(self._store).record
+            heads.update((entry.head.cluster_id, entry.head) for entry in record.clusters)
+            gaps += selection.describe_missing_ends(found, dict(record.final_rounds)).values()
+        gaps += selection.describe_gaps(found, heads.values())
         warnings = [f"in this data directory, {gap}" for gap in gaps]
         return VersionListing(selection.select_versions(found), [], warnings)
 
