@@ -168,7 +168,13 @@ def test_a_count_above_the_recounted_members_fails_without_a_stall():
 
 @pytest.mark.parametrize(
     ("unlabeled", "member_count", "expected"),
-    [([4], 5, set()), ([4], 6, {"overcount"}), ([], 5, {"overcount"})],
+    [
+        ([4], 1, set()),
+        ([4], 2, {"overcount"}),
+        (DEVICES, 5, set()),
+        (DEVICES, 6, {"overcount"}),
+        ([], 1, {"overcount"}),
+    ],
 )
 def test_a_count_of_release_0_3_is_excused_until_all_have_labels(unlabeled, member_count, expected):
     entries = build_versionless_epochs(3, DEVICES)

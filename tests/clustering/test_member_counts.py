@@ -1,5 +1,6 @@
 from random import Random
 
+import pytest
 from pyroaring import BitMap
 
 from meshfl.clustering.member_counts import Attendance, MemberCounter
@@ -90,6 +91,14 @@ def test_a_partition_of_release_0_3_keeps_its_upper_bound_for_the_first_models_t
     entries = build_entry("c0", 10, 990, 0), build_entry("c1", 990, 10, 0)
     head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=[])
     assert list_first_counts(run_epochs(head, range(10), [range(900, 1000), ()])) == [110, 10]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only absent disks have the choices")
+def test_a_whole_cluster_trains_after_an_upgrade_with_absent_devices():
+    entries = build_entry("c0", 10, 990, 0), build_entry("c1", 990, 10, 0)
+    head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=[])
+    *_, epoch = run_epochs(head, range(10), [range(900, 1000)] * 5)
+    assert not lacks_majority(epoch.record.clusters[0])
 
 
 def test_devices_that_missed_the_survey_do_not_keep_a_count_high():

@@ -30,6 +30,8 @@ class ClusterRecount(NamedTuple):
     surplus: int
     # The other devices that neither voted nor have a label.
     silent_count: int
+    # The other devices that have no label in the record.
+    unlabeled_count: int
 
 
 def recount_members(
@@ -81,9 +83,16 @@ def recount_members(
             possible = members[get_cluster_number(head.cluster_id)] | (roster - known)
             silent_count = len(unlabeled - voters - possible)
             present = current[head.cluster_id] & voters
-            recounts.append(ClusterRecount(head, present, len(possible), surplus, silent_count))
-        device_count = len(expand_ranges(record.roster)) + len(_list_joiners(record))
-        yield record, recounts, device_count + surplus * len(record.heads)
+            unlabeled_count = decode_indexes(record.unlabeled).difference_cardinality(possible)
+            recounts.append(
+                ClusterRecount(head, present, len(possible), surplus, silent_count, unlabeled_count)
+            )
+        yield record, recounts, _count_devices(record) + surplus * len(record.heads)
+
+
+def _count_devices(record: Propose) -> int:
+    """A joiner counts twice."""
+    return len(expand_ranges(record.roster)) + len(_list_joiners(record))
 
 
 def _list_joiners(record: Propose) -> BitMap:
@@ -101,11 +110,14 @@ def check_member_counts(evidence: Evidence, log: EpochLog, findings: Findings) -
         previous_bounds, bounds = bounds, {}
         if is_earlier_release:
             continue
+        if has_upper_bounds:
+            # Only a device without a label may count in every cluster.
+            unlabeled_total = len(decode_indexes(record.unlabeled)) * (len(record.heads) - 1)
+            max_total = max(max_total, _count_devices(record) + unlabeled_total)
         counts = [("all clusters", sum(head.member_count for head in record.heads), max_total)]
-        counts += [
-            (head.cluster_id, head.member_count, member_count + surplus)
-            for head, _, member_count, surplus, _ in recounts
-        ]
+        for head, _, member_count, surplus, _, unlabeled_count in recounts:
+            excess = max(surplus, unlabeled_count) if has_upper_bounds else surplus
+            counts.append((head.cluster_id, head.member_count, member_count + excess))
         if has_upper_bounds:
             # Such a bound is at most the roster, and rises only by the cluster's joiners.
             bounds = {
@@ -113,7 +125,7 @@ def check_member_counts(evidence: Evidence, log: EpochLog, findings: Findings) -
                 for head in record.heads
             }
             size = len(expand_ranges(record.roster))
-            counts = [
+            counts += [
                 (head.cluster_id, head.member_count, previous_bounds.get(head.cluster_id, size))
                 for head in record.heads
             ]

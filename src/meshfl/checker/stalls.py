@@ -80,7 +80,7 @@ def iterate_skipped_clusters(
     """Yield, for each record, the clusters that it skips although their majority voted for it."""
     for record, recounts, _ in recount_members(evidence, log):
         skips, epoch_hash = {}, record.epoch_hash
-        for head, voters, member_count, surplus, silent_count in recounts:
+        for head, voters, member_count, surplus, silent_count, _ in recounts:
             has_counted_majority = _is_majority(len(voters), head.member_count)
             frozen_ids = record.frozen_ids
             is_frozen = (
