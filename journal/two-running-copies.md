@@ -13,23 +13,23 @@ both.
 the voucher of any other. A boot's claim travels with its request for a marker, so the epoch that confirmed it before
 still does. A claim from before the present name is ignored, so a dead boot cannot displace its successor.
 A root that joins another tree drops its claims. One that stays a root may still name a copy that has stopped; the
-original then counts as restarted, until the next epoch.
+original then counts as restarted, until the next epoch. That can delay training but forks nothing, since a name only ends confirmations.
+No rule avoids it: a copy that stops just after the record leaves the same state.
+`test_the_original_continues_whether_a_copy_stops_before_or_after_its_naming` runs both orders.
 
-Only the nodes numbered below 1,024 are named, or below 256 on field links.
+Only the nodes numbered below 1,024 are named, or below 256 on field links. A [margin](copies-of-unnamed-nodes.md) covers
+the others.
 
 **What no protocol prevents.** A copy that starts behind a cut has the disk and the messages of an original that
 restarted there after a blackout. Whatever quorum ends a blackout therefore also forms with copies, while the originals
 continue elsewhere. So a copy counts as an [old disk](unmarked-old-disks.md), with the same exact bound.
-
-**Still open.** A copy of an unnamed node forks the chain as before. Both sides need a majority, so the cut must halve
-the roster to within the copied devices, and fewer devices than those may be absent.
 
 **Failed attempt.** The first fix named the nodes with over 1/256 of the roster, and covered the others by a majority of
 50.4%. An independent test of the fix broke it three times:
 
 | Script | Cause | Change |
 |---|---|---|
-| `enrollment_stalls_bare_majority` | A new sensor enlarged the roster, but its vote fell into the margin | No margin |
+| `enrollment_stalls_bare_majority` | A new sensor enlarged the roster, but its vote fell into the margin | The first nodes are named whatever their size |
 | `grown_node_copies_fork_chain` | A node's size changes, and an old disk does not know it | The node's number decides |
 | `connected_copies_run_rounds_back_to_back` | Each displaced copy started the next early round: 211 in 45 s | Devices that vote twice in consecutive censuses start none, and a displaced copy reports `duplicate` |
 
@@ -48,5 +48,4 @@ counts as restarted after a crash.
 **Test.** In `tests/consensus/test_search.py`, the scopes `unnamed_copy`, `named_copy` and `sealed_original` each find a
 fork if one of the three parts of the rule is removed. Neither they nor `alternating_copies` and `copy_blackout` have a
 violation with it. `tests/simulator/test_replacements.py` and the fault campaign move cuts between two copies, and
-`tests/operations/test_copies.py` does so on real nodes. `tests/consensus/test_boots.py` has the strict `xfail` for unnamed nodes, and
-`tests/consensus/test_copies.py` the bound.
+`tests/operations/test_copies.py` does so on real nodes. `tests/consensus/test_copies.py` has the bound.

@@ -13,7 +13,7 @@ restarts finds that fork after any number of proposers. `recover` [ends an undec
 the devices' reason says so.
 
 **Limits.** An exact ancestor test from two records needs every segment, so a record of bounded size has a horizon. A
-fork without a gap is missed after 4,096 proposers. Undecided chains stay paused by design: any rule that let one
+fork without a gap is missed after 4,096 proposers; it takes [copies of over 1% of the roster](copies-of-unnamed-nodes.md). Undecided chains stay paused by design: any rule that let one
 continue without the joint majority would let a minority on old disks supersede saved versions.
 
 **Rejected.** Truncating the list whenever three quarters of the roster vote: the few devices that committed the other

@@ -7,7 +7,7 @@ from meshfl.faults.actions import StartNode
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
-from meshfl.simulator.replacements import run_replacement
+from meshfl.simulator.replacements import has_forked, run_replacement
 from tests.support.simulated_fleet import collect_entries, get_newest_epoch, start_simulation
 
 
@@ -31,6 +31,27 @@ def test_an_unnamed_copy_with_a_full_vote_gives_a_fork(monkeypatch):
     monkeypatch.setattr("meshfl.consensus.boots.NAMED_NODE_COUNT", 0)
     with unsafe_consensus.count_unnamed_in_full():
         assert any("epoch_fork" in list_failed_rules(seed, is_copy=True) for seed in range(12))
+
+
+@pytest.mark.parametrize("is_decided", [False, True])
+def test_the_original_continues_whether_a_copy_stops_before_or_after_its_naming(is_decided):
+    with start_simulation(LightFleet(15, 5, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(100)
+        hosts = simulation.get_hosts()
+        [root] = [h._devices[index].replica for h in hosts.values() for index in h.get_proposers()]
+        node = next(node for node, host in hosts.items() if not host.get_proposers())
+        original = root.head.boots[node, 0]
+        simulation.switch_incarnation(node, is_copy=True)
+        while root.head.boots[node, 0] == original and (is_decided or not root.freshness._claims):
+            assert simulation.time < 200
+            simulation.run_for(0.0005)
+        assert (root.head.boots[node, 0] != original) == is_decided
+        simulation.switch_incarnation(node, is_copy=True)
+        simulation.run_for(60)
+        named = get_newest_epoch(simulation).boots[node, 0]
+        assert named.nonce == original.nonce and named.epoch_number > original.epoch_number
+        assert [status.state for status in simulation.get_statuses().values()] == ["training"] * 15
+    assert not has_forked(simulation.entries)
 
 
 def test_a_copy_that_stays_confirmed_gives_a_fork():
