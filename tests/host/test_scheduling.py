@@ -29,6 +29,14 @@ def test_constant_events_do_not_starve_a_computation(simulation):
     assert len(signatures) == 1
 
 
+def test_an_urgent_signature_precedes_an_older_and_fuller_batch(simulation):
+    jobs = simulation.get_hosts()[0]._jobs
+    for index in range(5):
+        jobs.add_job(index, SignatureJob(), print)
+    jobs.add_job(4, SignatureJob(is_urgent=True), print)
+    assert [[index for index, *_ in jobs.run_batch()] for _ in range(2)] == [[4], [0, 1, 2, 3]]
+
+
 def test_a_message_storm_is_logged_and_starves_no_timer_or_completion(
     simulation, monkeypatch, caplog
 ):

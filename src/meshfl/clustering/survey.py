@@ -20,12 +20,16 @@ class Surveyor:
         self._membership = membership
         self.edges = edges
 
-    def is_ready(self) -> bool:
-        return self._membership.is_signature_known
+    def is_ready(self, request: Collect) -> bool:
+        """A summary needs the signature, and so does an uncounted device's request to join."""
+        membership = self._membership
+        return membership.is_signature_known or (
+            membership.is_counted and not request.needs_summary
+        )
 
     def build_survey(self, request: Collect, head: Epoch, is_member: bool) -> Survey | None:
         membership = self._membership
-        if request.needs_summary and not self.is_ready():
+        if request.needs_summary and not self.is_ready(request):
             return Survey(pending_count=1)
         totals = summary = None
         if request.needs_summary and (signature := membership.enter_survey()):

@@ -55,11 +55,12 @@ class JobQueue:
     def run_batch(self) -> list[tuple[int, Callback, Any]]:
         """Run the most urgent batch. Return each device with its callback and result."""
         batch_size = self.workload.batch_size
-        # Among jobs of one type, fuller batches go first, then older ones.
+        # Among equally urgent jobs, fuller batches go first, then older ones.
         job = min(
             self.batches,
             key=lambda job: (
                 _PRIORITIES.index(type(job)),
+                isinstance(job, SignatureJob) and not job.is_urgent,
                 -min(len(self.batches[job]), batch_size),
             ),
         )
