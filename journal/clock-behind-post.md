@@ -20,16 +20,14 @@ wrong and a device corrects its own reading for just that hour, its later readin
 **Test.** `test_a_post_under_a_clock_that_is_behind_hides_no_reading` and the test after it in
 `tests/node/test_reading_writer.py`.
 
-## A late load for the hour of the wrong clock
+## A late load for the hour of the wrong clock (open)
 
-That cost lasted until the clock was right, with `stale: false`. A correction now expires after 130 minutes (two
-steps and 10 minutes at coarser steps), unless the device posts a newer current load at least 10 minutes after
-the first. Its row gained that time; shorter rows count as confirmed.
+The device's later readings stay set aside until the clock is right. No rule on posts and clock values can fix that:
+`test_continuous_readings_outrank_the_clock_until_a_current_post` and `test_a_clock_correction_outlasts_an_outage`
+have the same kind of input, and need the opposite result.
 
-Until then the later readings stay set aside. That part has no fix:
-`test_continuous_readings_outrank_the_clock_until_a_current_post` has the same kind of posts and clock values,
-and needs the opposite result. Waiting for a second post would leave the origin in the future after every real
-correction.
+- Letting a correction expire without a second post [was tried, and undone](clock-correction-expires.md).
+- Waiting for a second post, or deleting corrections altogether, leaves the origin in the future after every real
+  correction. Those are likelier than a late load for just the hour that a wrong clock shows.
 
-`test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading` passes after the expiry, and is expected to
-fail before it.
+`test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading` is expected to fail.

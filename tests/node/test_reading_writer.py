@@ -232,8 +232,8 @@ async def test_clock_that_was_set_back_hides_no_acknowledged_reading(tmp_path, m
         assert node.buffer.get_window(1).values.tolist() == [1]
 
 
-def get_newest_timestamp(node):
-    return 900 * (node.buffer.get_window(1).end_step - 1)
+def get_newest_timestamp(node, device=1):
+    return 900 * (node.buffer.get_window(device).end_step - 1)
 
 
 @pytest.mark.parametrize("lead_seconds", [3 * 3600, 2 * DAY, 365 * DAY])
@@ -349,10 +349,8 @@ async def test_a_concurrent_backfill_after_a_correction_hides_no_reading(tmp_pat
         assert get_newest_timestamp(node) == START
 
 
-AMBIGUOUS_POST_XFAIL = pytest.mark.xfail(strict=True, reason="a corrected clock has the same input")
-
-
-@pytest.mark.parametrize("delay_seconds", [pytest.param(0, marks=AMBIGUOUS_POST_XFAIL), 7800])
+@pytest.mark.xfail(strict=True, reason="a corrected clock has the same input")
+@pytest.mark.parametrize("delay_seconds", [0, 7800])
 @run_async
 async def test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading(
     tmp_path, monkeypatch, delay_seconds
@@ -372,13 +370,14 @@ async def test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading(
         assert get_newest_timestamp(node) == end
 
 
+@pytest.mark.parametrize("post_count", [1, 2])
 @run_async
-async def test_a_confirmed_clock_correction_outlasts_an_outage(tmp_path, monkeypatch):
+async def test_a_clock_correction_outlasts_an_outage(tmp_path, monkeypatch, post_count):
     now = START + DAY
     monkeypatch.setattr("time.time", lambda: now)
     async with ReadingNode(tmp_path / "store") as node:
         await node.post_readings(1, range(START, now, 900), np.ones(96))
-        for now in (START + 900, START + 1800):
+        for now in (START + 900, START + 1800)[:post_count]:
             await node.post_readings(1, [now], [2])
     now += 6 * 3600
     async with ReadingNode(tmp_path / "store") as node:
@@ -400,11 +399,31 @@ async def test_the_origin_follows_a_small_clock_correction(
             assert get_newest_timestamp(node) == now
 
 
-def test_a_clock_correction_without_an_expiry_time_still_applies():
+@pytest.mark.parametrize("later_offset_seconds", [-365 * DAY, 3600])
+@run_async
+async def test_posts_that_a_reset_clock_accepts_are_used(
+    tmp_path, monkeypatch, later_offset_seconds
+):
+    now = end = FIRST_TIMESTAMP + DAY
+    monkeypatch.setattr("time.time", lambda: now)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(0, range(FIRST_TIMESTAMP, end, 900), np.ones(96))
+    now -= 365 * DAY
+    async with ReadingNode(tmp_path / "store") as node:
+        for timestamp in range(end, end + 6 * 3600, 900):
+            assert await node.post_readings(0, [timestamp], [2]) == []
+            assert get_newest_timestamp(node, 0) == timestamp
+    now = FIRST_TIMESTAMP + later_offset_seconds
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node, 0) == timestamp
+
+
+@pytest.mark.parametrize("row", [struct.pack(">QQ", 7, 5), struct.pack(">QQQ", 7, 5, 6)])
+def test_a_clock_correction_of_either_format_applies(row):
     log = ReadingLog()
     log.add_clock_rows({b"readings/clock": (7).to_bytes(8)})
-    log.add_clock_rows({b"readings/clock" + bytes(4): struct.pack(">QQ", 7, 5)})
-    assert log.get_clock_correction(0) == (7, 5, 0)
+    log.add_clock_rows({b"readings/clock" + bytes(4): row})
+    assert log.get_clock_correction(0) == (7, 5)
 
 
 def build_released_row(device, timestamps, loads):

@@ -42,7 +42,7 @@ CLOCK_BOUND_SECONDS = 60
 _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
 _CLOCK_KEY = b"readings/clock"
-_CORRECTION_FORMAT = struct.Struct(">QQQ")
+_CORRECTION_FORMAT = struct.Struct(">QQ")
 _COUNT_BYTES = 2
 # About 2 MB. Scans grow to this size, since the store counts all chunks of the slot for each.
 _MAX_SCAN_CHUNK_COUNT = 512
@@ -66,8 +66,6 @@ class ClockCorrection(NamedTuple):
     clock_bound: int
     # The newest reading that the device has posted since.
     newest_us: int
-    # The Unix time at which it ends unless the device keeps following the clock; 0 once it has.
-    expiry_time: int
 
 
 class ReadingLog:
@@ -108,23 +106,22 @@ class ReadingLog:
         return correction if correction and correction.clock_bound == self.clock_bound else None
 
     def build_correction_row(
-        self, device: int, newest_us: int, kept_stop_us: int, expiry_time: int
+        self, device: int, newest_us: int, kept_stop_us: int
     ) -> dict[bytes, bytes]:
         """The row keeps a later `newest_us` of an earlier row, if it precedes `kept_stop_us`."""
         slot, correction = self._get_slot(device), self.get_clock_correction(device)
         earlier = self._submitted_newest_us.get(slot, 0), correction.newest_us if correction else 0
         newest_us = max([newest_us, *(value for value in earlier if value < kept_stop_us)])
         self._submitted_newest_us[slot] = newest_us
-        value = _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us, expiry_time)
+        value = _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)
         return {_CLOCK_KEY + slot.to_bytes(4): value}
 
     def add_clock_rows(self, rows: dict[bytes, bytes]) -> None:
         """Apply the durable results of build_clock_row and build_correction_row."""
         for key, value in rows.items():
             if slot_bytes := key.removeprefix(_CLOCK_KEY):
-                # Earlier rows have no `expiry_time`.
-                padded = value.ljust(_CORRECTION_FORMAT.size, b"\0")
-                correction = ClockCorrection(*_CORRECTION_FORMAT.unpack(padded))
+                # Earlier rows can have a third field.
+                correction = ClockCorrection(*_CORRECTION_FORMAT.unpack_from(value))
                 self._clock_corrections[int.from_bytes(slot_bytes)] = correction
             else:
                 self.clock_bound = int.from_bytes(value)

@@ -4,18 +4,13 @@ A logged reading lies in the future only after the clock was set back. Either th
 and has been corrected, or it is wrong now. Two facts each show a correction: the device has posted
 a new, current load since, or its readings jump from the past to the future. Each device decides by
 its own readings, so that no post hides those of another.
-
-Under a clock that is behind, a late load can look current. Its effect therefore expires unless the
-device posts a newer current load once the clock has advanced.
 """
 
 import numpy as np
 
-from meshfl.readings.coarse_readings import MAX_INTERVAL_SECONDS
 from meshfl.readings.log import (
     CLOCK_BOUND_SECONDS,
     READING_TYPE,
-    ClockCorrection,
     Entries,
     ReadingLog,
     Readings,
@@ -26,9 +21,6 @@ from meshfl.readings.log import (
 from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS, MIN_PLAUSIBLE_TIMESTAMP
 from meshfl.readings.posted import MAX_TIMESTAMP_US, MICROSECONDS_PER_SECOND
 from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
-
-# Posts within this time can be parts of one backfill, so they do not confirm a correction.
-_MIN_CONFIRMATION_SECONDS = 600
 
 
 def compute_usable_range(history_end: int, now: float) -> range:
@@ -49,13 +41,17 @@ def find_logged_range(
     """Return the usable range at `now`, or at the time of the last post if the clock is wrong."""
     usable = compute_usable_range(history_end, now)
     now_us = int(now * MICROSECONDS_PER_SECOND)
-    if correction := _get_valid_correction(log, device, now):
+    if correction := log.get_clock_correction(device):
         is_set_back = correction.newest_us >= usable.stop
         # The tolerance for a sender's clock would admit readings from before the correction.
         accepted = range(usable.start, max(now_us, correction.newest_us) + 1)
     else:
         is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
-        accepted = compute_usable_range(history_end, log.clock_bound) if is_set_back else usable
+        accepted = usable
+        if is_set_back:
+            # A clock before the history's end accepts later readings than one at the bound.
+            stops = (compute_usable_range(history_end, time).stop for time in (0, log.clock_bound))
+            accepted = range(usable.start, max(stops))
     if not is_set_back:
         return accepted
 
@@ -81,27 +77,16 @@ def build_clock_rows(
         int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
         int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1,
     )
-    # A device may miss one reading before it confirms a correction.
-    timeout_seconds = 2 * max(step_seconds, MAX_INTERVAL_SECONDS) + _MIN_CONFIRMATION_SECONDS
     for device, records in split_entries(entries[~np.isnan(entries["load_kw"])]):
         if not ((correction := log.get_clock_correction(device)) or is_set_back):
             continue
         readings = np.frombuffer(records, READING_TYPE)
         newest_us = int(readings["timestamp_us"].max())
-        expiry_time = correction.expiry_time if correction else int(now) + timeout_seconds
-        is_later = now >= expiry_time - timeout_seconds + _MIN_CONFIRMATION_SECONDS
-        if correction and is_later and newest_us > max(correction.newest_us, current.start):
-            expiry_time = 0
         if now >= MIN_PLAUSIBLE_TIMESTAMP and _follows_clock(log, device, readings, current, now):
-            rows |= log.build_correction_row(device, newest_us, current.stop, expiry_time)
+            rows |= log.build_correction_row(device, newest_us, current.stop)
         elif correction:
-            rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US, expiry_time)
+            rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US)
     return rows
-
-
-def _get_valid_correction(log: ReadingLog, device: int, now: float) -> ClockCorrection | None:
-    correction = log.get_clock_correction(device)
-    return None if correction and 0 < correction.expiry_time <= now else correction
 
 
 def _follows_clock(
