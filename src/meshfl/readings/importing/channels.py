@@ -3,17 +3,18 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import reduce
+from itertools import product
 
 import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
+from meshfl.readings.importing.exact_names import find_channel_direction, resembles_outflow_channel
 from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
 from meshfl.readings.importing.records import Channel, Meter, RawReadings, SeriesKey
 from meshfl.readings.importing.vocabulary import (
     Direction,
     find_direction,
-    names_only_part,
     names_single_part,
 )
 
@@ -30,7 +31,7 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
 
     A table with several value columns is complete. Those with one complete each other,
     and also the tables with a channel column if one of the two kinds holds only export.
-    Those without a direction are complete if they say net, or take turns with the others.
+    Those without a direction are complete, because they may already include the export.
     """
     if len({key.channel for key in parts}) == 1:
         return [parts]
@@ -42,9 +43,6 @@ def group_channels(parts: dict[SeriesKey, Meter]) -> list[dict[SeriesKey, Meter]
     are_kinds_complete = has_named_import and any(key.channel == Channel() for key in parts)
     lone_keys = {key for key in parts if len(columns[key.source]) == 1}
     net_keys = {key for key in lone_keys if key.channel == Channel() and not key.is_named_import}
-    net, directed = ([parts[key] for key in keys] for keys in (net_keys, lone_keys - net_keys))
-    if net and directed and len(_join_alternating(map(_add_meters, (net, directed)))) > 1:
-        net_keys = {key for key in net_keys if key.is_named_net}
     groups: dict[tuple[frozenset[str], bool, bool], dict[SeriesKey, Meter]] = defaultdict(dict)
     for key, meter in parts.items():
         netted_columns = frozenset(() if key in lone_keys else columns[key.source])
@@ -126,6 +124,7 @@ def net_channels(
         readings.add_note(f"{noun.title()} {name!r} is {verb} net load (--subtract-{noun}).")
     for group in (imports, exports):
         _refuse_total(device_id, group, options)
+    _refuse_signed_import(device_id, imports, exports, options)
     terms = [*_join_alternating(imports.values()), *_join_alternating(exports.values())]
     if _are_interleaved(_add_meters(imports.values()), _add_meters(exports.values())):
         terms = _join_alternating(terms)
@@ -146,15 +145,42 @@ def _refuse_signed_export(
 ) -> None:
     """Refuse to subtract an export whose values are negative already, unless a flag says so."""
     noun, name = _describe_channel(channel)
-    is_confirmed = channel.name in options.subtract_channels or (
-        channel.is_subtracted_column and options.subtract_columns
-    )
-    if meter.loads.sum() < 0 and not is_confirmed:
+    if meter.loads.sum() < 0 and not _is_subtracted_by_flag(channel, options):
         flag = "--value-column for each column" if channel.column else "--add-channel"
         raise InputError(
             f"meter {device_id!r} has negative values in the {noun} {name!r}; pass {flag} "
             f"if they are signed as net load, or --subtract-{noun} to subtract them"
         )
+
+
+def _refuse_signed_import(
+    device_id: str,
+    imports: dict[Channel, Meter],
+    exports: dict[Channel, Meter],
+    options: ImportOptions,
+) -> None:
+    """Refuse to subtract an export from a load that is negative by it, unless a flag says so."""
+    for (load_channel, load), (channel, export) in product(imports.items(), exports.items()):
+        if load.loads.min() >= 0 or _is_subtracted_by_flag(channel, options):
+            continue
+        outflow = load._replace(loads=np.minimum(load.loads, 0))
+        if _includes_load(outflow, export) or _includes_load(export, outflow):
+            noun, name = _describe_channel(channel)
+            remedy = (
+                "omit the export's file"
+                if load_channel == Channel()
+                else f"pass it as --ignore-{noun}, or as --subtract-{noun} to subtract it"
+            )
+            raise InputError(
+                f"meter {device_id!r} has negative loads, which may already include the "
+                f"{noun} {name!r}; {remedy}"
+            )
+
+
+def _is_subtracted_by_flag(channel: Channel, options: ImportOptions) -> bool:
+    return channel.name in options.subtract_channels or (
+        channel.is_subtracted_column and bool(options.subtract_columns)
+    )
 
 
 def _refuse_total(device_id: str, channels: dict[Channel, Meter], options: ImportOptions) -> None:
@@ -170,7 +196,11 @@ def _refuse_total(device_id: str, channels: dict[Channel, Meter], options: Impor
                 len(others) > 1 and _includes_load(total, parts) and _includes_load(parts, total)
             )
         else:
-            is_total = any(_includes_load(total, part) for part in others.values())
+            # No name says that the two add up: "Peak demand" beside "Import" may be its maximum.
+            is_total = any(
+                _includes_load(total, part) or _includes_load(part, total)
+                for part in others.values()
+            )
         if is_total:
             raise InputError(
                 f"meter {device_id!r} has the channel {channel.name!r}, which may include "
@@ -186,12 +216,17 @@ def _includes_load(total: Meter, part: Meter) -> bool:
 
 
 def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) -> set[str]:
-    """Return the channels to subtract. Options decide first, then the direction in a name."""
+    """Return the channels to subtract. Options decide first, then an exact direction."""
     unlisted = sorted(names.difference(options.subtract_channels, options.add_channels, [""]))
-    directions = {name: find_direction(name) for name in unlisted}
-    unknown = [name for name in unlisted if not (directions[name] or names_only_part(name))]
+    directions = {name: find_channel_direction(name) for name in unlisted}
+    adds_other_names = len(names) == 1 or options.subtract_channels
+    unknown = [
+        name
+        for name in unlisted
+        if not directions[name] and (not adds_other_names or resembles_outflow_channel(name))
+    ]
     subtracted = {name for name in unlisted if directions[name] not in (None, Direction.IMPORT)}
-    if unknown and len(names) > 1 and not options.subtract_channels:
+    if unknown:
         problem = f"the channel {unknown[0]!r} of unknown direction"
     elif subtracted and {Direction.EXPORT, Direction.GENERATION} <= set(map(find_direction, names)):
         problem = "both export and generation, which may count the same energy"

@@ -203,8 +203,9 @@ class Cleaner:
         if options.missing_channel is None and len(overlap := np.intersect1d(timestamps, gaps)):
             raise InputError(
                 f"meter {device_id!r} has values at {format_timestamp(overlap[0])} in two files, "
-                "one of them without import or without export; merge these files, or pass "
-                "--missing-channel gap to skip the incomplete rows"
+                "one of them without import or without export; merge these files, name their "
+                "columns Import and Export, or pass --missing-channel gap to skip the "
+                "incomplete rows"
             )
         total_count = len(np.union1d(timestamps, gaps))
         count_incomplete_intervals(device_id, len(gaps), total_count, options, self._readings)

@@ -10,10 +10,11 @@ import pyarrow as pa
 from meshfl.errors import InputError
 from meshfl.readings.cells import NULL_PATTERN, encode_text
 from meshfl.readings.importing.containers import Export
+from meshfl.readings.importing.exact_names import names_only_load
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
 from meshfl.readings.importing.units import find_declared_unit, names_other_quantity
-from meshfl.readings.importing.vocabulary import TIMESTAMP_NAMES, fold_name
+from meshfl.readings.importing.vocabulary import TIMESTAMP_NAMES, UNIT_NAMES, fold_name
 from meshfl.readings.tables import TableFile, open_table, split_line
 
 # Distinct cells sampled per column: more than a day has intervals of 5 minutes.
@@ -115,7 +116,13 @@ def _has_column_units(table: TableFile, line: str) -> bool:
     """Return whether the title `line` gives the columns different units."""
     cells = split_line(line, table.delimiter or ",")
     units = set(filter(_names_unit, cells))
-    return len(cells) == len(table.names) and len(units) > 1 and any(map(find_declared_unit, units))
+    if len(cells) != len(table.names) or len(units) < 2 or not any(map(find_declared_unit, units)):
+        return False
+    # In "Zone,A,W", the label makes the symbols names. That of a unit row may be a date format.
+    labels = (cell for cell in cells if cell not in units)
+    return all(
+        names_only_load(cell, *UNIT_NAMES, *TIMESTAMP_NAMES, "[dmyhstj]+") for cell in labels
+    )
 
 
 def _merge_unit_row(table: TableFile, line: str) -> TableFile:

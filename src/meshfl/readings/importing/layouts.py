@@ -3,22 +3,28 @@
 import re
 from dataclasses import dataclass
 
+import numpy as np
+
 from meshfl.errors import InputError
-from meshfl.readings.cells import parse_text
+from meshfl.readings.cells import encode_text, parse_text
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
+from meshfl.readings.importing.exact_names import (
+    find_exact_direction,
+    names_only_flow,
+    resembles_outflow_channel,
+)
 from meshfl.readings.importing.headers import Columns, open_export
-from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
+from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
     take_time_columns,
     take_timestamp_column,
 )
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit
+from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit, find_title_units
 from meshfl.readings.importing.units import (
     find_declared_unit,
-    find_unit,
     names_other_quantity,
     states_amount,
 )
@@ -71,7 +77,7 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
     channel_names = vocabulary.CHANNEL_NAMES
     channel = columns.take_column(options.channel_column, channel_names, "--channel-column")
     if channel is None:
-        channel = columns.take_single(_find_direction_columns(columns), "--channel-column")
+        channel = columns.take_single(_find_direction_columns(columns, device), "--channel-column")
     unit = columns.take_column(None, vocabulary.UNIT_NAMES, "--ignore-column")
     if unit is None:
         unit = columns.take_single(_find_unit_columns(columns), "--ignore-column")
@@ -88,8 +94,11 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
         values = ValueColumns(list(times.offsets))
     else:
         values = take_value_columns(columns, device is not None, options)
-    title_units = [unit for line in title_lines for unit in _find_title_units(line)]
+    title_units = [unit for line in title_lines for unit in find_title_units(line)]
     remarks = [cell for index in columns.names for cell in columns.get_sample(index)[:1]]
+    title_units += [
+        unit for cell in filter(states_amount, remarks) for unit in find_title_units(cell)
+    ]
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
     zone_remark = zone_remark or _find_zone_cell(columns, options)
     numeric = columns.find_by_content(lambda cell: re.fullmatch(r"[-+]?[\d.,]+", cell))
@@ -117,29 +126,45 @@ def _refuse_row_numbers(columns: Columns, device: int, times: TimeColumns) -> No
     )
 
 
-def _find_direction_columns(columns: Columns) -> list[int]:
-    """Return the columns whose rows say import or export, or name an export with its unit."""
+def _find_direction_columns(columns: Columns, device: int | None) -> list[int]:
+    """Return the columns whose cells are exact directions. Refuse those that resemble one."""
     indexes = []
     for index in columns.find_by_content(lambda cell: not re.fullmatch(r"\w?[-\d,]*\.?\d*", cell)):
-        cells = columns.get_sample(index)
-        outflows = [cell for cell in cells if find_direction(cell) not in (None, Direction.IMPORT)]
-        has_both = {Direction.IMPORT, Direction.EXPORT} <= set(map(find_direction, cells))
-        quantities = list(filter(find_remark_unit, outflows))
-        # B1 is an export channel only in a column that is known to hold channels.
-        exports = [
+        cells = [cell for cell in columns.get_sample(index) if not names_other_quantity(cell)]
+        if not (outflows := list(filter(resembles_outflow_channel, cells))):
+            continue
+        has_import = Direction.IMPORT in map(find_direction, cells)
+        # A text that is constant for each meter may describe it, as a department "Export" does.
+        is_channel = has_import and _varies_within_meter(columns.table, device, index)
+        if all(map(find_exact_direction, cells)) and (
+            is_channel or all(map(find_remark_unit, outflows))
+        ):
+            indexes.append(index)
+        elif suspects := [
             cell
             for cell in outflows
-            if vocabulary.names_only_export(cell) and not vocabulary.has_word(cell, r"b\d")
-        ]
-        if has_both or (quantities and quantities == exports):
-            indexes.append(index)
-        elif quantities or exports == cells:
+            if is_channel or find_remark_unit(cell) or names_only_flow(cell)
+        ]:
             raise InputError(
                 f"{columns.table.display_name}: column {columns.names[index]!r} says "
-                f"{(quantities or cells)[0]!r}; pass it as --channel-column to import "
+                f"{suspects[0]!r}; pass it as --channel-column to import "
                 "negative load, or as --ignore-column"
             )
     return indexes
+
+
+def _varies_within_meter(table: TableFile, device: int | None, column: int) -> bool:
+    """Return whether one meter has two texts in `column`, which has several in the whole table."""
+    if device is None:
+        return True
+    first_cells: dict[str, str] = {}
+    for chunk in table.read_chunks([device, column]):
+        (meters, meter_codes), (cells, cell_codes) = map(encode_text, chunk)
+        for code in np.unique(meter_codes.astype(np.int64) * len(cells) + cell_codes).tolist():
+            meter, cell = meters[code // len(cells)], cells[code % len(cells)]
+            if cell and first_cells.setdefault(meter, cell) != cell:
+                return True
+    return False
 
 
 def _find_unit_columns(columns: Columns) -> list[int]:
@@ -147,10 +172,17 @@ def _find_unit_columns(columns: Columns) -> list[int]:
     return [
         index
         for index in columns.find_by_content(
-            lambda cell: find_declared_unit(cell) or names_other_quantity(cell)
+            lambda cell: (
+                find_declared_unit(cell) or names_other_quantity(cell) or _has_exact_unit(cell)
+            )
         )
-        if any(map(find_remark_unit, columns.get_sample(index)))
+        if any(find_remark_unit(cell) for cell in columns.get_sample(index) if len(cell) > 1)
     ]
+
+
+def _has_exact_unit(cell: str) -> bool:
+    mention = find_remark_unit(cell)
+    return mention is not None and mention.is_explicit
 
 
 def _find_zone_cell(columns: Columns, options: ImportOptions) -> str | None:
@@ -160,27 +192,6 @@ def _find_zone_cell(columns: Columns, options: ImportOptions) -> str | None:
             if cell != options.time_zone:
                 return f"time zone {cell}"
     return None
-
-
-def _find_title_units(line: str) -> list[UnitMention]:
-    # "Contracted power (kW);6" states an amount, and "Total (kWh);2025" may.
-    number = re.search(r"(?i)wh?(\W+)(\d[\d.,]*)\W*$", line)
-    is_own_cell = number and re.search(r"[:;,=|\t]", number[1])
-    is_date = number and re.fullmatch(r"((\d\d?\.){2}\d\d|[\d.]*\b20\d\d(\d\d){,2}),*", number[2])
-    # In "Rated power (W) 2000", the number is no year.
-    is_uncertain = number and (is_own_cell or not is_date or find_unit(line) == Unit.W)
-    if number and is_own_cell and not is_date:
-        # Only the fields before that amount's name remain.
-        line = re.sub(r"[^;,|\t]*$", "", line[: number.start()])
-    fields = re.split(r"(?<=[;,|\t])(?!\d)", line)
-    line = "".join(field for field in fields if not states_amount(field))
-    text, other_count = re.subn(r"(?i)\b([km]?varh?|[km]vah?|reactive)\b", "", line)
-    is_certain = not (other_count or is_uncertain)
-    if (mention := find_remark_unit(text)) is None:
-        return []
-    parts = filter(None, map(find_remark_unit, re.split(r"[;,|\t]| and | or ", text)))
-    others = [part for part in parts if part.unit != mention.unit]
-    return [mention._replace(is_explicit=mention.is_explicit and is_certain), *others]
 
 
 def _states_end_labels(line: str) -> bool:

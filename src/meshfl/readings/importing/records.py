@@ -57,7 +57,6 @@ class SeriesKey(NamedTuple):
     shares_rows: bool = False
     # The header names import, so the series is no net load.
     is_named_import: bool = False
-    is_named_net: bool = False
 
 
 class Meter(NamedTuple):

@@ -30,6 +30,7 @@ from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overf
 from meshfl.readings.importing.unit_evidence import (
     UnitMention,
     choose_unit,
+    find_channel_unit,
     find_meter_units,
     find_quantity_unit,
     find_remark_unit,
@@ -43,8 +44,10 @@ from meshfl.readings.importing.units import (
 from meshfl.readings.importing.vocabulary import (
     ENERGY_WORDS,
     REGISTER_WORDS,
+    UNIT_NAMES,
     Direction,
     find_direction,
+    fold_name,
     has_word,
 )
 from meshfl.readings.series import DAY_SECONDS, measure_interval
@@ -223,7 +226,6 @@ class TableReader:
                 has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
                 shares_rows=values.are_meters and len(indexes) > 1,
                 is_named_import=find_direction(quantity) == Direction.IMPORT and not is_named_net,
-                is_named_net=is_named_net,
             )
             keys.append(key)
         return keys
@@ -245,7 +247,10 @@ class TableReader:
             raise self._table.build_value_error(
                 cell, f"is not one of the units {', '.join(Unit)}; remove those rows or pass --unit"
             )
-        row_units = [unit for unit in (find_quantity_unit(cell), find_remark_unit(channel)) if unit]
+        unit_header = "" if self._layout.unit is None else self._table.names[self._layout.unit]
+        is_unit_column = re.fullmatch(UNIT_NAMES[0], fold_name(unit_header))
+        cell_unit = find_quantity_unit(cell) if is_unit_column else find_remark_unit(cell)
+        row_units = [unit for unit in (cell_unit, find_channel_unit(channel)) if unit]
         if not row_units and names_other_quantity(header) and not self._layout.values.are_meters:
             return MissingUnit.OTHER_QUANTITY
         mentions = [*row_units, *filter(None, [header_unit])]

@@ -6,8 +6,16 @@ from typing import NamedTuple
 
 from meshfl.errors import InputError
 from meshfl.readings.importing import vocabulary
+from meshfl.readings.importing.exact_names import names_only_flow
 from meshfl.readings.importing.options import Unit
-from meshfl.readings.importing.units import find_declared_unit, find_unit, find_unit_symbol
+from meshfl.readings.importing.units import (
+    find_unit,
+    find_unit_symbol,
+    has_unknown_divisor,
+    names_other_quantity,
+    remove_unit,
+    states_amount,
+)
 from meshfl.readings.importing.vocabulary import find_direction, has_word
 
 # Beside one of these words, a symbol is a unit.
@@ -17,6 +25,13 @@ _QUANTITY_WORDS = (
 )
 # In "kW_H", "kW HR" and "kW hour average", the second word may be no part of the unit.
 _DETACHED_HOUR = re.compile(r"((?i:w_h(rs?|ours?)?|w hour)|[Ww] HR?)(?![^\W_])")
+_FIELD_SEPARATOR = re.compile(r"[;,|\t]")
+# As in "Meter;7;Unit;kWh".
+_LABELED_UNIT = re.compile(
+    rf"(?i)(?:^|[;,|\t])\W*(?:{vocabulary.UNIT_NAMES[0]})\W*[:;,=|\t](?P<unit>[^;,|\t]+)"
+)
+# A date or an OBIS code, or a year or month that follows the unit in the same field.
+_DATE = re.compile(r"\b\d+([./-])\d\d?\1\d+\b|(?<=[\w)\]])[ -]+20\d\d(\d\d){,2}\W*$")
 
 
 class UnitMention(NamedTuple):
@@ -26,16 +41,53 @@ class UnitMention(NamedTuple):
     text: str
 
 
+def find_title_units(line: str) -> list[UnitMention]:
+    """Return the explicit unit of a title `line`, or else every symbol that may be a unit."""
+    labeled = [match["unit"] for match in _LABELED_UNIT.finditer(line)]
+    fields = _FIELD_SEPARATOR.split(line)
+    # A field such as "contracted power 50 kW" does not change the meaning of the others.
+    statement = ";".join(field for field in fields if not states_amount(field))
+    mentions = list(filter(None, map(find_remark_unit, labeled or [statement])))
+    if mentions and all(mention.is_explicit for mention in mentions):
+        return mentions
+    parts = [line, *fields, *re.findall(r"\w{2,}", line)]
+    units = {mention.unit for mention in map(find_remark_unit, parts) if mention}
+    return [UnitMention(unit, False, line) for unit in sorted(units)]
+
+
 def find_remark_unit(text: str) -> UnitMention | None:
-    """Return the unit in a title line or in the cell of a channel."""
-    mention = find_quantity_unit(text, False) if find_declared_unit(text) else None
-    if mention is None:
+    """Return the unit in free text. It is explicit only without an unknown word or an amount."""
+    if (mention := find_quantity_unit(text, False)) is None:
         return None
-    if mention.is_explicit:
-        # In "Load profile for Watts substation", the quantity is too far away to decide.
-        is_certain = _is_unmistakable(text, mention.unit) or _is_bracketed(text)
-        return mention._replace(is_explicit=is_certain or not _adjoins_other_word(text))
-    return mention if _is_bracketed(text) or (not _is_initial(text) and _is_word(text)) else None
+    # In "Power (W) 2000", the number is no year.
+    undated = text if mention.unit == Unit.W else _DATE.sub("", text)
+    has_number = re.search(r"(?<![^\W_])\d", remove_unit(undated))
+    if not has_number and _has_only_quantity(text):
+        return mention._replace(is_explicit=not names_other_quantity(text))
+    is_symbol = _is_bracketed(text) or (not _is_initial(text) and _is_word(text))
+    may_be_unit = mention.is_explicit or is_symbol or states_amount(text)
+    return mention._replace(is_explicit=False) if may_be_unit else None
+
+
+def _has_only_quantity(text: str) -> bool:
+    """Return whether the unit is alone or beside a quantity, unlike in "Power phase W"."""
+    words = remove_unit(text)
+    if _is_initial(text) and not _is_bracketed(text) and has_word(words, vocabulary.PART_WORDS):
+        return False
+    if has_word(words, "min|max"):
+        return False
+    has_quantity = has_word(words, *_QUANTITY_WORDS) or find_direction(words) is not None
+    return not vocabulary.split_words(words) or (
+        has_quantity and names_only_flow(text, *_QUANTITY_WORDS, "all|are|data")
+    )
+
+
+def find_channel_unit(name: str) -> UnitMention | None:
+    """Return the unit in a channel's `name`, which like a header may have any other word."""
+    mention = find_remark_unit(name)
+    if mention and _is_unmistakable(name, mention.unit) and not states_amount(name):
+        return mention._replace(is_explicit=True)
+    return mention
 
 
 def find_quantity_unit(text: str, ends_with_unit: bool = True) -> UnitMention | None:
@@ -104,11 +156,15 @@ def choose_unit(
             mention.text, vocabulary.ENERGY_WORDS
         ):
             units.add(Unit(mention.unit.removesuffix("h")))
+        if has_unknown_divisor(mention.text):
+            units.add(Unit.KW)
     if len(units) == 1:
-        return next(iter(candidates), None)
+        # A title such as "Contract: 6 kW" agrees with the default, but states no unit.
+        stated = (mention for mention in candidates if mention.is_explicit or mention in mentions)
+        return next(stated, None)
     if given:
         return next((mention for mention in candidates if mention.unit == given), None)
-    texts = " and ".join(repr(mention.text[:80]) for mention in candidates[:3])
+    texts = " and ".join(dict.fromkeys(repr(mention.text[:80]) for mention in candidates[:3]))
     raise InputError(
         f"{source}: by {texts}, the unit may be {' or '.join(sorted(units))}; pass --unit"
     )
@@ -124,17 +180,6 @@ def _may_be_name(mention: UnitMention) -> bool:
 def _is_unmistakable(text: str, unit: Unit) -> bool:
     """No name contains "kWh" or "(MW)", but "(W)" can stand for west."""
     return unit in (Unit.KWH, Unit.MWH) or (unit != Unit.W and _is_bracketed(text))
-
-
-def _adjoins_other_word(text: str) -> bool:
-    """Return whether a word beside the symbol is no quantity, direction or part."""
-    symbol = find_unit_symbol(text)
-    assert symbol is not None
-    words = re.findall(r"(\w+) *$", symbol.string[: symbol.start()])
-    if not (words and has_word(words[0], "in|en")):
-        words += re.findall(r"^ +(\w+)", symbol.string[symbol.end() :])
-    known_words = *_QUANTITY_WORDS, vocabulary.PART_WORDS, vocabulary.QUALIFIER_WORDS, "per"
-    return not all(has_word(word, *known_words) or find_direction(word) for word in words)
 
 
 def _is_initial(text: str) -> bool:

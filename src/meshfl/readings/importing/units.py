@@ -5,7 +5,12 @@ from enum import Enum, auto
 from functools import lru_cache
 
 from meshfl.readings.importing.options import Unit
-from meshfl.readings.importing.vocabulary import OTHER_QUANTITY_WORDS, has_word
+from meshfl.readings.importing.vocabulary import (
+    HOUR_WORDS,
+    OTHER_QUANTITY_WORDS,
+    TIME_WORDS,
+    has_word,
+)
 
 
 class MissingUnit(Enum):
@@ -36,6 +41,8 @@ _SPELLED_UNIT = re.compile(
 _HOUR_SUFFIX = re.compile(
     r"(?i)(?<![^\W_])([km]?w)[\s.·*_-]?h(?:rs?|ours?)?(?![^\W_]|.(?:end|begin|start))"
 )
+_DIVISION = r"[\s_()\[\]]*(?:/|(?:per|pro|par|por|je)(?![a-z]))[\s_-]*"
+_ENERGY_PER_HOUR = re.compile(rf"(?i)wh([)\]]?){_DIVISION}(?:h|{HOUR_WORDS})(?![^\W_])")
 _CYRILLIC_UNIT = re.compile(r"\b[кМ]?Вт([ .·*-]?ч)?\b")
 _LATIN_LETTERS = str.maketrans("кМВч", "kMWh", "т")
 # A symbol is a word, follows a lowercase word as in "energyWh", or has a prefix and ends the text.
@@ -69,8 +76,23 @@ def find_unit_symbol(text: str) -> re.Match[str] | None:
     text = _HOUR_SUFFIX.sub(r"\1h", text)
     text = re.sub(r"(?i)(?<![^\W_])k[\s_](?=wh\b)", "k", text)
     # Energy per hour is power.
-    text = re.sub(r"(?i)wh\s*/\s*h\b", "w", text)
+    text = _ENERGY_PER_HOUR.sub(r"w\1", text)
     return max(_UNIT_SYMBOL.finditer(text), key=_rank_symbol, default=None)
+
+
+def remove_unit(text: str) -> str:
+    """Return `text` without the unit of `find_unit` and without a duration such as "15 min"."""
+    if symbol := find_unit_symbol(text):
+        text = f"{symbol.string[: symbol.start()]} {symbol.string[symbol.end() :]}"
+    return re.sub(r"(?i)\d+[ -]?min(ute[ns]?|s)?(?![a-z])", " ", text)
+
+
+def has_unknown_divisor(text: str) -> bool:
+    """Return whether the unit is per something other than the interval, as in "kWh/day"."""
+    symbol = find_unit_symbol(text)
+    divisor = symbol and re.match(f"(?is){_DIVISION}(.+)", symbol.string[symbol.end() :])
+    interval = rf"(?i)(\d+[ _-]?min\w*|half|{TIME_WORDS})(?![a-z])"
+    return bool(divisor and not re.match(interval, divisor[1]))
 
 
 def _rank_symbol(symbol: re.Match[str]) -> tuple[bool, int, int]:

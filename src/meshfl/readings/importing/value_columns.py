@@ -1,10 +1,16 @@
 """Decides which columns of an export hold load: one, several to net, or one per meter."""
 
 import re
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from meshfl.errors import InputError
 from meshfl.readings.importing import vocabulary
+from meshfl.readings.importing.exact_names import (
+    find_exact_direction,
+    names_only_load,
+    resembles_outflow,
+)
 from meshfl.readings.importing.headers import Columns
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
@@ -60,8 +66,8 @@ def take_value_columns(
         for name in named.values()
     )
     # Otherwise a column of unknown meaning may be another meter, and must not be dropped.
-    if has_device_column or has_usual_name:
-        loads = named or loads
+    if (has_device_column or has_usual_name) and _are_exact_loads(columns, named, loads):
+        loads = named
     candidates = columns.find_by_name("loadkw") or list(loads)
     # Among several quantities of one meter, the load must have a usual name or state its unit.
     is_evident = has_device_column or has_usual_name or any(map(find_unit, loads.values()))
@@ -78,19 +84,30 @@ def take_value_columns(
     raise columns.build_choice_error(choices, _VALUE_FLAGS + meter_flag)
 
 
+def _are_exact_loads(columns: Columns, named: dict[int, str], loads: dict[int, str]) -> bool:
+    """Return whether the `named` columns, unlike "Contracted power", rule out the other `loads`."""
+    varying = {index for index in loads if len(columns.get_sample(index)) >= _MIN_VARYING_CELLS}
+    if not named or (varying and all(len(columns.get_sample(index)) == 1 for index in named)):
+        return False
+    return all(names_only_load(name) or find_exact_direction(name) for name in named.values())
+
+
 def _choose_sign(columns: Columns, index: int) -> ValueColumns:
     """Return the table's only value column, which is negative load if it measures export."""
     name = columns.names[index]
-    # B1 is the export channel of a NEM12 file, but in a header it names a building or a meter.
-    direction = find_direction(re.sub(r"(?i)(?<![^\W_])b\d(?![^\W_])", "", name))
-    if direction in (Direction.EXPORT, Direction.GENERATION) and not vocabulary.names_only_export(
-        name
-    ):
+    is_export = find_exact_direction(name) == Direction.EXPORT and not _list_parts([name])
+    if resembles_outflow(name) and not is_export:
         raise InputError(
             f"{columns.table.display_name}: column {name!r} may measure export; pass it as "
             "--subtract-column to import it as negative load, or as --value-column to keep its sign"
         )
-    return ValueColumns([index], (index,) if direction == Direction.EXPORT else ())
+    return ValueColumns([index], (index,) if is_export else ())
+
+
+def _list_parts(names: Iterable[str]) -> set[str]:
+    """Return the words of `names` for a phase or a tariff."""
+    words = (word for name in names for word in split_words(name))
+    return {word for word in words if has_word(word, vocabulary.PART_WORDS)}
 
 
 def _holds_number(columns: Columns, index: int) -> bool:
@@ -208,6 +225,7 @@ def _are_meters(columns: Columns, names: dict[int, str], homonyms: tuple[int, ..
     quantity_count = sum(
         names_other_quantity(name)
         or has_word(name, vocabulary.PART_WORDS, vocabulary.STATISTIC_WORDS)
+        or resembles_outflow(name)
         or (_names_load(name) and not (is_numbered and has_one_direction))
         for name in others
     )
@@ -227,11 +245,13 @@ def _are_meters(columns: Columns, names: dict[int, str], homonyms: tuple[int, ..
 
 def _find_export_columns(names: dict[int, str]) -> tuple[int, ...]:
     """Return the columns to subtract, if `names` are one import and one export, by any tariffs."""
-    directions = {index: find_direction(name) for index, name in names.items()}
+    directions = {index: find_exact_direction(name) for index, name in names.items()}
     families = {(directions[i], re.sub(r"[1-9]", "1", name)) for i, name in names.items()}
-    kinds = set(directions.values())
-    if len(families) != 2 or len(kinds - {None}) != 2 or Direction.IMPORT not in kinds:
+    if len(families) != 2 or set(directions.values()) != {Direction.IMPORT, Direction.EXPORT}:
         return ()
     if len({find_unit(name) is None for name in names.values()}) > 1:
         return ()
-    return tuple(index for index in names if directions[index] != Direction.IMPORT)
+    exports = {i: name for i, name in names.items() if directions[i] == Direction.EXPORT}
+    import_parts = _list_parts(name for index, name in names.items() if index not in exports)
+    # Beside "Import", "Peak export" is a maximum or only a part of the export.
+    return tuple(exports) if _list_parts(exports.values()) <= import_parts else ()

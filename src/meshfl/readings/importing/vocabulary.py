@@ -3,6 +3,8 @@
 A `_WORDS` pattern matches one whole word of `split_words`. A `_NAMES` tuple lists patterns for the
 whole of `fold_name`, in order of preference. A word is listed only if it has one meaning in meter
 exports: "delivered" is import to a utility and export to a customer, so it gives no direction.
+
+One word of a name is only a hint, which may cause a refusal. `exact_names` decides what is applied.
 """
 
 import re
@@ -88,15 +90,15 @@ STATISTIC_WORDS = "min|max|avg|mean"
 REGISTER_WORDS = (
     r"cumul\w*|kumul\w*|ac+umul\w*|register|counter|lifetime|index|\w*(zae?hler|meter|maler)stand"
 )
-_IMPORT_WORDS = (
+IMPORT_WORDS = (
     r"import\w*|offtake|\w*bezug|afname|prelevement|soutir\w+|prelievo|prelevata|pobor|pobrana"
     r"|gc|e\d"
 )
-_EXPORT_WORDS = (
+EXPORT_WORDS = (
     r"export\w*|inject\w*|feedin|\w*einspeis\w+|teruglever\w*|teruggeleverd|vertid[ao]"
     r"|excedentes?|inyec\w+|immessa|immissione|oddan\w+|b\d"
 )
-_GENERATION_WORDS = (
+GENERATION_WORDS = (
     r"generat\w+|generacion|produ[ck]+[ct]i\w+|produced|produzione|\w*erzeugung|opwek\w*|tuotanto"
     r"|solar|pv|gg"
 )
@@ -130,22 +132,6 @@ def names_interval_end(name: str) -> bool:
     return has_word(name, END_WORDS) and not has_word(name, START_WORDS)
 
 
-def names_only_part(name: str) -> bool:
-    """Return whether `name` is a phase or tariff, without a word that may give a direction."""
-    neutral_words = rf"{PART_WORDS}|{LOAD_WORDS}|on|off|mid|super|rate|register|[km]?wh?|[a-c]|\d+"
-    return has_word(name, PART_WORDS) and all(
-        re.fullmatch(neutral_words, word) for word in split_words(name)
-    )
-
-
-def names_only_export(name: str) -> bool:
-    """Return whether `name` is like "Active export (kWh)", and not like "Export hall load"."""
-    neutral_words = r"\w*energ\w*|power|active|grid|feed|in|to|interval|total|value|[km]?wh?|a|\d+"
-    return find_direction(name) == Direction.EXPORT and all(
-        re.fullmatch(f"{_EXPORT_WORDS}|{neutral_words}", word) for word in split_words(name)
-    )
-
-
 def names_single_part(name: str) -> bool:
     """Return whether `name` is a phase, a tariff or a numbered register, and so not a total."""
     is_tariff_code = re.search(r"(?<![\d.])[12]\.\d+\.[1-9]", name)
@@ -154,18 +140,18 @@ def names_single_part(name: str) -> bool:
 
 
 def find_direction(name: str) -> Direction | None:
-    """Return the direction of flow that the name of a column or channel states."""
+    """Return the direction of flow that a word in the name of a column or channel suggests."""
     # IEC 62056: A+ and the OBIS codes 1.x.y are active import; A- and 2.x.y are active export.
     if code := re.search(r"(?<![\d.])([12])\.(?:[4-9]|29)\.\d|\bA([+-])(?!\w)|([+-])A\b", name):
         return Direction.IMPORT if {"1", "+"} & set(code.groups()) else Direction.EXPORT
-    is_export = has_word(name, _EXPORT_WORDS) or re.search("feedin|togrid", fold_name(name))
-    if has_word(name, "net") or (is_export and has_word(name, _IMPORT_WORDS)):
+    is_export = has_word(name, EXPORT_WORDS) or re.search("feedin|togrid", fold_name(name))
+    if has_word(name, "net") or (is_export and has_word(name, IMPORT_WORDS)):
         return None
     if is_export:
         return Direction.EXPORT
-    if has_word(name, _GENERATION_WORDS):
+    if has_word(name, GENERATION_WORDS):
         return Direction.GENERATION
     is_consumption = has_word(name, ENERGY_WORDS) and not has_word(name, r"\w*energ\w*|volume")
-    if has_word(name, _IMPORT_WORDS, r"consum\w*") or "fromgrid" in fold_name(name):
+    if has_word(name, IMPORT_WORDS, r"consum\w*") or "fromgrid" in fold_name(name):
         return Direction.IMPORT
     return Direction.IMPORT if is_consumption else None

@@ -1,0 +1,148 @@
+"""Text that only resembles a direction or a unit never changes a load without a flag."""
+
+import numpy as np
+import pytest
+
+from meshfl.errors import InputError
+from tests.readings.test_import_evidence import (
+    build_hours,
+    build_quarters,
+    build_table,
+    import_loads,
+    import_tables,
+)
+
+
+@pytest.mark.parametrize(
+    ("header", "rows", "flags", "expected"),
+    [
+        ("Net export (kW)", ["2"], "--subtract-column 'Net export (kW)'", [-2]),
+        ("Net generation", ["2"], "--subtract-column 'Net generation'", [-2]),
+        ("Teruglevering aan net", ["2"], "--subtract-column 'Teruglevering aan net'", [-2]),
+        ("Export/Import", ["2"], "--value-column Export/Import", [2]),
+        ("Export 1,Export 2", ["2,3"], "--meter-columns", [2, 3]),
+        ("Channel,kW", ["Net export,2"], "--subtract-channel 'Net export'", [-2]),
+        ("Channel,kW", ["Feeder B2,2"], "--add-channel 'Feeder B2'", [2]),
+        ("Channel,kW", ["Production,2"], "--add-channel Production", [2]),
+        ("Channel,kW", ["Import,5", "Export limit,2"], "--ignore-channel 'Export limit'", [5]),
+        ("Channel,kW", ["Grid import,5", "Solar,2"], "--ignore-channel Solar", [5]),
+        ("Channel,kW", ["Import,2", "Peak demand,5"], "--ignore-channel 'Peak demand'", [2]),
+        ("Import rate,Export rate", ["5,2"], "--value-column 'Import rate'", [5]),
+        ("Injection time", ["2.5"], "--value-column 'Injection time'", [2.5]),
+        ("Meter,Text,Value", ["a,Channel 1 MW,5"], "--unit MW", [5000]),
+        ("OBIS,kW", ["1.29.0,5", "2.6.0,2"], "--ignore-channel 2.6.0", [5]),
+        ("Import,PV capacity", ["5,2"], "--value-column Import", [5]),
+        ("Import,Export limit", ["5,2"], "--value-column Import", [5]),
+        ("Import,Peak export", ["5,2"], "--value-column Import", [5]),
+        ("Import,Solar generation", ["5,2"], "--value-column Import", [5]),
+        ("Bezug,Einspeiselimit", ["5,2"], "--value-column Bezug", [5]),
+        ("Meter,P,Contracted power (kW)", ["a,5,9"], "--value-column P", [5]),
+        ("Meter,Team,kW", ["a,Import,5", "b,Export,2"], "--ignore-column Team", [5, 2]),
+        ("Meter,Kind,kW", ["a,Import,5", "b,Export,2"], "--channel-column Kind", [5, -2]),
+        ("Meter,Kind,kW", ["a,Load,5", "b,Generation,2"], "--ignore-column Kind", [5, 2]),
+        ("Meter,Plan,Value", ["a,Basic MWh plan,5"], "--unit kW", [5]),
+    ],
+)
+def test_an_inexact_name_needs_a_flag(tmp_path, header, rows, flags, expected):
+    text = build_table(header, [(0, row) for row in rows])
+    with pytest.raises(InputError, match=flags.split()[0]):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, flags) == expected
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [("Feeder B2", "Feeder E2"), ("B1 1AA", "E1 6AN"), ("Acme Exports Ltd", "Wine Importers")],
+)
+def test_a_location_or_a_customer_is_no_direction(tmp_path, cells):
+    rows = [(0, f"a,{cells[0]},1"), (0, f"b,{cells[1]},5")]
+    assert import_loads(tmp_path, build_table("Meter,Text,kW", rows)) == [1, 5]
+
+
+def test_a_constant_column_is_not_chosen_over_a_varying_one(tmp_path):
+    text = build_hours("Meter,P,Power (kW)", [f"a,{index * 7 % 20},50" for index in range(20)])
+    with pytest.raises(InputError, match="--value-column"):
+        import_loads(tmp_path, text)
+
+
+@pytest.mark.parametrize("header", ["load_kw", "Active power (kW)"])
+def test_an_export_file_is_not_subtracted_from_an_undirected_load(tmp_path, header):
+    texts = [build_hours(f"Meter,{header}", ["a,3", "a,-2"])]
+    texts.append(build_hours("Meter,Export kW", ["a,0", "a,2"]))
+    with pytest.raises(InputError, match="--missing-channel gap"):
+        import_tables(tmp_path, texts)
+    assert import_tables(tmp_path, texts, "--missing-channel gap") == [3, -2]
+
+
+def test_an_export_is_not_subtracted_from_an_import_that_includes_it(tmp_path):
+    text = build_hours("Import,Export", ["3,0", "-2,2"])
+    with pytest.raises(InputError, match=r"already include.*--ignore-column"):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, "--ignore-column Export") == [3, -2]
+    assert import_loads(tmp_path, text, "--subtract-column Export") == [3, -4]
+
+
+@pytest.mark.parametrize(
+    ("title", "header", "row", "expected"),
+    [
+        ("", "Demand (kWh/hr)", "2", {2}),
+        ("", "Demand (kWh per hour)", "2", {2}),
+        ("", "Demand (kWh) per hour", "2", {2}),
+        ("", "kwh_per_hour", "2", {2}),
+        ("", "Energy (kWh/15 min)", "2", {8}),
+        ("", "Channel,Value", "Import T1 kWh,2", {8}),
+        ("", "Meter,Kind,Value", "a,Import T1 kWh,2", {8}),
+        ("Rated power;2;MW\n", "Load (kW)", "2", {2}),
+        ("Zone,A,W\n", "Meter,Load (kW)", "a,2", {2}),
+        ("Unit;kWh;Interval;15\n", "F1,F2", "2,2", {8}),
+        ("Consumption (kWh);01.01.2025;31.01.2025\n", "F1,F2", "2,2", {8}),
+        ("dd.mm.yyyy,kW,MW\n", "F1,F2", "2,2", {2, 2000}),
+    ],
+)
+def test_an_exact_unit_needs_no_flag(tmp_path, title, header, row, expected):
+    assert set(import_loads(tmp_path, title + build_quarters(header, row))) == expected
+
+
+@pytest.mark.parametrize(
+    ("title", "header"),
+    [
+        ("Rated power;2;MW", "Value"),
+        ("Jahresverbrauch:;35000;kWh", "Value"),
+        ("Total (kWh);3'500", "Value"),
+        ("Annual consumption (kWh);35000;Tariff;A", "Value"),
+        ("Customer;Rated power (MW)\nAcme;2", "Value"),
+        ("January 2025 kWh", "Value"),
+        ("Channel 1 kWh", "Value"),
+        ("Gas Works load in MW", "Value"),
+        ("Zone,A,W", "Value"),
+        ("Max demand (MW)\n2", "Value"),
+        ("Region;MW", "Value"),
+        ("Power phase W", "Value"),
+        ("Contracted power (kW);6", "Energy"),
+        ("", "Usage (kWh/day)"),
+    ],
+)
+def test_an_inexact_unit_needs_the_flag(tmp_path, title, header):
+    text = f"{title}\n" + build_quarters(f"Meter,{header}", "a,2")
+    with pytest.raises(InputError, match="--unit"):
+        import_loads(tmp_path, text)
+    assert set(import_loads(tmp_path, text, "--unit kW")) == {2}
+    assert set(import_loads(tmp_path, text, "--unit kWh")) == {8}
+
+
+@pytest.mark.parametrize("loads", [[3, 2], [3, -2]])
+@pytest.mark.parametrize("index", [0, 5, 15])
+def test_a_jump_of_a_register_is_a_gap(tmp_path, loads, index):
+    loads = np.repeat(loads, 8)
+    totals = 5000 + np.cumsum([0, *loads])
+    totals[index + 1 :] += 40_000
+    actual = import_loads(tmp_path, build_hours("kWh", totals), "--register-totals")
+    assert actual == np.delete(loads, index).tolist()
+
+
+@pytest.mark.parametrize(
+    "loads", [[1, 1, 500] * 6, [1] * 9 + [500, 400, 1], [1] * 9 + [60, 1], [0] * 9 + [1000, 0]]
+)
+def test_pulses_and_coarse_steps_of_a_register_are_load(tmp_path, loads):
+    totals = 5000 + np.cumsum([0, *loads])
+    assert import_loads(tmp_path, build_hours("kWh", totals), "--register-totals") == loads
