@@ -129,3 +129,15 @@ def test_outlying_dates_are_set_aside_and_reported(tmp_path):
     assert rows == build_rows("export", "2024-02-20T07:00Z", 15, [1, 2])
     output = run_import(tmp_path / "export.csv", "-o", tmp_path / "other", *ZURICH.split())
     assert "3 readings with outlying dates" in output
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("prefix", ["2024-02-20 00:00:", "20.02.2024 00:00:", "17083872"])
+def test_readings_at_1_hz_near_the_half_second_are_no_duplicates(tmp_path, prefix, direction):
+    def import_seconds(seconds):
+        text = build_table("time", [f"{prefix}{second:06.3f}" for second in seconds[::direction]])
+        return [load for *_, load in import_csv(tmp_path, text, UTC)]
+
+    with pytest.raises(InputError, match="--duplicates"):
+        import_seconds([0.51, 0.53])
+    assert import_seconds([0.49, 1.51, 2.49, 3.49]) == [1, 2.5, 4][::direction]

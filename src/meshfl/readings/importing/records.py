@@ -8,9 +8,10 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from meshfl.readings.importing.options import IntervalLabel, Unit
+from meshfl.readings.importing.second_fractions import average_rounded_rows
 from meshfl.readings.importing.units import MissingUnit
 
 EMPTY_VALUES = "empty or infinite values, left as gaps"
@@ -100,11 +101,17 @@ class RawReadings:
             self.findings.append(finding)
 
     def add_chunk(
-        self, keys: Sequence[SeriesKey], key_indexes: NDArray[np.integer], chunk: RawSeries
+        self,
+        keys: Sequence[SeriesKey],
+        key_indexes: NDArray[np.integer],
+        chunk: RawSeries,
+        rounding_errors: ArrayLike = 0,
     ) -> None:
-        """Add readings. `key_indexes` and the arrays of `chunk` are broadcast together."""
+        """Add readings. All arrays are broadcast together."""
         codes = np.array([self._codes.setdefault(key, len(self._codes)) for key in keys], np.int32)
-        arrays = np.broadcast_arrays(codes[key_indexes], *chunk)
+        arrays = np.broadcast_arrays(
+            codes[key_indexes], *chunk, np.asarray(rounding_errors, np.int8)
+        )
         self._chunks.append(tuple(array.ravel() for array in arrays))
 
     def list_keys(self) -> list[SeriesKey]:
@@ -123,6 +130,11 @@ class RawReadings:
         bounds = codes[order].searchsorted(np.arange(len(self._codes) + 1, dtype=np.int32))
         del codes
         columns = [np.concatenate(parts.pop(0))[order] for _ in RawSeries._fields]
+        rounding_errors = np.concatenate(parts.pop())[order]
         for key, (start, stop) in zip(self._codes, pairwise(bounds.tolist()), strict=True):
+            series = RawSeries(*(column[start:stop] for column in columns))
+            if (errors := rounding_errors[start:stop]).any():
+                is_kept, means = average_rounded_rows(series.seconds, errors, series.values)
+                series = series.select_rows(is_kept)._replace(values=means)
             if start < stop:
-                yield key, RawSeries(*(column[start:stop] for column in columns))
+                yield key, series

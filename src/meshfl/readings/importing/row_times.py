@@ -12,6 +12,7 @@ from meshfl.readings.cells import NO_TIMESTAMP, parse_numbers, parse_text
 from meshfl.readings.importing.layouts import Layout
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.records import Clock, RawReadings
+from meshfl.readings.importing.second_fractions import parse_rounding_errors
 from meshfl.readings.importing.timestamps import TimestampParser, parse_offset
 from meshfl.readings.importing.vocabulary import has_word
 from meshfl.readings.series import DAY_SECONDS
@@ -53,6 +54,11 @@ class RowTimeParser:
         if self._utc_offset is not None:
             seconds, clocks[:] = seconds - self._utc_offset * is_local, Clock.UTC
         return seconds, clocks
+
+    def parse_rounding_errors(self, chunk: Chunk) -> NDArray[np.int8]:
+        """Return the centiseconds by which each row's time exceeds the result of `parse_chunk`."""
+        index = self._times.time_of_day
+        return parse_rounding_errors(chunk[self._times.timestamp if index is None else index])
 
     def check_label(self) -> None:
         """After the last chunk, refuse starts at 24:00 unless the options confirm them."""

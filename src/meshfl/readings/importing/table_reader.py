@@ -137,7 +137,8 @@ class TableReader:
             )
             series = series.select_rows(is_kept)
             key_indexes = np.broadcast_to(key_indexes, is_kept.shape)[is_kept]
-        self._readings.add_chunk(keys, key_indexes, series)
+        errors = 0 if layout.times.offsets else self._times.parse_rounding_errors(chunk)[rows, None]
+        self._readings.add_chunk(keys, key_indexes, series, errors)
 
     def _find_footer_rows(self, chunk: Chunk, values: NDArray[np.float64]) -> list[int]:
         """Return the rows without a date that hold no value, or that are labeled as totals."""

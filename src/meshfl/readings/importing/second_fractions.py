@@ -1,0 +1,36 @@
+"""Averages successive readings that rounding has moved into one second, as happens at 1 Hz."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as compute
+from numpy.typing import NDArray
+
+from meshfl.readings.cells import cast_microseconds, parse_text
+
+# Of a time of day, or of Unix seconds or milliseconds.
+_FRACTION_PATTERN = r"(?::\d\d[.,]|^1\d{9}\.?)(?P<digits>\d\d?)"
+# Closer rows may be one poll of several meters or channels, and so remain duplicates.
+_MIN_DISTANCE_CENTISECONDS = 50
+
+
+def parse_rounding_errors(column: pa.Array) -> NDArray[np.int8]:
+    """Return by how many centiseconds each time in `column` exceeds its nearest second."""
+    centiseconds = np.zeros(len(column), np.int64)
+    if pa.types.is_timestamp(column.type):
+        centiseconds = cast_microseconds(column) // 10_000
+    elif compute.match_substring_regex(parse_text(column[:100]), _FRACTION_PATTERN).true_count:
+        [digits] = compute.extract_regex(parse_text(column), _FRACTION_PATTERN).flatten()
+        centiseconds = np.asarray(compute.utf8_rpad(digits.fill_null(""), 2, "0").cast(pa.int64()))
+    return ((centiseconds + 50) % 100 - 50).astype(np.int8)
+
+
+def average_rounded_rows(
+    seconds: NDArray[np.int64], rounding_errors: NDArray[np.int8], values: NDArray[np.float64]
+) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
+    """Return the mask of the rows of one series that remain, and their values."""
+    is_distant = np.abs(np.diff(rounding_errors)) >= _MIN_DISTANCE_CENTISECONDS
+    is_first = np.append(True, ~is_distant | (seconds[1:] != seconds[:-1]))
+    groups, has_value = is_first.cumsum() - 1, np.isfinite(values)
+    with np.errstate(invalid="ignore"):
+        means = np.bincount(groups, np.where(has_value, values, 0)) / np.bincount(groups, has_value)
+    return is_first, means
