@@ -88,6 +88,7 @@ def test_an_export_is_not_subtracted_from_an_import_that_includes_it(tmp_path):
         ("", "Demand (kWh/hr)", "2", {2}),
         ("", "Demand (kWh per hour)", "2", {2}),
         ("", "Demand (kWh) per hour", "2", {2}),
+        ("", "Import (kW) (kW),Export (kW) (kW)", "5,2", {3}),
         ("", "kwh_per_hour", "2", {2}),
         ("", "Energy (kWh/15 min)", "2", {8}),
         ("", "Channel,Value", "Import T1 kWh,2", {8}),

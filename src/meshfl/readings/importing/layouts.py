@@ -145,9 +145,11 @@ def _find_direction_columns(columns: Columns, device: int | None) -> list[int]:
             for cell in outflows
             if is_channel or find_remark_unit(cell) or names_only_flow(cell)
         ]:
+            inexact = [cell for cell in cells if not find_exact_direction(cell)]
+            examples = " and ".join(map(repr, dict.fromkeys([suspects[0], *inexact[:1]])))
             raise InputError(
                 f"{columns.table.display_name}: column {columns.names[index]!r} says "
-                f"{suspects[0]!r}; pass it as --channel-column to import "
+                f"{examples}; pass it as --channel-column to import "
                 "negative load, or as --ignore-column"
             )
     return indexes

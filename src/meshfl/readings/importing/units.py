@@ -82,7 +82,9 @@ def find_unit_symbol(text: str) -> re.Match[str] | None:
 
 def remove_unit(text: str) -> str:
     """Return `text` without the unit of `find_unit` and without a duration such as "15 min"."""
-    if symbol := find_unit_symbol(text):
+    unit = find_unit(text)
+    # A row of units may repeat the header's.
+    while (symbol := find_unit_symbol(text)) and find_unit(text) == unit:
         text = f"{symbol.string[: symbol.start()]} {symbol.string[symbol.end() :]}"
     return re.sub(r"(?i)\d+[ -]?min(ute[ns]?|s)?(?![a-z])", " ", text)
 
