@@ -97,6 +97,30 @@ def test_a_connection_with_an_unread_request_is_not_replaced(monkeypatch):
     assert asyncio.run(read_status_lines()) == [b"HTTP/1.1 200"] * 8
 
 
+def test_a_lag_before_the_limit_uses_up_no_grace_period(monkeypatch):
+    clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr(connections, "time", clock)
+    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 1)
+
+    async def read_status_line():
+        events = asyncio.Queue()
+        for name in ("record_input", "_log_warning"):
+            monkeypatch.setattr(
+                connections.ConnectionLimiter, name, lambda *_: events.put_nowait(0)
+            )
+        async with serve_handler(monkeypatch, send_empty_response) as open_connection:
+            (client := open_connection()).sendall(REQUEST[:1])
+            await events.get()
+            clock.seconds += 10
+            open_connection()
+            for _ in range(3):
+                await asyncio.wait_for(events.get(), 10)
+            client.sendall(REQUEST[1:])
+            return await asyncio.to_thread(client.recv, 12)
+
+    assert asyncio.run(read_status_line()) == b"HTTP/1.1 200"
+
+
 def test_replaced_connections_close_before_many_more_are_accepted(monkeypatch):
     monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 16)
     monkeypatch.setattr(connections, "IDLE_GRACE_SECONDS", 0)

@@ -18,6 +18,9 @@ class DiskHealth:
         # Whether writes outside the group commit fail, such as those of readings. This is only
         # reported: the devices still vote.
         self.has_other_write_failure: Callable[[], bool] = lambda: False
+        # The longer of the last and the current write, without the time in which the host was too
+        # busy to see the result. This too affects only the report.
+        self.get_write_seconds: Callable[[], float] = lambda: math.inf
         self._failing_since = 0.0
         self._has_write_failed = False
         # Of the write in flight.
@@ -51,6 +54,7 @@ class DiskHealth:
     def describe_problem(self, now: float) -> str | None:
         if self._has_write_failed or self.has_other_write_failure():
             return "the disk is full or failing: writes return an error"
-        if self.is_failing and now - self._failing_since >= REPORT_DELAY_SECONDS:
+        is_slow = self.is_failing and self.get_write_seconds() >= self.timeout_seconds
+        if is_slow and now - self._failing_since >= REPORT_DELAY_SECONDS:
             return "the disk is slow or frozen: writes take longer than a round waits"
         return None

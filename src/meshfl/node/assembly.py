@@ -91,6 +91,7 @@ class Node:
             workload = self.forecasting.workload
         self.host = self._create_host(options, specs, workload)
         self.host.disk_health.has_other_write_failure = self._has_write_failure
+        self.host.disk_health.get_write_seconds = self.state_writer.get_write_seconds
         self.host.health.has_duplicate = lambda: bool(self.transport.duplicates.get_reason())
         self.transport.duplicates.is_halted = lambda: self.host.health.is_halted
         self.host.health.is_certificate_expiring = lambda: bool(

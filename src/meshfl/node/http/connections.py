@@ -102,7 +102,8 @@ class ConnectionLimiter:
         self._max_count = min(MAX_CONNECTION_COUNT, descriptor_count // 2)
         self._connections: dict[web.RequestHandler, ApiConnection] = {}
         self._closing_tasks: set[asyncio.Task[None]] = set()
-        self._lag_seconds = 0.0
+        # The clock of grace periods. It runs only while a connection waits, when lag is measured.
+        self._grace_time = 0.0
         self._unadmitted_bytes = 0
         self._log_time = self._discard_time = -math.inf
 
@@ -143,7 +144,7 @@ class ConnectionLimiter:
             self._connections[handler] = ApiConnection(
                 asyncio.create_task(serve_connection(handler, accepted)),
                 accepted,
-                self._get_grace_time() + IDLE_GRACE_SECONDS,
+                self._grace_time + IDLE_GRACE_SECONDS,
             )
 
     def remove_connection(self, handler: web.RequestHandler) -> None:
@@ -192,12 +193,11 @@ class ConnectionLimiter:
         return response
 
     def _set_grace(self, handler: web.RequestHandler, grace_seconds: float) -> None:
-        if connection := self._connections.get(handler):
-            connection.grace_end_time = self._get_grace_time() + grace_seconds
+        if connection := self._connections.pop(handler, None):
+            # Among equal grace periods, the connection that was active last is replaced last.
+            self._connections[handler] = connection
+            connection.grace_end_time = self._grace_time + grace_seconds
             connection.is_idle = grace_seconds == IDLE_GRACE_SECONDS
-
-    def _get_grace_time(self) -> float:
-        return time.monotonic() - self._lag_seconds
 
     async def _wait_for_capacity(self) -> None:
         connections = self._connections
@@ -211,10 +211,10 @@ class ConnectionLimiter:
                 connections[handler],
                 len(self._closing_tasks) < CLOSING_SHARE * self._max_count,
             )
-            if connection.grace_end_time > self._get_grace_time() or not can_close:
+            if connection.grace_end_time > self._grace_time or not can_close:
                 start_time = time.monotonic()
                 await asyncio.sleep(RETRY_SECONDS)
-                self._lag_seconds += max(time.monotonic() - start_time - MAX_ITERATION_SECONDS, 0)
+                self._grace_time += min(time.monotonic() - start_time, MAX_ITERATION_SECONDS)
             elif connection.is_idle and has_unread_input(connection.accepted_socket):
                 self.record_input(handler)
             else:

@@ -31,8 +31,9 @@ class StoreWriter:
         self.is_failing = False
         # Whether the last commit failed, and may yet be found on the disk after a restart.
         self.is_failure_uncertain = False
-        # Of the commit in progress, by time.monotonic.
+        # Of the commit in progress, by time.monotonic. Its thread sets it, since the loop can lag.
         self._commit_start_time = math.inf
+        self._last_commit_seconds = 0.0
         self._failed_batch_bytes = 0
         self._fail_node = fail_node
         self._loop = asyncio.get_running_loop()
@@ -45,6 +46,10 @@ class StoreWriter:
     @property
     def is_stalled(self) -> bool:
         return time.monotonic() - self._commit_start_time >= STALLED_COMMIT_SECONDS
+
+    def get_write_seconds(self) -> float:
+        """Return the duration of the last commit, or of the one in progress if that is longer."""
+        return max(time.monotonic() - self._commit_start_time, self._last_commit_seconds)
 
     def submit_batch(self, batch: WriteBatch) -> asyncio.Future[bool]:
         """Return a future that tells whether `batch` became durable. Futures complete in order."""
@@ -86,12 +91,15 @@ class StoreWriter:
                 partial(self._finish_commit, self._queued_rows, self._queued_results)
             )
             self._queued_rows, self._queued_results, self._is_busy = {}, [], True
-            self._commit_start_time = time.monotonic()
 
     def _write_rows(self, rows: WriteBatch) -> None:
-        start_time = time.monotonic()
-        self.store.write_batch(rows)
-        self.commit_seconds += time.monotonic() - start_time
+        self._commit_start_time = start_time = time.monotonic()
+        try:
+            self.store.write_batch(rows)
+        finally:
+            self._last_commit_seconds = time.monotonic() - start_time
+            self._commit_start_time = math.inf
+        self.commit_seconds += self._last_commit_seconds
 
     def _finish_commit(
         self, rows: WriteBatch, results: list[asyncio.Future[bool]], commit: asyncio.Future[None]
@@ -111,7 +119,6 @@ class StoreWriter:
                 del self._required_rows[key]
         self._is_busy, self.is_failing = False, error is not None
         self.is_failure_uncertain = isinstance(error, UncertainWriteError)
-        self._commit_start_time = math.inf
         for result in results:
             if not result.cancelled():
                 result.set_result(error is None)
