@@ -30,10 +30,10 @@ from meshfl.readings.importing.row_times import Chunk, RowTimeParser, mark_overf
 from meshfl.readings.importing.unit_evidence import (
     UnitMention,
     choose_unit,
+    find_cell_unit,
     find_channel_unit,
     find_meter_units,
     find_quantity_unit,
-    find_remark_unit,
 )
 from meshfl.readings.importing.units import (
     MissingUnit,
@@ -44,10 +44,8 @@ from meshfl.readings.importing.units import (
 from meshfl.readings.importing.vocabulary import (
     ENERGY_WORDS,
     REGISTER_WORDS,
-    UNIT_NAMES,
     Direction,
     find_direction,
-    fold_name,
     has_word,
 )
 from meshfl.readings.series import DAY_SECONDS, measure_interval
@@ -249,8 +247,7 @@ class TableReader:
                 cell, f"is not one of the units {', '.join(Unit)}; remove those rows or pass --unit"
             )
         unit_header = "" if self._layout.unit is None else self._table.names[self._layout.unit]
-        is_unit_column = re.fullmatch(UNIT_NAMES[0], fold_name(unit_header))
-        cell_unit = find_quantity_unit(cell) if is_unit_column else find_remark_unit(cell)
+        cell_unit = find_cell_unit(cell, unit_header)
         row_units = [unit for unit in (cell_unit, find_channel_unit(channel)) if unit]
         if not row_units and names_other_quantity(header) and not self._layout.values.are_meters:
             return MissingUnit.OTHER_QUANTITY

@@ -25,6 +25,8 @@ _QUANTITY_WORDS = (
 )
 # In "kW_H", "kW HR" and "kW hour average", the second word may be no part of the unit.
 _DETACHED_HOUR = re.compile(r"((?i:w_h(rs?|ours?)?|w hour)|[Ww] HR?)(?![^\W_])")
+# As in "Load (1000 kW)" and "Load (kW x 10)", but not in "(1.8.0 kWh)".
+_MULTIPLIER = re.compile(r"(?i)[(\[][x\s]*\d+([.,]\d+)?\s*[km]?wh?\b|\b[km]?wh?\s*[x*\u00d7]\s*\d")
 _FIELD_SEPARATOR = re.compile(r"[;,|\t]")
 # As in "Meter;7;Unit;kWh".
 _LABELED_UNIT = re.compile(
@@ -80,6 +82,16 @@ def _has_only_quantity(text: str) -> bool:
     return not vocabulary.split_words(words) or (
         has_quantity and names_only_flow(text, *_QUANTITY_WORDS, "all|are|data")
     )
+
+
+def find_cell_unit(cell: str, header: str) -> UnitMention | None:
+    """Return the unit in a `cell`. Under a `header` such as "Region", "MW" alone may be a name."""
+    if has_word(f"{header} {vocabulary.fold_name(header)}", *vocabulary.UNIT_NAMES):
+        return find_quantity_unit(cell)
+    mention = find_remark_unit(cell)
+    if mention and mention.unit in (Unit.W, Unit.MW) and not remove_unit(cell).strip():
+        return mention._replace(is_explicit=False)
+    return mention
 
 
 def find_channel_unit(name: str) -> UnitMention | None:
@@ -152,6 +164,11 @@ def choose_unit(
     if not any(mention.is_explicit for mention in candidates):
         units.add(Unit.KW)
     for mention in candidates:
+        if mention.is_explicit and not given and _MULTIPLIER.search(mention.text):
+            raise InputError(
+                f"{source}: the unit in {mention.text[:80]!r} may have a multiplier; pass --unit, "
+                "after converting the values if no unit fits"
+            )
         if _DETACHED_HOUR.search(mention.text) and not has_word(
             mention.text, vocabulary.ENERGY_WORDS
         ):
