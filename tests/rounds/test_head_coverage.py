@@ -3,22 +3,30 @@
 import pytest
 
 from meshfl.device.certification import Certifier
-from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.faults.actions import SetCuts, SetDeviceRunning, StartNode, StopNode
 from meshfl.protocol.policy import SetSettings
-from meshfl.simulator.light_fleet import LightFleet
+from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool
 from tests.rounds.support import (
     find_nodes,
+    list_held_versions,
     list_missing_copies,
     list_saves,
+    restart_node,
     revoke_devices,
     run_to_round,
     run_until_ready,
 )
-from tests.support.simulated_fleet import cut_off_nodes, start_simulation
+from tests.support.simulated_fleet import (check_promises, control_signatures, cut_off_nodes, get_newest_epoch, set_running, start_simulation,)
 
 FLEET = LightFleet(13, 13, 1, mean_degree=12, round_interval_seconds=900)
 NODES = frozenset(range(13))
 LATE_NODE = 1
+
+
+@pytest.fixture
+def immediate_ending(monkeypatch):
+    """A cluster ends without another certification, as it does if its members stay absent."""
+    monkeypatch.setattr("meshfl.device.cluster_ending.MAX_DEFERRED_EPOCH_COUNT", 0)
 
 
 def save_head_on_new_witnesses(simulation):
@@ -37,6 +45,7 @@ def save_head_on_new_witnesses(simulation):
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.usefixtures("immediate_ending")
 def test_a_blank_witness_is_unready_for_a_head_that_ended_after_all_nodes_restarted(profile):
     with start_simulation(FLEET, profile) as simulation:
         head = save_head_on_new_witnesses(simulation)
@@ -61,6 +70,7 @@ def test_a_blank_witness_is_unready_for_a_head_that_ended_after_all_nodes_restar
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
 @pytest.mark.parametrize("kept_index", range(3))
+@pytest.mark.usefixtures("immediate_ending")
 def test_a_node_is_unready_while_the_last_witness_of_the_head_is_cut_off(profile, kept_index):
     with start_simulation(FLEET, profile) as simulation:
         revoked_ids = list(save_head_on_new_witnesses(simulation).witnesses)
@@ -91,3 +101,68 @@ def test_an_uncertified_head_does_not_delay_readiness_by_a_round_interval(monkey
             run_until_ready(simulation, node, timeout_seconds=60)
         simulation.run_for(200)
         assert 4 < list_saves(simulation, 99)[-1].round < 9
+
+
+def commit_uncertified_heads(simulation, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(Certifier, "certify_heads", lambda *arguments: arguments[-1]())
+        number = get_newest_epoch(simulation).number
+        assert simulation.run_until(lambda: get_newest_epoch(simulation).number > number, 1000)
+        simulation.run_for(60)
+    return [entry.head for entry in get_newest_epoch(simulation).record.clusters]
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("has_blackout", [False, True])
+def test_a_head_is_certified_before_a_new_horizon_ends_it(monkeypatch, profile, has_blackout):
+    with start_simulation(FLEET, profile) as simulation:
+        simulation.run_for(200)
+        simulation.apply_action(StopNode(12, "crash"))
+        [head] = commit_uncertified_heads(simulation, monkeypatch)
+        for node in range(12) if has_blackout else ():
+            restart_node(simulation, node)
+        simulation.issue_directive(0, SetSettings((("horizon", 8),)))
+        simulation.run_for(300)
+        assert head.cluster_id not in get_newest_epoch(simulation).cluster_indexes
+        restart_node(simulation, 11, "empty")
+        for node in range(12):
+            run_until_ready(simulation, node, timeout_seconds=300)
+    holders = [n for n in NODES if (head.cluster_id, head.version) in list_held_versions(simulation, [n])]
+    assert len(holders) >= 3
+    check_promises(simulation)
+
+
+def test_a_head_is_certified_before_a_merge_ends_it(monkeypatch):
+    first, second, *_ = compute_signature_pool()
+    signatures = [*first[:15], *second[:15]]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(30, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(200)
+        set_running(simulation, [29], False)
+        signatures[:] = first[1:31]
+        report_changes(list(range(29)))
+        assert len(commit_uncertified_heads(simulation, monkeypatch)) == 2
+        simulation.run_for(2000)
+        assert len(get_newest_epoch(simulation).record.clusters) == 1
+        set_running(simulation, [28], False)
+        simulation.apply_action(SetDeviceRunning(0, 28, True, wipe=True))
+        simulation.run_for(1)
+        assert simulation.run_until(
+            lambda: not simulation.get_hosts()[0].count_restoring_devices(), 2000
+        )
+    check_promises(simulation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one wave must hear all voters")
+@pytest.mark.usefixtures("immediate_ending")
+def test_a_round_counts_as_lost_once_each_voter_has_answered(monkeypatch):
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(200)
+        simulation.apply_action(StopNode(12, "crash"))
+        commit_uncertified_heads(simulation, monkeypatch)
+        simulation.issue_directive(0, SetSettings((("horizon", 8),)))
+        simulation.run_for(1000)
+        simulation.apply_action(StopNode(11, "crash"))
+        simulation.apply_action(StartNode(12, "empty"))
+        simulation.run_for(1)
+        run_until_ready(simulation, 12)

@@ -11,7 +11,7 @@ from functools import lru_cache
 from pyroaring import BitMap, FrozenBitMap
 
 from meshfl.protocol.index_runs import decode_runs, encode_runs
-from meshfl.protocol.records import ClusterEntry, Epoch, FinalRounds
+from meshfl.protocol.records import ClusterEntry, Epoch, FinalRounds, Version
 
 _ROUND_LIMIT = (1 << 32) - 1
 # An earlier store may list an ended cluster's last round under this prefix and its identifier.
@@ -66,13 +66,15 @@ def list_final_rounds(
     return tuple(sorted(item for item in last_rounds.items() if item[1]))
 
 
+def has_round(coverage: RoundCoverage | None, head: Version) -> bool:
+    """Round 0 has no version, and so needs no holder."""
+    return not head.round or head.round in decode_rounds((coverage or {}).get(head.cluster_id, b""))
+
+
 def has_all_heads(coverage: RoundCoverage | None, epoch: Epoch) -> bool:
     """Return whether `coverage` has the rounds that `epoch` itself added."""
-    return all(
-        head.round in decode_rounds((coverage or {}).get(head.cluster_id, b""))
-        for head in (entry.head for entry in epoch.record.clusters)
-        if head.round and head.version == epoch.number
-    )
+    heads = (entry.head for entry in epoch.record.clusters)
+    return all(has_round(coverage, head) for head in heads if head.version == epoch.number)
 
 
 def find_missing_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> RoundCoverage | None:
