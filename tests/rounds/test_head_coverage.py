@@ -2,10 +2,12 @@
 
 import pytest
 
+from meshfl.clustering.encoding import encode_signatures
 from meshfl.device.certification import Certifier
 from meshfl.faults.actions import SetCuts, SetDeviceRunning, StartNode, StopNode
 from meshfl.protocol.policy import SetSettings
-from meshfl.simulator.light_fleet import LightFleet, compute_signature_pool
+from meshfl.simulator.light_fleet import LightFleet
+from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.rounds.support import (
     find_nodes,
     list_held_versions,
@@ -16,7 +18,14 @@ from tests.rounds.support import (
     run_to_round,
     run_until_ready,
 )
-from tests.support.simulated_fleet import (check_promises, control_signatures, cut_off_nodes, get_newest_epoch, set_running, start_simulation,)
+from tests.support.simulated_fleet import (
+    check_promises,
+    control_signatures,
+    cut_off_nodes,
+    get_newest_epoch,
+    set_running,
+    start_simulation,
+)
 
 FLEET = LightFleet(13, 13, 1, mean_degree=12, round_interval_seconds=900)
 NODES = frozenset(range(13))
@@ -127,20 +136,21 @@ def test_a_head_is_certified_before_a_new_horizon_ends_it(monkeypatch, profile, 
         restart_node(simulation, 11, "empty")
         for node in range(12):
             run_until_ready(simulation, node, timeout_seconds=300)
-    holders = [n for n in NODES if (head.cluster_id, head.version) in list_held_versions(simulation, [n])]
+    holders = [
+        n for n in NODES if (head.cluster_id, head.version) in list_held_versions(simulation, [n])
+    ]
     assert len(holders) >= 3
     check_promises(simulation)
 
 
 def test_a_head_is_certified_before_a_merge_ends_it(monkeypatch):
-    first, second, *_ = compute_signature_pool()
-    signatures = [*first[:15], *second[:15]]
+    signatures = list(draw_groups(15, 15))
     report_changes = control_signatures(monkeypatch, signatures)
     with start_simulation(LightFleet(30, 1, round_interval_seconds=900)) as simulation:
         simulation.run_for(200)
-        set_running(simulation, [29], False)
-        signatures[:] = first[1:31]
-        report_changes(list(range(29)))
+        set_running(simulation, [14], False)
+        signatures[:] = encode_signatures(draw_points(30, 2))
+        report_changes(list(range(30)))
         assert len(commit_uncertified_heads(simulation, monkeypatch)) == 2
         simulation.run_for(2000)
         assert len(get_newest_epoch(simulation).record.clusters) == 1

@@ -109,7 +109,6 @@ class Restorer:
         "_is_pass_due",
         "_member",
         "_needs_all_rounds",
-        "_needs_early_round",
         "_omission_epoch",
         "_pass",
         "_platform",
@@ -164,8 +163,6 @@ class Restorer:
         self._suppliers: bytes | None = None
         # The disk is known to lack versions, and the device cannot tell which.
         self._needs_all_rounds = replica.first_unrestored_version == 0 or replica.durable.is_empty
-        # The whole node started blank, so an operator is probably waiting for it.
-        self._needs_early_round = replica.head.number < 0 and platform.archive.is_empty()
         # As of the newest comparison, which a new holder or a revocation can outdate.
         self._has_unreachable_rounds = self._is_comparison_outdated = False
         self._has_uncovered_revocation = False
@@ -206,11 +203,6 @@ class Restorer:
     def _may_lack_versions(self) -> bool:
         has_fetched = self._pass is not None and self._pass.model_bytes > 0
         return has_fetched or self._replica.first_unrestored_version is not None
-
-    def request_confirmation(self) -> None:
-        """Ask for early rounds until the device is confirmed, as on a new disk."""
-        self._needs_early_round = True
-        self._schedule_request()
 
     def draw_nonce(self) -> int:
         return self._member.draw_nonce()
@@ -434,8 +426,6 @@ class Restorer:
             and self._get_succession().check_revocations()
         ):
             self._invalidate_comparison()
-        if self._needs_early_round and not self._replica.is_confirmed:
-            self._schedule_request()
         if self._pass or self._is_pass_due or self._replica.first_unrestored_version is not None:
             self._continue_restoration()
 
@@ -492,8 +482,8 @@ class Restorer:
         if self._has_unreachable_rounds and self._is_comparison_outdated:
             return True
         if not self._replica.is_confirmed:
-            # A few unconfirmed devices cause no early round, and a radio cannot afford one.
-            return self._needs_early_round and not self._port.has_field_links
+            # See meshfl.host.early_rounds.
+            return False
         is_blocked = self._needs_all_rounds and self._has_unreachable_rounds
         return self._may_lack_versions() and self._pass is None and not is_blocked
 

@@ -1,0 +1,93 @@
+"""Asks for early rounds for the devices that can take part again, and wait for a round.
+
+That follows the start of their node, their enrollment or replacement, and the recovery of their
+disk. A census notices only 3% of the roster, and no disk. The restart of a single device in a
+running node asks for nothing: simulated churn would run a large fleet's rounds back to back.
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from meshfl.consensus.majority import lacks_majority
+from meshfl.device.device import Device
+from meshfl.rounds.archive_search import TIMEOUT_HOP_COUNT
+
+# A device asks under this many heads, so one that no round helps causes a bounded number of rounds.
+# They are the head on its disk, the fleet's, those that confirm and admit it, and one spare.
+MAX_HEAD_COUNT = 5
+# A disk that fails again in the requested round doubles the poll interval, up to this factor.
+MAX_BACKOFF_FACTOR = 64
+
+
+@dataclass(slots=True)
+class _Request:
+    # The device also asks while its cluster is paused, not only until it is confirmed.
+    has_recovered_disk: bool
+    head_number: int | None = None
+    head_count: int = 0
+
+
+def _is_cluster_paused(device: Device) -> bool:
+    cluster_index = device.membership.cluster_index
+    return (
+        device.tree.shortfall is not None
+        or cluster_index in device.stall_reasons
+        or lacks_majority(device.get_head().record.clusters[cluster_index])
+    )
+
+
+class EarlyRounds:
+    def __init__(self, devices: Mapping[int, Device], hop_seconds: float) -> None:
+        self._devices = devices
+        self._poll_seconds = TIMEOUT_HOP_COUNT * hop_seconds
+        self._requests: dict[int, _Request] = {}
+        self._backoff_factor = 1
+        # A device has asked since the disk last recovered.
+        self._has_asked = False
+        # The time by which send_requests must be called.
+        self.deadline = math.inf
+
+    def add_devices(
+        self, indexes: Iterable[int], now: float, *, has_recovered_disk: bool = False
+    ) -> None:
+        self._requests |= {index: _Request(has_recovered_disk) for index in indexes}
+        self._schedule_poll(now)
+
+    def remove_device(self, index: int) -> None:
+        self._requests.pop(index, None)
+
+    def handle_disk_recovery(self, now: float) -> None:
+        if self._has_asked:
+            self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
+        self._has_asked = False
+        self.add_devices(self._devices, now, has_recovered_disk=True)
+
+    def send_requests(self, now: float) -> None:
+        """A repeated request costs no message until the device has a new wave or parent."""
+        self._requests = {
+            index: request
+            for index, request in self._requests.items()
+            if self._send_request(self._devices[index], request)
+        }
+        self.deadline = math.inf
+        if self._requests:
+            self._schedule_poll(now)
+        else:
+            self._backoff_factor, self._has_asked = 1, False
+
+    def _schedule_poll(self, now: float) -> None:
+        self.deadline = min(self.deadline, now + self._backoff_factor * self._poll_seconds)
+
+    def _send_request(self, device: Device, request: _Request) -> bool:
+        """Return whether to poll `device` again. A root ignores a request that crosses a round."""
+        head, is_confirmed = device.get_head(), device.replica.is_confirmed
+        request.head_count += head.number != request.head_number
+        request.head_number = head.number
+        if request.head_count > MAX_HEAD_COUNT or (is_confirmed and not request.has_recovered_disk):
+            return False
+        may_take_part = head.partition and not device.port.is_storage_failing()
+        if may_take_part and (not is_confirmed or _is_cluster_paused(device)):
+            self._has_asked = True
+            device.waves.request_round(head.number)
+        return True

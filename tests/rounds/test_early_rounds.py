@@ -1,0 +1,106 @@
+"""A node that can take part again does not wait for the next regular round."""
+
+import pytest
+
+from meshfl.device.validation import ValidationDriver
+from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts
+from meshfl.simulator.light_fleet import LightFleet
+from tests.rounds.support import restart_node, run_to_round, run_until_ready
+from tests.support.simulated_fleet import (
+    check_promises,
+    collect_entries,
+    cut_off_nodes,
+    set_running,
+    start_simulation,
+)
+
+# One of 40 devices is under the share that makes a census start an early round.
+FLEET = LightFleet(40, 40, 1, mean_degree=8, round_interval_seconds=900)
+SMALL_FLEET = LightFleet(3, 3, 1, mean_degree=2, round_interval_seconds=900)
+
+
+def set_disk_full(simulation, node, is_full):
+    simulation.apply_action(SetConditions(node, NodeConditions(is_disk_full=is_full)))
+
+
+def list_reasons(simulation):
+    return [status.reason for status in simulation.get_statuses().values() if status.reason]
+
+
+@pytest.mark.parametrize(("profile", "timeout_seconds"), [("lan", 10), ("wisun-150", 200)])
+@pytest.mark.parametrize("disk", ["same", "empty"])
+def test_a_small_node_is_ready_soon_after_a_crash(profile, timeout_seconds, disk):
+    with start_simulation(FLEET, profile) as simulation:
+        simulation.run_for(1000)
+        restart_node(simulation, 33, disk)
+        run_until_ready(simulation, 33, timeout_seconds)
+        assert len(collect_entries(simulation, 600)) == 0
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("disk", ["same", "empty"])
+def test_a_node_that_starts_behind_a_cut_is_ready_soon_after_it_heals(disk):
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(1000)
+        cut_off_nodes(simulation, {33})
+        restart_node(simulation, 33, disk)
+        simulation.run_for(300)
+        simulation.apply_action(SetCuts(frozenset()))
+        run_until_ready(simulation, 33, timeout_seconds=20)
+
+
+def test_the_restart_of_one_device_in_a_running_node_starts_no_round():
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(1000)
+        for is_running in (False, True):
+            set_running(simulation, [33], is_running)
+        assert collect_entries(simulation, 600) == []
+
+
+@pytest.mark.parametrize(("profile", "timeout_seconds"), [("lan", 10), ("wisun-150", 250)])
+@pytest.mark.parametrize("reason", ["too few members", "too few witnesses"])
+def test_a_paused_cluster_resumes_soon_after_a_full_disk_is_freed(
+    monkeypatch, profile, timeout_seconds, reason
+):
+    with start_simulation(SMALL_FLEET, profile) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(895 - simulation.time)
+        node = next(n for n, host in simulation.get_hosts().items() if not host.get_proposers())
+        calls, validate_candidates = [], ValidationDriver.validate_candidates
+        monkeypatch.setattr(
+            ValidationDriver,
+            "validate_candidates",
+            lambda *arguments: calls.append(validate_candidates(*arguments)),
+        )
+        while reason == "too few witnesses" and not calls:
+            simulation.run_for(simulation.plan.options.profile.hop_seconds / 4)
+        set_disk_full(simulation, node, True)
+        simulation.run_for(300)
+        assert any("too few" in text for text in list_reasons(simulation))
+        set_disk_full(simulation, node, False)
+        assert simulation.run_until(lambda: not list_reasons(simulation), timeout_seconds)
+        assert len(collect_entries(simulation, 600)) == 0
+    check_promises(simulation)
+
+
+def test_a_disk_that_fails_in_each_round_does_not_run_rounds_back_to_back():
+    with start_simulation(SMALL_FLEET) as simulation:
+        simulation.run_for(895)
+        node = next(n for n, host in simulation.get_hosts().items() if not host.get_proposers())
+        epoch_counts = []
+        for _ in range(300):
+            set_disk_full(simulation, node, True)
+            epoch_counts.append(len(collect_entries(simulation, 3.4)))
+            set_disk_full(simulation, node, False)
+            epoch_counts.append(len(collect_entries(simulation, 0.6)))
+        assert sum(epoch_counts) < 60
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a radio's budget has no early round")
+def test_a_crashed_node_on_a_busy_radio_is_ready_before_the_next_round(monkeypatch):
+    # A round then exceeds the budget, as it does in a fleet of thousands.
+    monkeypatch.setattr("meshfl.mesh.cadence.ROUND_DUTY_CYCLE", 0.001)
+    with start_simulation(FLEET, "wisun-150") as simulation:
+        simulation.run_for(1000)
+        restart_node(simulation, 33)
+        run_until_ready(simulation, 33, timeout_seconds=200)
