@@ -2,7 +2,7 @@
 
 import pytest
 
-from meshfl.faults.actions import StartNode, StopNode
+from meshfl.faults.actions import SetDeviceRunning, StartNode, StopNode
 from meshfl.protocol.policy import SetFrozen
 from meshfl.protocol.round_messages import Validation
 from meshfl.simulator.light_fleet import (
@@ -11,7 +11,20 @@ from meshfl.simulator.light_fleet import (
     LightWorkload,
     compute_signature_pool,
 )
-from tests.rounds.support import create_simulation, restart_node, run_to_round, run_until_ready
+from meshfl.simulator.profiles import LINK_PROFILES
+from tests.rounds.support import (
+    create_simulation,
+    restart_node,
+    run_rounds,
+    run_to_round,
+    run_until_ready,
+)
+from tests.support.simulated_fleet import (
+    check_promises,
+    get_cluster_entry,
+    group_members,
+    set_running,
+)
 
 
 @pytest.fixture
@@ -96,7 +109,6 @@ def test_the_sample_rotates_through_the_cluster(monkeypatch):
 
 
 @pytest.mark.usefixtures("worsening_model")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member fetches only the head")
 @pytest.mark.parametrize("is_frozen", [False, True])
 @pytest.mark.parametrize("device_count", [5, 40])
 def test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced(
@@ -114,7 +126,6 @@ def test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced(
     assert 0.104 < max(losses) <= 0.11
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lookup finds a model by hash")
 @pytest.mark.usefixtures("worsening_model")
 def test_a_best_model_that_only_the_archives_hold_still_limits_the_loss():
     with create_simulation(LightFleet(40, 5, 1)) as simulation:
@@ -124,3 +135,36 @@ def test_a_best_model_that_only_the_archives_hold_still_limits_the_loss():
                 del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
         losses += list_served_losses(simulation, 10)
     assert max(losses) <= 0.11
+
+
+@pytest.mark.usefixtures("worsening_model")
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("mode", ["shared-tree", "cluster-parents", "cluster-aggregators"])
+def test_the_best_version_survives_the_state_of_all_members_and_the_proposer(profile, mode):
+    fleet = LightFleet(40, 5, 4, round_interval_seconds=900)
+    settings = {"aggregation_mode": mode}
+    with create_simulation(fleet, settings, profile=LINK_PROFILES[profile]) as simulation:
+        simulation.run_for(2000)
+        cluster_id, members = min(group_members(simulation).items(), key=lambda item: len(item[1]))
+        best_hash = get_cluster_entry(simulation, cluster_id).best_hash
+        for node, host in simulation.get_hosts().items():
+            for index in sorted(host.specs.keys() & {*members, *host.get_proposers()}):
+                set_running(simulation, [index], False)
+                simulation.apply_action(SetDeviceRunning(node, index, True, wipe=True))
+        simulation.run_for(5000)
+        entry = get_cluster_entry(simulation, cluster_id)
+        assert entry.best_hash == best_hash != entry.head.model_hash
+        assert entry.head.round >= 9
+    check_promises(simulation)
+
+
+@pytest.mark.usefixtures("worsening_model")
+def test_a_cluster_trains_although_no_disk_has_its_best_model(monkeypatch):
+    with create_simulation(LightFleet(40, 5, 1)) as simulation:
+        simulation.run_for(5.5)
+        monkeypatch.setattr("meshfl.host.archive.read_model", lambda *_: None)
+        for host in simulation.get_hosts().values():
+            for device in host._devices.values():
+                del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
+        run_rounds(simulation, 5)
+    check_promises(simulation)

@@ -22,6 +22,7 @@ from meshfl.protocol.archive_messages import (
 )
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.locations import MAX_LOCATION_COUNTS, SAFE_NODE_COUNT, LocationCounts
+from meshfl.protocol.records import Version
 from meshfl.protocol.round_coverage import RoundCoverage, decode_rounds, encode_coverage
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT, NO_DEVICE
 from meshfl.protocol.witness_digests import PairDigest
@@ -235,6 +236,11 @@ class WitnessArchive:
         cluster_ids = {group.cluster_id for group in self.index.by_device.get(device_id, ())}
         if query.includes_copies and device_id == self._custodian_id:
             cluster_ids.update(self.index.list_cluster_ids())
+        if query.model_hash and query.cluster_id in cluster_ids:
+            model = archive.read_model(self._store, query.model_hash)
+            version = Version(query.cluster_id, model_hash=query.model_hash)
+            found = (ArchivedVersion(version, (), None, model),) if model else ()
+            return RestoreReply(query.nonce, found)
         keys = sorted(
             key
             for cluster_id in cluster_ids

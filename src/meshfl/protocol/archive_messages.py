@@ -85,6 +85,8 @@ class VersionQuery(WireStruct, frozen=True, tag=75):
     includes_model: bool = False
     # As in RestoreRequest.
     includes_copies: bool = False
+    # If set, asks for this model instead. The reply gives it the version number 0.
+    model_hash: bytes = b""
 
 
 class WitnessPoll(WireStruct, frozen=True, tag=73):

@@ -128,6 +128,9 @@ class CandidateSet:
             return None
         regression = compute_regression(self.total.comparison)
         best_hash = self.entry.best_hash if regression > 1 else self.entry.head.model_hash
+        if self.is_rollback and self.total.comparison is None:
+            # A model is committed again for members that may have neither of the two yet.
+            best_hash = self.entry.best_hash or best_hash
         if not result.scored_count and self.candidates == [self.head_model]:
             return Selection(self.candidates[0], self.entry.validation_loss, self.entry.best_hash)
         if not result.scored_count:
