@@ -14,7 +14,7 @@
 **Cause.** A census starts an early round only for 3% of the roster. Only blank nodes and new devices asked for one, only on
 stream links, and with a backoff that grew while nobody could hear them.
 
-**Fix.** One rule in the host replaces those cases. After a node's start, an enrollment or a replacement, it polls the devices, and
+**Fix.** One rule in the host replaces those cases. After a node's start, and on stream links after an enrollment or a replacement, it polls the devices, and
 each asks until it is confirmed. The bound is 5 epochs instead of a backoff in time, so an outage does not use it up.
 
 **Cost.** One early round per crash of a node. With 1,000 nodes on stream links of which 5% crash in an hour, that is 50 more rounds an

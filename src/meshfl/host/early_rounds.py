@@ -1,8 +1,8 @@
 """Asks for early rounds for the devices that can take part again, and wait for a round.
 
-That follows the start of their node, their enrollment or replacement, and the recovery of their
-disk. A census notices only 3% of the roster, and no disk. The restart of a single device in a
-running node asks for nothing: simulated churn would run a large fleet's rounds back to back.
+That follows the start of their node, the recovery of their disk and, on stream links, their
+enrollment or replacement. A census notices only 3% of the roster, and no disk. The restart of one
+device in a running node asks for nothing: churn would run a large fleet's rounds back to back.
 """
 
 import math
