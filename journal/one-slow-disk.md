@@ -16,4 +16,14 @@ Without the 22 s that field links add to each timeout, `no_wave_on_field_links_w
 two rounds. Each expiry raises the timeout by half, so with writes of 30 s, the validations of 7 simulated rounds took 5, 7,
 9, 14, 20, 29 and 30 s. That growth is what lets a fleet go on whose work has become slower for good, so the attempt was undone.
 
+A second attempt limited the first write timeout to 10 s, so that such a disk counts as slow. Simulated on `wisun-150`, with writes of 30 s for 7 rounds:
+
+| Slow disks | Seconds in waves, before | After | Saved versions, before | After |
+|---|---|---|---|---|
+| 1 of 5 | 934 | 25 | 7 | 7 |
+| 1 of 3 | 973 | 18 | 7 | 0 |
+| 3 of 5 | 1,035 | 1,023, with `no quorum` for 100 s | 7 | 7 |
+
+A cluster can need a disk that the fleet's quorum does not. A pause is worse than a late round, so this was undone too.
+
 **Test.** `test_no_round_waits_for_a_disk_that_the_quorum_does_not_need` in `tests/simulator/test_disk_faults.py`.

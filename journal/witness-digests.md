@@ -137,4 +137,8 @@ help, since the sample moves with the tree, and few devices form many combinatio
 Merging old lists was rejected on paper: each device of the union would have to fetch all of their versions. A bound needs an
 index that stays on disk, and digests that are updated in place. That was not built.
 
+A later profile, of 90 simulated devices after 1,000 epochs, had 328 lists of 64 witnesses, and twice the first CPU time per epoch. Building the reports took 15% of it,
+searches 11% and merging digests 8%. Updating the reports in place would bound only the first share, and only in a small fleet: in a large one, the
+pairs of witnesses grow with the lists. Each version keeps its witnesses for good, so only a comparison that visits a part of them in each round bounds all three.
+
 **Test.** `test_the_witness_index_stops_growing_under_churn` in `tests/rounds/test_index_growth.py` is an expected failure.
