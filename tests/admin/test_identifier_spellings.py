@@ -42,3 +42,15 @@ def test_an_ambiguous_or_revoked_spelling_revokes_no_other_device(create_fleet):
         with pytest.raises(InputError, match="exact spelling"):
             revoke_devices(state, ["pole 7 "])
         assert state.registry.device_ids[3:] == ["pole 7", None]
+
+
+def test_a_revoked_identifier_is_enrolled_again_in_its_spelling(create_fleet):
+    fleet = create_fleet(3, 3)
+    options = "--neighbors", read_registry(fleet.state).device_ids[0], "--state", fleet.state
+    with open_operator_state(fleet.state) as state:
+        enroll_identifiers(state, "pole\u00a07", "pole\u00a08", "pole 8")
+        revoke_devices(state, ["pole\u00a07", "pole\u00a08"])
+    run_command("device", "enroll", "pole\u00a07", *options)
+    assert read_registry(fleet.state).device_ids[-1] == "pole\u00a07"
+    with pytest.raises(InputError, match="pole 8"):
+        run_command("device", "enroll", "pole\u00a08", *options)

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from meshfl.admin.life_cycle import NewDevice, enroll_devices
+from meshfl.admin.life_cycle import NewDevice, enroll_devices, revoke_devices
 from meshfl.admin.registry import open_operator_state, read_registry
 from meshfl.errors import InputError
 from meshfl.node.config import read_config
@@ -184,3 +184,22 @@ def test_an_identifier_that_is_not_utf8_is_refused(create_fleet):
     with pytest.raises(InputError, match="not valid UTF-8"):
         run_device_command(state, "enroll", "p\udcf4le", "--neighbors", neighbor_id)
     assert read_files(state).items() >= contents.items() and not (state / "node-1").exists()
+
+
+def test_a_new_node_gets_the_api_port_of_the_fleet_wherever_it_is_free(create_fleet, tmp_path):
+    def enroll_addresses(*addresses, api_port=None):
+        neighbor_ids = operator.registry.device_ids[:1]
+        devices = [NewDevice(text, neighbor_ids, address=f"192.0.2.{text}") for text in addresses]
+        return [e.api_url.endswith(":7700") for e in enroll_devices(operator, devices, api_port)]
+
+    state, hosts = tmp_path / "state", "127.0.0.1:7600,192.0.2.1:7600"
+    options = "--state", state, "--hosts", hosts, "--api-port", 7700, "--remote-api"
+    output = run_command("init", create_fleet(3, 1).directory / "fleet", *options).output
+    assert "--remote-api does not apply to the 1 nodes" in output
+    with open_operator_state(state) as operator:
+        assert enroll_addresses("2:7600", "3:7600", "3:7601") == [True, True, False]
+        revoke_devices(operator, ["2:7600"])
+        assert enroll_addresses("2:7600") == [True]
+        for address, api_port in (("1:7601", 7700), ("1:7700", None)):
+            with pytest.raises(InputError, match="node-1 uses port 7700"):
+                enroll_addresses(address, api_port=api_port)

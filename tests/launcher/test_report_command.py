@@ -95,3 +95,13 @@ def test_collect_refuses_the_files_of_another_node(
     with pytest.raises(InputError, match="node-1, but CONFIG is that of node-0"):
         run_command("collect", state / "node-0/node.toml", *options)
     assert not output_path.exists()
+
+
+@pytest.mark.parametrize("option", ["--data-dir", "--history"])
+def test_collect_refuses_the_files_of_another_fleet(run_directory, tmp_path, option):
+    run_command("init", run_directory / "fleet", "--state", tmp_path / "state", "--nodes", 3)
+    own, other = tmp_path / "state/node-0", run_directory / "state/node-0"
+    options = ["--history", other / "history.jsonl", "--output", tmp_path / "node-0.xz"]
+    options += ["--data-dir", (other if option == "--data-dir" else own) / "data"]
+    with pytest.raises(InputError, match=f"{option} .* belongs to fleet"):
+        run_command("collect", own / "node.toml", *options)

@@ -15,9 +15,9 @@ from meshfl.client.results import encode_results
 from meshfl.errors import InputError
 from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.node.config import NodeConfig
-from meshfl.node.storage.data_directory import read_identity
+from meshfl.node.storage.data_directory import read_earlier_fleet_ids, read_identity
 from meshfl.node.storage.export import open_snapshot
-from meshfl.protocol.history import Entry, Serve
+from meshfl.protocol.history import Boot, Entry, Serve
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import FleetSettings
 
@@ -86,6 +86,18 @@ def collect_results(
             raise InputError(
                 f"--data-dir {data_directory} belongs to {owner.node}, but CONFIG is that of "
                 f"{config.name}; pass the data directory of {config.name}"
+            )
+        fleet_id = config.settings.fleet_id
+        if owner and owner.fleet_id != fleet_id:
+            raise InputError(
+                f"--data-dir {data_directory} belongs to fleet {owner.fleet_id}, but CONFIG to "
+                f"fleet {fleet_id}; pass the data directory that this node runs on"
+            )
+        boot_ids = {entry.event.fleet_id for entry in entries if isinstance(entry.event, Boot)}
+        if boot_ids and boot_ids.isdisjoint([fleet_id, *read_earlier_fleet_ids(store)]):
+            raise InputError(
+                f"--history {history_path} belongs to fleet {min(boot_ids)}, but CONFIG to "
+                f"fleet {fleet_id}; pass the file that this node wrote"
             )
         settings = read_newest_epoch(store).record.policy.override_settings(config.settings)
         versions = [stored.version for stored in list_versions(store)]

@@ -206,7 +206,10 @@ def _issue_directive(
         change.state.save_registry()
     write_changed_settings(state_directory, dict(_build_policy(change.state.registry).settings))
     if not change.published_urls:
-        raise MeshflError("the change is signed, but reached no node; run `meshfl device publish`")
+        raise MeshflError(
+            "the change is signed and may take effect, but no node confirmed that it is stored; "
+            "check `meshfl status`, and run `meshfl device publish`"
+        )
     if fleet := _wait_for_directive(change, client, directive, wait_seconds):
         write_changed_settings(state_directory, fleet.changed_settings)
     return fleet

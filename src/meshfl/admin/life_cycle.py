@@ -5,7 +5,6 @@ Each function saves its signed changes in the registry. meshfl.admin.publishing 
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from functools import cached_property, partial
 from itertools import count
 from pathlib import Path
@@ -93,6 +92,12 @@ class FleetIndex:
         if matches:
             message += f"; give the exact spelling for {format_names(list(map(ascii, matches)))}"
         raise FieldError(message, "device_id", device_id)
+
+    def list_known_identifiers(self) -> list[str]:
+        """Return the devices' identifiers, and the revoked ones that are equivalent to none."""
+        groups = self._spellings.values() if None in self._registry.device_ids else ()
+        unused_groups = (group for group in groups if self.devices.keys().isdisjoint(group))
+        return [*self.devices, *sorted(set().union(*unused_groups))]
 
     @cached_property
     def _spellings(self) -> dict[str, set[str]]:
@@ -391,15 +396,6 @@ def _plan_sites(
         message = "give each new node's mesh address (--address), or an existing node (--node)"
         raise FieldError(message, "address", "")
     remote_api = has_remote_api(state.registry)
-    used_hosts = {parse_address(record.entry.mesh_address).host for record in others}
-    with suppress(InputError):
-        # A port that is free on this machine says nothing about another one.
-        port = urlsplit((replaced_entry or nodes[0].entry).api_url).port
-        own_hosts = {
-            a.host for a in map(parse_address, hosts) if not a.is_loopback and a.port != port
-        }
-        if hosts and len(own_hosts - used_hosts) == len(hosts):
-            api_port = api_port or port
     sites = plan_sites(None if hosts else len(addresses), hosts or None, api_port, remote_api)
     owners = {r.entry.mesh_address: r.entry.name for r in others if r.entry.device_count}
     domains = {r.entry.mesh_address.rpartition(":")[0]: r.config.failure_domain for r in others}
@@ -410,7 +406,34 @@ def _plan_sites(
             raise FieldError(message, "address", hosts[number] if hosts else address)
         host = address.rpartition(":")[0] if hosts else address
         sites[number] = site._replace(failure_domain=domains.setdefault(host, next(new_domains)))
-    return sites
+    fleet_port = None if api_port else urlsplit((replaced_entry or nodes[0].entry).api_url).port
+    return _assign_api_ports(sites, [r.entry for r in others if r.entry.device_count], fleet_port)
+
+
+def _assign_api_ports(
+    sites: list[Site], others: list[NodeEntry], fleet_port: int | None
+) -> list[Site]:
+    """Use `fleet_port` on each remote host on which it is free, and refuse a port of `others`."""
+    owners: dict[tuple[str, int | None], str] = {}
+    for entry in others:
+        host, mesh_port = parse_address(entry.mesh_address)
+        owners[host, mesh_port] = owners[host, urlsplit(entry.api_url).port] = entry.name
+    used = {*owners, *(site.mesh_address for site in sites)}
+    used.update((site.mesh_address.host, site.api_address.port) for site in sites)
+    assigned = []
+    for site in sites:
+        host, port = site.mesh_address.host, site.api_address.port
+        # A port that is free on this machine says nothing about another one.
+        if fleet_port and not site.mesh_address.is_loopback and (host, fleet_port) not in used:
+            port = fleet_port
+            used.add((host, port))
+        for new_port in (site.mesh_address.port, port):
+            if owner := owners.get((host, new_port)):
+                raise InputError(
+                    f"{owner} uses port {new_port} of {host}; choose another address or --api-port"
+                )
+        assigned.append(site._replace(api_address=site.api_address._replace(port=port)))
+    return assigned
 
 
 def _check_directory_unused(directory: Path) -> None:

@@ -60,14 +60,14 @@ def run_enroll(
 ) -> None:
     """Add devices in one signed change. Their neighbors need no new configuration."""
     from meshfl.admin.device_files import open_new_devices, resolve_new_device
-    from meshfl.admin.life_cycle import NewDevice, enroll_devices
+    from meshfl.admin.life_cycle import FleetIndex, NewDevice, enroll_devices
     from meshfl.admin.mesh_graph import find_unattached_devices
     from meshfl.client.status import format_names
 
     if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
     with change_fleet(state, urls) as operator:
-        known_ids = operator.registry.device_ids
+        known_ids = FleetIndex(operator.registry).list_known_identifiers()
         if path:
             with open_new_devices(path, known_ids) as devices:
                 entries = enroll_devices(operator, devices, api_port)

@@ -73,3 +73,9 @@ def run_init(
     print(f"Node list:    {state / NODE_LIST_FILE}")
     print(f"CA key:       {state / OPERATOR_DIRECTORY} (back it up; never copy it to a node)")
     print(f"Start a node: meshfl node {shlex.quote(entries[0].config)}")
+    if remote_api and (local_count := sum(e.api_url.startswith("http:") for e in entries)):
+        typer.echo(
+            f"warning: --remote-api does not apply to the {local_count:,} nodes on loopback; "
+            "their API is plain HTTP, and reads need no token",
+            err=True,
+        )

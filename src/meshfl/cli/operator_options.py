@@ -48,8 +48,12 @@ def report_publication(change: "FleetChange") -> None:
         print(f"Published to {len(reached_urls)} nodes, which pass it on through the mesh.")
     else:
         state = shlex.quote(str(change.state.state_directory))
+        problem = (
+            "the change may take effect, but no node confirmed that it is stored"
+            if change.gateways
+            else "no running node was reached, so the fleet does not know the change yet"
+        )
         typer.echo(
-            "warning: no running node was reached, so the fleet does not know the change yet; "
-            f"run: meshfl device publish --state {state} [--url URL]",
+            f"warning: {problem}; run: meshfl device publish --state {state} [--url URL]",
             err=True,
         )

@@ -98,7 +98,8 @@ def list_waiting(groups_by_node: Mapping[str, list[DeviceGroup]]) -> list[Waitin
             device_count=sum(group.device_count for _, group in pairs),
             cluster_ids=sorted({group.cluster_id for _, group in pairs if group.cluster_id}),
             node_names=list(dict.fromkeys(name for name, _ in pairs)),
-            is_fault=state == "paused" and reason != describe_freeze(pairs[0][1].cluster_id),
+            is_fault=state == "paused"
+            and not reason.startswith(describe_freeze(pairs[0][1].cluster_id)),
         )
         for (state, reason), pairs in by_reason.items()
     ]

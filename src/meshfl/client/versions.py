@@ -15,7 +15,7 @@ from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import count_voters, format_names
 from meshfl.protocol.archive_messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
 from meshfl.protocol.records import Version
-from meshfl.protocol.status import CURRENT_STATES, describe_freeze
+from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
 NEWEST_PAGE_SIZE = 4
@@ -207,7 +207,7 @@ class VersionCatalog:
 
     def _has_current_device(self) -> bool:
         return any(
-            group.state in CURRENT_STATES or group.reason == describe_freeze(group.cluster_id)
+            group.state in CURRENT_STATES or is_cluster_pause(group.reason, group.cluster_id)
             for group in self._groups
         )
 

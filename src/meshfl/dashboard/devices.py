@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from meshfl.client.schema import FleetInfo, NodeSummary, Serving
 from meshfl.client.status import count_voters
-from meshfl.protocol.status import CURRENT_STATES, describe_freeze
+from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
 # The browser receives indexes into this tuple.
 STATES = (
@@ -69,7 +69,7 @@ def normalize_id(device_id: str) -> str:
 def has_current_device(summaries: Iterable[NodeSummary]) -> bool:
     """Return whether any device follows the fleet's epochs."""
     return any(
-        group.state in CURRENT_STATES or describe_freeze(group.cluster_id) in (group.reason or "")
+        group.state in CURRENT_STATES or is_cluster_pause(group.reason, group.cluster_id)
         for summary in summaries
         for group in summary.groups
     )

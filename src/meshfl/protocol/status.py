@@ -33,3 +33,9 @@ class DeviceStatus(Struct, frozen=True):
 def describe_freeze(cluster_id: str | None) -> str:
     """Return the reason of a device that is paused by the operator, and by no fault."""
     return f"cluster {cluster_id} is frozen until `meshfl fleet resume`"
+
+
+def is_cluster_pause(reason: str | None, cluster_id: str | None) -> bool:
+    """Return whether only its cluster pauses a device with `reason`, which follows the epochs."""
+    prefixes = f"cluster {cluster_id} ", f"too few members of cluster {cluster_id}:"
+    return reason is not None and reason.startswith(prefixes)

@@ -110,7 +110,7 @@ def open_directory(path: Path, identity: Identity) -> Iterator[Stores]:
         with translate_os_errors(path):
             stack.enter_context(_create_and_lock(path))
         state = stack.enter_context(open_store(state_path, identity))
-        generations = _read_generations(state)
+        generations = read_earlier_fleet_ids(state)
         readings = stack.enter_context(open_store(readings_path, identity, generations))
         if read_identity(readings) and not read_identity(state):
             logger.error(
@@ -143,7 +143,7 @@ def _create_and_lock(path: Path) -> Iterator[None]:
         yield
 
 
-def _read_generations(state: Store) -> list[str]:
+def read_earlier_fleet_ids(state: Store) -> list[str]:
     return json.decode(state.read_value(GENERATIONS_KEY) or b"[]", type=list[str])
 
 

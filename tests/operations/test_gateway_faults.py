@@ -1,0 +1,62 @@
+"""Commands through a node whose cluster is paused, or whose disk is full or corrupt."""
+
+import struct
+from contextlib import suppress
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from meshfl.client.schema import Reading
+from meshfl.errors import MeshflError
+from meshfl.faults.actions import NodeConditions
+from meshfl.launcher.fault_commands import ApplyConditions
+from meshfl.node.options import ExitCode
+from meshfl.node.storage.data_directory import READINGS_FILE
+from tests.node.test_write_ahead_log import flip_bit
+from tests.support.commands import run_command, run_json
+from tests.support.waiting import wait_until
+
+
+def test_an_expiry_warning_turns_no_freeze_into_a_fault(create_fleet, tmp_path):
+    fleet = create_fleet(6, 3)
+    run_command("device", "renew", "--days", 20, "--state", fleet.state)
+    fleet.start_all()
+    run_command("fleet", "freeze", "--state", fleet.state)
+    client = fleet.get_client(0)
+    wait_until(lambda: all("frozen" in device.reason for device in client.list_devices()))
+    options = "--url", client.url, "--output", tmp_path / "models"
+    assert run_command("export", *options).exit_code == 0
+    groups = run_json("status", "--url", client.url)["waiting"]
+    assert groups and not any(group["is_fault"] for group in groups)
+
+
+def test_a_change_through_a_full_disk_is_not_called_undelivered(create_fleet):
+    fleet = create_fleet(6, 3)
+    fleet.start_all()
+    fleet.send_command(2, ApplyConditions(NodeConditions(is_disk_full=True)))
+    wait_until(lambda: not fleet.get_client(2).is_ready())
+    options = "--state", fleet.state, "--url", fleet.get_entry(2).api_url
+    with pytest.raises(MeshflError, match="may take effect"):
+        run_command("fleet", "set", "gossip_steps=2", *options)
+    wait_until(lambda: fleet.get_client(0).get_fleet().changed_settings == {"gossip_steps": 2})
+    assert "may take effect" in run_command("device", "publish", *options).output
+
+
+def test_a_node_whose_store_is_damaged_while_it_runs_exits_4(create_fleet):
+    fleet = create_fleet(3, 1)
+    fleet.start_all()
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    start_time = datetime(2024, 1, 1, tzinfo=UTC)
+    readings = [Reading(start_time + timedelta(minutes=15 * i), i + 0.5) for i in range(5000)]
+    client.post_readings(device_id, readings)
+    path = fleet.get_directory(0) / "data" / READINGS_FILE
+    chunk_start = struct.pack("<4f", 1000.5, 1001.5, 1002.5, 1003.5)
+    wait_until(lambda: chunk_start in path.read_bytes())
+    # After a clean restart, the log has no page that hides the damage.
+    fleet.stop_node(0)
+    fleet.start_all()
+    flip_bit(path, path.read_bytes().index(chunk_start))
+    with suppress(MeshflError):
+        client.post_readings(device_id, readings)
+    assert fleet.wait_for_exit(0) == ExitCode.STORE_CORRUPTED
+    assert "wrong checksum" in fleet.read_log(0)
