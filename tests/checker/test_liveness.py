@@ -147,6 +147,20 @@ def add_collect_events(entries, voters):
 
 
 @pytest.mark.parametrize(
+    ("model_hash", "ineligible_count", "expected"),
+    [("", 3, set()), ("", 2, {"stalled_cluster"}), ("m", 3, {"stalled_cluster"})],
+)
+def test_members_without_history_excuse_only_a_missing_first_model(
+    model_hash, ineligible_count, expected
+):
+    entries = add_collect_events(build_versionless_epochs(6, DEVICES), DEVICES)
+    entries = change_events(entries, events.Collect, ineligible_counts=(("c1", ineligible_count),))
+    heads = (events.HeadSummary("c1", 5, 0, 0, "", "", model_hash),)
+    entries = change_events(entries, events.Propose, heads=heads)
+    assert get_rules(verify_entries(entries)) & {"stalled_cluster"} == expected
+
+
+@pytest.mark.parametrize(
     ("epoch_count", "collected", "expected"),
     [
         (4, range(3), {"stalled_cluster"}),

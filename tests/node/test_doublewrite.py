@@ -75,6 +75,25 @@ def test_a_failed_checkpoint_survives_a_truncated_log(tmp_path, written_page_cou
     assert read_rows(tmp_path) == rows
 
 
+def test_a_failing_sync_and_its_revert_survive_a_truncated_log(tmp_path, monkeypatch):
+    def refuse_sync(descriptor):
+        if os.path.samefile(descriptor, store.path):
+            raise OSError(errno.EIO, "simulated failure")
+
+    rows, generator = {b"row/%d" % number: b"\1" * 900 for number in range(8)}, random.Random(2)
+    with open_directory(tmp_path / "live", IDENTITY) as (_, store):
+        store.write_batch(rows)
+        content = store.path.read_bytes()
+        monkeypatch.setattr(os, "fdatasync", refuse_sync)
+        for _ in range(3):
+            with pytest.raises(UnavailableStoreError):
+                store.write_batch(dict.fromkeys(rows, b"\2" * 3000))
+            files = read_files(tmp_path / "live")
+            content = mix_sectors(generator, content, files[READINGS_FILE])
+            files |= {READINGS_FILE: content, LOG_NAME: b""}
+            assert read_rows(restore_files(tmp_path / "copy", files)) == rows
+
+
 def test_the_checkpoint_at_the_close_survives_a_truncated_log(tmp_path):
     directory, rows = write_killed_directory(tmp_path, 45)
     content = (directory / READINGS_FILE).read_bytes()

@@ -418,6 +418,17 @@ async def test_posts_that_a_reset_clock_accepts_are_used(
         assert get_newest_timestamp(node, 0) == timestamp
 
 
+@run_async
+async def test_a_slow_clock_keeps_using_the_posts_that_it_accepted(tmp_path, monkeypatch):
+    now, end = FIRST_TIMESTAMP - DAY, FIRST_TIMESTAMP + DAY
+    monkeypatch.setattr("time.time", lambda: now)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(0, range(FIRST_TIMESTAMP, end + 1, 900), np.ones(97))
+    now = FIRST_TIMESTAMP + 3600
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node, 0) == end
+
+
 @pytest.mark.parametrize("row", [struct.pack(">QQ", 7, 5), struct.pack(">QQQ", 7, 5, 6)])
 def test_a_clock_correction_of_either_format_applies(row):
     log = ReadingLog()

@@ -203,6 +203,7 @@ class NodeReplay:
 
     def _apply_collect(self, entry: Entry, event: history.Collect) -> None:
         self._evidence.collected[event.epoch_hash] = decode_devices(entry, event.voters)
+        self._evidence.ineligible_counts[event.epoch_hash] = dict(event.ineligible_counts)
 
     def _apply_choose(self, entry: Entry, event: history.Choose) -> None:
         self._evidence.choosers[event.partition_hash] = decode_devices(entry, event.choosers)

@@ -89,6 +89,15 @@ def iterate_skipped_clusters(
             has_majority = has_counted_majority or _is_majority(len(voters), member_count)
             if head.version == record.epoch or is_frozen or not has_majority:
                 continue
+            # Without a model to commit again, a version needs a majority of those that can train.
+            ineligible_count = evidence.ineligible_counts.get(epoch_hash, {}).get(
+                head.cluster_id, 0
+            )
+            eligible_count = min(head.member_count, member_count) - ineligible_count
+            if not (
+                head.model_hash or _is_majority(len(voters) - ineligible_count, eligible_count)
+            ):
+                continue
             excused_count = min(head.member_count, member_count + min(surplus, silent_count))
             if (collected := evidence.collected.get(epoch_hash)) is not None:
                 is_unstable = not _is_majority(len(voters & collected), excused_count)

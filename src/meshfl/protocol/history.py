@@ -94,6 +94,8 @@ class Collect(BaseEvent, frozen=True, tag="collect"):
     epoch_hash: str
     # From encode_indexes: the confirmed voters of the collect wave from which it was built.
     voters: bytes
+    # By cluster identifier, how many of them reported too little history to train.
+    ineligible_counts: tuple[tuple[str, int], ...] = ()
 
 
 class ClusterChoice(BaseEvent, frozen=True, tag="cluster_choice"):

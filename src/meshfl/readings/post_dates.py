@@ -47,11 +47,10 @@ def find_logged_range(
         accepted = range(usable.start, max(now_us, correction.newest_us) + 1)
     else:
         is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
-        accepted = usable
-        if is_set_back:
-            # A clock before the history's end accepts later readings than one at the bound.
-            stops = (compute_usable_range(history_end, time).stop for time in (0, log.clock_bound))
-            accepted = range(usable.start, max(stops))
+        # A clock before the history's end accepts later readings than one just after it.
+        times = 0, log.clock_bound if is_set_back else now
+        stop = max(compute_usable_range(history_end, time).stop for time in times)
+        accepted = range(usable.start, stop)
     if not is_set_back:
         return accepted
 

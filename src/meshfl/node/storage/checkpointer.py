@@ -35,6 +35,7 @@ class Checkpointer:
         # How much of the log the database file and the doublewrite file have received.
         self._synced_position: LogPosition | None = None
         self._saved_position: LogPosition | None = None
+        self._unsynced_records = b""
         self._unsynced_frame_count = 0
         # SQLite then takes the log for redundant, although it holds the only durable copy.
         self.has_sync_failed = False
@@ -54,7 +55,7 @@ class Checkpointer:
             self._sync_database()
         if is_busy:
             raise TimeoutError("a read blocks the checkpoint")
-        self._synced_position = position
+        self._synced_position, self._unsynced_records = position, b""
         if frame_count * FRAME_BYTES >= self._max_log_bytes and not is_restart_paused:
             self.allow_log_restart()
         self.has_checkpoint_failed = False
@@ -81,7 +82,10 @@ class Checkpointer:
             position = LogPosition(log.salt, skipped_count + len(frames))
             if frames and position != self._saved_position:
                 pages = {frame.page_number: frame.page for frame in frames}
-                save_pages(self._path, self._descriptor, pages, self._max_log_bytes)
+                records = save_pages(
+                    self._path, self._descriptor, pages, self._max_log_bytes, self._unsynced_records
+                )
+                self._unsynced_records = records if self.has_checkpoint_failed else b""
                 self._saved_position = position
         return position
 

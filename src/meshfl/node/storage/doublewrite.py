@@ -9,6 +9,7 @@ old or new. So it never changes a database that has later commits, or that was r
 import os
 import struct
 import zlib
+from collections import defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -31,10 +32,18 @@ def get_doublewrite_path(database_path: Path) -> Path:
 
 
 def save_pages(
-    database_path: Path, database_descriptor: int, pages: Mapping[int, bytes], kept_bytes: int
-) -> None:
-    """Sync `pages`, by page number, to the file. It keeps up to `kept_bytes` of unused space."""
-    records = b"".join(
+    database_path: Path,
+    database_descriptor: int,
+    pages: Mapping[int, bytes],
+    kept_bytes: int,
+    unsynced_records: bytes,
+) -> bytes:
+    """Sync `pages`, by page number, to the file, and return its records.
+
+    `unsynced_records` are from a failed checkpoint, whose old and new sectors the disk may hold.
+    The file keeps up to `kept_bytes` of unused space.
+    """
+    records = unsynced_records + b"".join(
         _RECORD.pack(number, page, *_compute_checksums(_read_page(database_descriptor, number)))
         for number, page in pages.items()
     )
@@ -48,6 +57,7 @@ def save_pages(
             file.truncate(max_bytes)
         file.flush()
         os.fdatasync(file.fileno())
+    return records
 
 
 def complete_checkpoint(database_path: Path) -> None:
@@ -67,11 +77,14 @@ def complete_checkpoint(database_path: Path) -> None:
 
 def _select_unwritten_pages(database_descriptor: int, records: bytes) -> dict[int, bytes]:
     """Return no pages if `records` belong to another state of the database."""
-    pages = {}
+    pages, new_pages, known_checksums = {}, {}, defaultdict(list)
     for number, new_page, *old_checksums in _RECORD.iter_unpack(records):
+        new_pages[number] = new_page
+        known_checksums[number].extend([old_checksums, _compute_checksums(new_page)])
+    for number, new_page in new_pages.items():
         if (page := _read_page(database_descriptor, number)) != new_page:
-            checksums = _compute_checksums(page), old_checksums, _compute_checksums(new_page)
-            if any(actual not in (old, new) for actual, old, new in zip(*checksums, strict=True)):
+            sectors = zip(_compute_checksums(page), *known_checksums[number], strict=True)
+            if any(actual not in known for actual, *known in sectors):
                 return {}
             pages[number] = new_page
     return pages
