@@ -7,9 +7,12 @@ boot got none, and the fleet had no quorum.
 
 **Cause.** The holder had bound the seal to the second boot, which exited without a new seal.
 
-**Fix.** Such a stop waits for the answer, within the seal's timeout of 3 s, and then seals again.
+**Fix.** Such a boot ignores any later answer, and adds its nonce to the seal on its disk. The holder moves the binding from a
+listed boot to the one that asks. A listed boot cast no vouched vote, so still only one boot uses the voucher.
 
-**Cost.** That stop can take the whole 3 s. If the holder binds the seal, but the answer and the new deposit take
-longer, the stop still counts as a crash.
+**Failed attempt.** The stop first waited for the answer and sealed again. If both took over 3 s, the voucher was lost.
 
-**Test.** `test_a_clean_stop_waits_for_a_voucher_in_flight` in `tests/simulator/test_planned_restart.py`.
+**Cost.** 9 bytes of seal and of request per such stop; the newest 16 are kept.
+
+**Test.** `test_a_clean_stop_keeps_a_voucher_in_flight` and `test_only_clean_stops_keep_a_voucher_that_never_arrives` in
+`tests/simulator/test_planned_restart.py`. The search's scope `lost_voucher` has no violation.

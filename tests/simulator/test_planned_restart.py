@@ -9,7 +9,9 @@ from meshfl.consensus.replica import ReplicaCore
 from meshfl.consensus.seals import SealHolder
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.group_commit import GroupCommit
+from meshfl.host.sealing import SealExchange
 from meshfl.protocol.history import Propose, Save, Vote, Vouch
+from meshfl.protocol.seal_messages import SealStep
 from meshfl.rounds import candidates
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
@@ -143,7 +145,7 @@ def test_a_partly_confirmed_node_seals_its_other_vouched_devices_too(monkeypatch
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])
-def test_a_clean_stop_waits_for_a_voucher_in_flight(monkeypatch, profile):
+def test_a_clean_stop_keeps_a_voucher_in_flight(monkeypatch, profile):
     requests, verify_seal = [], SealHolder.verify_seal
     monkeypatch.setattr(
         SealHolder, "verify_seal", lambda *args: requests.append(args) or verify_seal(*args)
@@ -157,6 +159,31 @@ def test_a_clean_stop_waits_for_a_voucher_in_flight(monkeypatch, profile):
         assert requests and not any(type(entry.event) is Vouch for entry in simulation.entries)
         restart_node(simulation, 1, down_seconds=10)
         assert collect_entries(simulation, 2000, Save) and is_training(simulation)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize(("mode", "expected"), [("shutdown", True), ("crash", False)])
+def test_only_clean_stops_keep_a_voucher_that_never_arrives(monkeypatch, node, mode, expected):
+    handle_message, dropped = SealExchange.handle_message, set()
+
+    def drop_voucher(exchange, source, target, message):
+        if message.step is SealStep.VOUCHED:
+            dropped.add(message.boot_nonce)
+        else:
+            handle_message(exchange, source, target, message)
+
+    with start_with_one_node_down(900) as simulation:
+        with monkeypatch.context() as patch:
+            patch.setattr(SealExchange, "handle_message", drop_voucher)
+            for _ in range(2):
+                restart_node(simulation, node, down_seconds=4)
+                simulation.run_for(5)
+            simulation.apply_action(StopNode(node, mode))
+            simulation.run_for(4)
+        assert len(dropped) == 2
+        simulation.apply_action(StartNode(node))
+        assert simulation.run_until(lambda: is_training(simulation), 30) == expected
     check_promises(simulation)
 
 

@@ -18,7 +18,7 @@ from meshfl.device.device import Device
 from meshfl.host.port import DevicePort, HostQueues
 from meshfl.protocol.history import Vouch
 from meshfl.protocol.records import Epoch
-from meshfl.protocol.seal_messages import SealMessage, SealStep
+from meshfl.protocol.seal_messages import MAX_UNVOUCHED_COUNT, SealMessage, SealStep
 from meshfl.protocol.wire import NO_DEVICE
 
 # A stop waits this long for its seal: one write, and about 3 attempts on a radio link.
@@ -60,10 +60,6 @@ class SealExchange:
         # The device whose timer repeats `_rejoin_fleet`, and the neighbors that refused to vouch.
         self._rejoining_index = NO_DEVICE
         self._refusing_neighbors: set[int] = set()
-        # The node stops before the answer to its request, which may have spent the stored seal.
-        self._awaits_voucher = False
-        # From `_list_links`, while the devices still ran.
-        self._stop_links: list[tuple[int, int]] = []
         # When to call `send_deposits`.
         self.deadline = math.inf
 
@@ -86,16 +82,17 @@ class SealExchange:
         for device in self._devices.values():
             if device.proposer is not None:
                 device.proposer.abandon_proposal()
-        self._stop_links = self._list_links()
+        unanswered, self._unanswered = self._unanswered, None
         if (contents := self._build_contents()) is not None:
             self._deposit_seal(contents)
-        else:
-            self._awaits_voucher = self._rejoining_index != NO_DEVICE
+        elif unanswered and self._rejoining_index != NO_DEVICE:
+            nonces = (*unanswered.unvouched_nonces, self._boot_nonce)[-MAX_UNVOUCHED_COUNT:]
+            self._queues.storage.queue_seal(replace(unanswered, unvouched_nonces=nonces))
 
     def _deposit_seal(self, contents: Seal) -> None:
         self._unsent = [
             replace(contents, nonce=nonce, depositor=depositor, holder=holder)
-            for nonce, (depositor, holder) in enumerate(self._stop_links, self._boot_nonce)
+            for nonce, (depositor, holder) in enumerate(self._list_links(), self._boot_nonce)
         ]
         self.send_deposits()
 
@@ -115,9 +112,7 @@ class SealExchange:
 
     def is_sealing(self) -> bool:
         is_writing = self._queues.storage.unwritten_seal is not None
-        seal = self._unanswered if self._awaits_voucher else None
-        is_redeeming = seal is not None and self._reaches_holder(seal)
-        return self._is_waiting() or bool(self._unsent) or is_writing or is_redeeming
+        return self._is_waiting() or bool(self._unsent) or is_writing
 
     def handle_message(self, source: int, target: int, message: SealMessage) -> None:
         if (port := self._ports.get(target)) is None:
@@ -127,7 +122,9 @@ class SealExchange:
             step = SealStep.DEPOSITED if target in self._devices else SealStep.REFUSED
             port.send(source, replace(message, step=step))
         elif message.step is SealStep.REDEEM:
-            is_vouched = self._holder.verify_seal(message.seal_nonce, message.boot_nonce)
+            is_vouched = self._holder.verify_seal(
+                message.seal_nonce, message.boot_nonce, message.unvouched_nonces
+            )
             step = SealStep.VOUCHED if is_vouched else SealStep.REFUSED
             port.send(source, replace(message, step=step))
         elif message.boot_nonce != self._boot_nonce:
@@ -140,8 +137,6 @@ class SealExchange:
                 self._unanswered = None
             if is_vouched:
                 self._apply_seal(seal)
-                if self._awaits_voucher:
-                    self._deposit_seal(seal)
             else:
                 self._refusing_neighbors.add(source)
 
@@ -251,7 +246,7 @@ class SealExchange:
         """If the link of the deposit was removed, another may lead to the holder's node."""
         spec = self._queues.router.specs.get(seal.depositor)
         is_linked = spec is not None and seal.holder in spec.neighbors
-        message = SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce)
+        message = SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce, seal.unvouched_nonces)
         for index, neighbor in [(seal.depositor, seal.holder)] if is_linked else self._list_links():
             if neighbor not in self._refusing_neighbors:
                 self._ports[index].send(neighbor, message)

@@ -1,8 +1,13 @@
 """The message that hosts exchange around a planned restart; see meshfl.consensus.seals."""
 
 from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
 
 from meshfl.protocol.wire import WireStruct
+
+MAX_UNVOUCHED_COUNT = 16
 
 
 class SealStep(IntEnum):
@@ -19,3 +24,5 @@ class SealMessage(WireStruct, frozen=True, tag=70):
     step: SealStep
     seal_nonce: int
     boot_nonce: int
+    # With REDEEM, Seal.unvouched_nonces.
+    unvouched_nonces: Annotated[tuple[int, ...], Meta(max_length=MAX_UNVOUCHED_COUNT)] = ()
