@@ -58,26 +58,32 @@ def test_a_majority_that_only_an_unused_link_connects_trains_during_a_cut(monkey
         wait_until(simulation, lambda: max(list_served_rounds(simulation)) >= expected_round, 120)
 
 
-def test_each_outage_contacts_each_cut_link_two_to_three_times_per_round_interval(monkeypatch):
+@pytest.mark.parametrize(("round_seconds", "pass_seconds"), [(10, 10), (60, 30)])
+def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_seconds, pass_seconds):
+    """A pass takes half of the round interval, but at least 10 s."""
     contact_neighbor, contact_counts = NeighborContact._contact_neighbor, Counter()
 
     def count_contact(contact, neighbor):
         contact_counts[contact._port.index, neighbor] += 1
         contact_neighbor(contact, neighbor)
 
-    with create_simulation(0, round_seconds=60) as simulation:
+    with create_simulation(0, round_seconds=round_seconds) as simulation:
         for _ in range(2):
             wait_until_served(simulation, max(list_served_rounds(simulation)) + 2, 600)
             contact_counts.clear()
             cut_mesh(simulation, monkeypatch, has_bridge=False)
             monkeypatch.setattr(NeighborContact, "_contact_neighbor", count_contact)
-            simulation.run_for(600)
+            # This covers the detection of the cut, the elections and the backoff of the passes.
+            simulation.run_for(120)
+            initial_counts = contact_counts.copy()
+            contact_counts.clear()
+            simulation.run_for(480)
             monkeypatch.undo()
             specs = [s for host in simulation.get_hosts().values() for s in host.specs.values()]
             links = [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
-            counts = {contact_counts[a, b] for a, b in links if PARTS[a] != PARTS[b]}
-            # Noticing the cut and electing roots takes up to 2 of the 10 intervals.
-            assert 2 * 8 <= min(counts) <= max(counts) <= 3 * 10
+            cut_links = [(a, b) for a, b in links if PARTS[a] != PARTS[b]]
+            assert contact_counts == dict.fromkeys(cut_links, 480 // pass_seconds)
+            assert all(2 <= initial_counts[link] <= 120 // pass_seconds for link in cut_links)
 
 
 def list_unsearched_indexes(present):
