@@ -15,8 +15,12 @@ also while its reply is due. It does not count a subtree whose link has stalled,
 
 The size of the subtrees that a wave awaits now follows the roster if the tree's size exceeds it.
 
-**Failed attempt.** A gain is reported only if it doubles a subtree or comes with a reply, so the size is often too low
+**Failed attempts.** A gain is reported only if it doubles a subtree or comes with a reply, so the size is often too low
 between waves. Reporting gains like losses brought the double counts back: a root of 20,000 devices counted 30,232.
+
+A new parent that counts a moved subtree only from the next full wave passes the test below, but makes the size less accurate.
+In 47 waves of `feeders` with 500 devices and churn (3 seeds), those over 102% of the fleet fell from 5 to 0. Those under 98% of the
+wave's own voters rose from 2 to 12, and the worst error from 7% to 45%. The size also decides which subtrees a wave awaits.
 
 **Not fixed.** A subtree counts twice until its former parent's link stalls; the highest size above was 121%. No
 device below the common ancestor lies on both paths, so an exact size would need each subtree's set of indexes in every

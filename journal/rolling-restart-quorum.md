@@ -18,13 +18,26 @@ And a child whose only other neighbors are its descendants asks them for a detou
 The fleet's `absent_count` is not used. It describes the last round, in which the batch itself may have been down,
 and the next one can be 15 minutes away.
 
-**Not fixed.** The script later failed once in 5 runs on a loaded machine, although no cluster missed a round. In 9 of 355
-simulated batches of two nodes, devices reported `no quorum` for up to 4 s. Each had a downtime of over 8 s, about the time
-in which a link goes down. A detour reaches only the child's own neighbors, so a deeper subtree stays behind the stopped relay
-and rejoins by an election. Delaying the report would only hide that pause. The strict expected failure is
-`test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum`.
+The script later still failed once in about 6 runs, although no cluster missed a round. A subtree stayed behind a stopped relay
+until the link went down, and reported `no quorum` for up to 4 s. Traces of simulated and real nodes showed five causes:
 
-**Cost.** One more request per node and batch.
+| Cause | Fix |
+|---|---|
+| The only search overlapped a sibling's, or the spread of a successor's tree | A child searches up to 3 times |
+| Repairs had given the only other neighbor the same level, so it refused as if it were the requester | It forwards the request, unless it is searching itself |
+| A detour reached only the child's own neighbors | It continues into subtrees of up to 64 devices, and a late offer is taken |
+| A join was in flight to a device that then stopped | Recently heard neighbors get the `Departure` too |
+| A root transferred its role to a child that had just stopped | The parent gets the `Departure` too, and a root removes that child |
 
-**Test.** `test_no_planned_stop_makes_another_device_miss_an_early_round` in `tests/mesh/test_contact.py`, and
+The deeper detour alone left the simulation unchanged, at 9 of 355 batches of two nodes with such a report. With all five fixes,
+1 of 709 had one at 1% packet loss, and none of 1,180 without loss. The script passed 12 of 12 runs on a loaded machine.
+
+**Not fixed.** A `Departure` is repeated only while its node is still sealing. A child that misses it repairs as after a crash, which
+can take an election. Waiting for acknowledgments would delay each stop next to a dead neighbor, and could not exclude the loss either.
+The strict expected failure is the second case of `test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum`.
+
+**Cost.** One more request per node and batch. Up to 3 handshakes for each device that a detour reaches.
+
+**Tests.** `test_no_planned_stop_makes_another_device_miss_an_early_round` and the tests with `stopping` in their names in
+`tests/mesh/test_contact.py`, the last two in `tests/mesh/test_beacons.py`, and
 `test_nothing_restarts_while_a_ready_node_is_absent_from_the_rounds` in `tests/operations/test_rolling_restart.py`.

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.mesh.repair import Repair
 from meshfl.node.neighbor_contact import list_new_links
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.policy import SetSettings
@@ -316,8 +317,82 @@ def test_a_new_relay_finds_a_leaf_that_searches_at_the_provisioned_interval(lead
         wait_until(simulation, lambda: get_lag(simulation, leaf) <= 1, 3 * 10)
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/rolling-restart-quorum.md")
-def test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum():
+def test_a_device_that_missed_a_second_fall_of_the_interval_catches_up_within_3_rounds():
+    with create_simulation([*combinations(range(5), 2), (0, 5), (1, 5)]) as simulation:
+        run_to_round(simulation, 3)
+        specs = (host.specs[index] for index, host in get_device_hosts(simulation).items())
+        leaf = next(spec for spec in specs if len(spec.neighbors) == 2)
+
+        def set_round_interval(seconds):
+            directive = SetSettings((("round_interval_seconds", seconds),))
+            simulation.issue_directive(get_node(simulation, leaf.neighbors[0]), directive)
+            simulation.run_for(60)
+
+        set_round_interval(10.0)
+        set_round_interval(900.0)
+        parent = get_device(simulation, leaf.index).waves.position.parent
+        set_cut_links(simulation, [(leaf.index, neighbor) for neighbor in leaf.neighbors])
+        wait_until(simulation, lambda: get_lag(simulation, leaf.index) == 2, 2000)
+        # A regular round commits the change. After an early one, the root would start a search.
+        simulation.run_for(885)
+        set_round_interval(10.0)
+        simulation.run_for(1500)
+        assert get_lag(simulation, leaf.index) > 100
+        set_cut_links(simulation, [(leaf.index, parent)])
+        wait_until(simulation, lambda: get_lag(simulation, leaf.index) <= 1, 3 * 10)
+
+
+def assert_quorum_for(simulation, seconds):
+    for _ in range(5 * seconds):
+        simulation.run_for(0.2)
+        reasons = {status.reason or "" for status in simulation.get_statuses().values()}
+        assert not any("no quorum" in reason for reason in reasons)
+
+
+def test_a_stopping_root_does_not_transfer_its_role_to_a_stopped_child():
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        [root] = list_roots(simulation)
+        children = get_device(simulation, root).waves.children
+        successor = max(children, key=lambda child: (children[child].device_count, child))
+        for index in (successor, root):
+            simulation.apply_action(StopNode(get_node(simulation, index), "shutdown"))
+            simulation.run_for(1)
+        [new_root] = list_roots(simulation)
+        assert_quorum_for(simulation, 15)
+        assert get_device(simulation, new_root).waves.measure_subtree()[0] == 22
+
+
+def test_the_child_of_a_stopping_relay_searches_again_after_a_broken_path(monkeypatch):
+    with create_simulation(GRID_LINKS) as simulation:
+        run_to_round(simulation, 3)
+        simulation.run_for(60)
+        positions = (get_device(simulation, index).waves.position for index in range(24))
+        leaf = max(positions, key=lambda position: position.level)
+        relay, build_reply = leaf.parent, Repair._build_reply
+        with monkeypatch.context() as patch:
+            # As if each candidate were still searching too.
+            patch.setattr(
+                Repair,
+                "_build_reply",
+                lambda repair, limit, *_, **__: build_reply(repair, limit, limit, True),
+            )
+            simulation.apply_action(StopNode(get_node(simulation, relay), "shutdown"))
+            simulation.run_for(1.5)
+        assert leaf.parent == relay
+        wait_until(simulation, lambda: leaf.parent != relay, 3)
+
+
+LOST_DEPARTURE = pytest.mark.xfail(strict=True, reason="see journal/rolling-restart-quorum.md")
+
+
+@pytest.mark.parametrize("is_departure_lost", [False, pytest.param(True, marks=LOST_DEPARTURE)])
+def test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum(
+    monkeypatch, is_departure_lost
+):
+    if is_departure_lost:
+        monkeypatch.setattr("meshfl.mesh.tree.Tree.announce_departure", Mock())
     with create_simulation(
         [*combinations(range(12), 2), *pairwise([*range(11, 23), 0])]
     ) as simulation:
@@ -335,7 +410,4 @@ def test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum():
         # Another restart of the batch requests a round in this way.
         get_device(simulation, child).waves.request_round(4)
         set_running(simulation, child, True)
-        for _ in range(300):
-            simulation.run_for(0.2)
-            reasons = {status.reason or "" for status in simulation.get_statuses().values()}
-            assert not any("no quorum" in reason for reason in reasons)
+        assert_quorum_for(simulation, 60)

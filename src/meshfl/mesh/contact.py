@@ -34,6 +34,7 @@ SEARCH_PASS_SHARE = 0.5
 class NeighborContact:
     __slots__ = (
         "_absent_bounds",
+        "_announcement_time",
         "_backoff",
         "_batch_time",
         "_census_time",
@@ -59,8 +60,10 @@ class NeighborContact:
         self._send_beacon = send_beacon
         self._get_round_interval = get_round_interval
         self._required: set[int] = set()
-        # The neighbors that are yet to be told of a restart.
+        # The neighbors that are yet to be told of a restart or a lower round interval, unless they
+        # are heard after `_announcement_time`.
         self._uninformed: set[int] = set()
+        self._announcement_time = -math.inf
         # From the newest census that listed absent devices; empty once that search has ended.
         self._absent_bounds: Sequence[int] = ()
         self._census_time, self._has_quorum = -math.inf, False
@@ -72,6 +75,7 @@ class NeighborContact:
 
     def announce_restart(self) -> None:
         self._uninformed.update(self._neighbors.links)
+        self._announcement_time = self._port.get_time()
         self._start_pass(PROBE_SECONDS)
 
     def require_links(self, neighbors: Iterable[int]) -> None:
@@ -118,8 +122,9 @@ class NeighborContact:
         min_silences = dict.fromkeys(absent, age_seconds)
         others = self._required | self._uninformed
         idle_seconds = self._compute_pass_seconds() - PROBE_SECONDS
+        announcement_seconds = port.get_time() - self._announcement_time
         for neighbor in sorted(others, key=lambda neighbor: hash((neighbor, port.index))):
-            seconds = idle_seconds if neighbor in self._required else math.inf
+            seconds = idle_seconds if neighbor in self._required else announcement_seconds
             min_silences[neighbor] = min(seconds, min_silences.get(neighbor, math.inf))
         return [
             neighbor

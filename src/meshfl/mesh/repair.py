@@ -8,7 +8,7 @@ neighbor was a descendant.
 
 On stream links, or if its parent is stopping, a device whose neighbors are all descendants asks
 them for a *detour*. Each asks its own neighbors for a path below that device's level, takes the
-first, and offers it to the device.
+first, and offers it to the device. On field links, they also ask their children.
 
 An orphan defers only requests from lower levels than its own, so orphans never wait for each other
 in a cycle.
@@ -36,6 +36,9 @@ STAGGER_REPAIR_COUNT = 2
 # A device takes this share of the gap between its parent's level and the limit, and leaves the rest
 # to the path below it. At 1/8, a float has room for a path of 200 devices.
 GAP_SHARE = 1 / 8
+# On field links, a detour request is forwarded into subtrees of up to this size. Each device there
+# can cost 3 handshakes.
+MAX_DETOUR_DEVICE_COUNT = 64
 
 
 @dataclass(slots=True)
@@ -110,6 +113,10 @@ class Repair:
             self._detour = limit, orphan
             candidates = self._neighbors.list_candidates((position.parent, orphan))
             self._port.multicast(candidates, PathRequest(self._tree_id, limit))
+            if self._port.has_field_links:
+                for child, subtree in position.children.items():
+                    if subtree.device_count <= MAX_DETOUR_DEVICE_COUNT:
+                        self._port.send(child, DetourRequest(self._tree_id, limit))
 
     def is_replacing_parent(self) -> bool:
         return self._search is not None and not self._search.request.load
@@ -126,9 +133,11 @@ class Repair:
         waves, limit = self._waves, request.level_limit
         max_cost = request.max_path_cost
         is_costly = max_cost is not None and self._neighbors.compute_path_cost() > max_cost
+        # Repairs can give unrelated devices the same level.
+        may_be_requester = waves.position.level == limit and self._search is not None
         if is_costly or (request.load and not can_carry(waves.children, request.load)):
             self._port.send(source, self._build_reply(limit, limit, is_broken=False))
-        elif waves.position.level <= limit or waves.position.is_root:
+        elif waves.position.level < limit or waves.position.is_root or may_be_requester:
             is_broken = self.is_replacing_parent()
             self._port.send(source, self._build_reply(limit, waves.position.level, is_broken))
         elif limit in self._deferred:
@@ -229,6 +238,9 @@ class Repair:
             self._finish_search(search.fallback[1])
         elif not search.is_detour and self._may_detour():
             search.is_detour = search.is_extended = True
+            if self._port.has_field_links:
+                # The offer of a deep descendant arrives after this search has ended.
+                self._detour = search.request.level_limit, NO_DEVICE
             search.awaited = set(links := self._neighbors.links)
             self._port.multicast(links, DetourRequest(self._tree_id, search.request.level_limit))
             self._start_timer(search, STAGGER_REPAIR_COUNT)
