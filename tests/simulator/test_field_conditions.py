@@ -28,10 +28,10 @@ def test_the_promises_hold_on_imperfect_links(case):
 OVER_BUDGET = pytest.mark.xfail(strict=True, reason="see journal/neighbor-contact.md")
 
 
-# `regional` and `streets` send 19 to 32 kB, and any protocol change can move one under the budget.
 @pytest.mark.parametrize(
-    "meshes", [("feeders",), pytest.param(("regional", "streets"), marks=OVER_BUDGET)], ids="+".join
+    "case",
+    [pytest.param(case, marks=() if case.mesh == "feeders" else OVER_BUDGET) for case in CASES],
+    ids=lambda case: case.mesh,
 )
-def test_a_device_sends_at_most_20_kilobytes_per_round(meshes):
-    results = [run_case_once(case) for case in CASES if case.mesh in meshes]
-    assert max(result["mean_kilobytes"] for result in results) <= 20
+def test_a_device_sends_at_most_20_kilobytes_per_round(case):
+    assert run_case_once(case)["mean_kilobytes"] <= 20
