@@ -10,7 +10,11 @@ recurred, unless it did so daily or once a week.
 **Fix.** Four runs make a habit at any times. The value cannot decide: the pump is 150 times its standby load, and
 9999 is 100 times a feeder's load.
 
-**Cost.** Four runs of a placeholder are learned again (`test_four_runs_of_a_placeholder_do_not_recur`), and the
-pump's fourth run is followed only from its second reading. Both tests are expected to fail.
+The pump's fourth run was still missed, so three runs that start within an hour of one time of day are a habit too.
+
+**Cost.** Three such runs of a placeholder are learned, and so are any four:
+`test_four_runs_of_a_placeholder_do_not_recur` is expected to fail. Its input is three hours of 9999 on days 1.2,
+2.5, 3.9 and 4.7 over a load of about 35. A pump that runs on demand at those times, at 10 kW over 35 W, gives the
+same readings up to the unit, and must be learned.
 
 **Test.** `test_a_constant_load_on_three_weekdays_is_no_error_code` in `tests/learning/test_scheduled_loads.py`.

@@ -11,6 +11,6 @@ outside the band.
 **Fix.** A gap continues a shift only if the readings on both sides are a similar multiple of the median day. No
 shift applies at an origin within a gap, which would depend on a later reading.
 
-**Cost.** A shift whose multiple changes during a gap must be detected again.
+**Cost.** A shift whose multiple [and offset](gap-in-added-load.md) change during a gap must be detected again.
 
 **Test.** `test_a_reading_after_a_gap_ends_an_outage` in `tests/learning/test_scheduled_loads.py`.

@@ -14,8 +14,10 @@ their upper half.
 The first version delayed a new sensor's signature, which `early_placeholder_recurs_daily_for_a_week` showed.
 Faults now stay while under two days of other readings remain.
 
-**Cost.** One sort of each window per signature, update and score. A placeholder below the load, such as 0,
-still enters training unless the device has such a gap too: `test_a_placeholder_of_zero_is_a_gap_in_updates` is
-expected to fail.
+A placeholder of 0 has no such gap, and was still trained on. A device is now also screened if its lowest value
+repeats in one or two runs.
+
+**Cost.** One sort and a few passes over each window per signature, update and score. Zeros that lie mostly on a
+weekend stay, since a factory's first shutdown gives the same readings.
 
 **Test.** `tests/learning/test_training_faults.py`.

@@ -15,7 +15,9 @@ days.
 
 **Cost.** An appliance that reports one exact value at irregular times over a varying base load was not learned,
 so any four runs now make a habit ([constant-load-as-error-code.md](constant-load-as-error-code.md)).
-`test_faults_in_half_of_the_first_days_do_not_recur` is expected to fail.
+`test_faults_in_half_of_the_first_days_do_not_recur` is expected to fail. Its input is 100 times the load from
+02:24 to 16:24 on both first days. Until the third morning, a machine on a timer gives the same readings, and
+[must be forecast](young-sensor-timer.md). The days after that could tell them apart; no rule for them was tried.
 
 **Test.** `test_a_fault_that_has_ended_does_not_recur_wherever_it_lies` in
 `tests/learning/test_forecast_faults.py`.

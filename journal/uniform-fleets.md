@@ -40,4 +40,10 @@ The adopted rule passes as many of these as before, and fixes seed 3026. Real me
 
 The other two stay open. Nine true pairs of kinds score between 1.1 and 1.6, below seed 3006, and seed 3060 is as wide as real meters.
 
+## A wider weather tolerance for the first boundary
+
+Requiring one pair to stay distinct at three times the weather tolerance fixed seed 3006 and 3 of 6 other split
+fleets, and merged none of 110 fleets of two kinds. On 900 new draws of 24 to 200 devices, it fixed 11 uniform fleets and merged 11 of two
+kinds. Merging is the worse error, so it was not adopted. A cloudier zone and a kind with less solar power differ in the same coordinates.
+
 **Test.** `test_a_random_uniform_fleet_gets_one_cluster` in `tests/clustering/test_uniform_fleets.py` is an expected failure for those two.

@@ -12,7 +12,10 @@ median day's recent errors. Adding yesterday's errors at the leads, or any chang
 earlier spikes: both failed `test_a_young_sensor_does_not_keep_the_skew_of_its_first_days`.
 
 **Cost.** None measured on days 3 to 10 of `experiments/replay_forecasts.py`. A cluster model that was trained
-without timer loads still lowers such a peak. Two days of readings may not suffice:
-`test_a_timer_is_forecast_after_two_days` is expected to fail.
+without timer loads still lowers such a peak.
+
+**After two days** the timer was still missed: the backtest scores the second day, whose forecasts had almost no
+history. Where a switch is due, the newest reading now has no weight at all, which
+`test_a_timer_is_forecast_after_two_days` shows.
 
 **Test.** `test_a_daily_hour_is_no_fault_of_an_hourly_meter` in `tests/learning/test_coarse_meters.py`.

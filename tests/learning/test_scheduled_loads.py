@@ -23,10 +23,7 @@ def generate_constant_load(weekdays, hours, peak_kw, slot_count):
     return loads + generate_schedule(range(7), range(19, 24), 0, 0.15, slot_count)
 
 
-FIRST_RUNS_XFAIL = pytest.mark.xfail(strict=True, reason="three such runs count as an error code")
-
-
-@pytest.mark.parametrize("days", [pytest.param(7, marks=FIRST_RUNS_XFAIL), 9, 14, 28])
+@pytest.mark.parametrize("days", [7, 9, 14, 28])
 def test_a_constant_load_on_three_weekdays_is_no_error_code(days):
     loads = generate_constant_load([0, 2, 4], range(8, 14), 45.1, 96)
     loads *= np.random.default_rng(1).normal(1, np.where(loads < 1, 0.02, 0))
@@ -77,7 +74,15 @@ def test_faults_in_half_of_the_first_days_do_not_recur():
     assert measure_errors_after([(0.1, 14, 100, 0), (1.1, 14, 100, 0)], 900) < 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="two days of readings do not establish the timer")
 def test_a_timer_is_forecast_after_two_days():
     loads = generate_schedule(range(7), [2], 6, 0, 24)[: 2 * 24 + 2]
     assert forecast_histories([loads], "local", 3600)[0, 0, 0] < 0.3 * 6
+
+
+@pytest.mark.parametrize("day", [5, 6])
+@pytest.mark.parametrize("factor", [0.3, 0.02, -1, 2.5])
+def test_an_hour_of_the_first_weekend_does_not_recur(day, factor):
+    (loads,), stop = generate_loads(1, 13), 12 * 96 + 74
+    loads[day * 96 + 72 :][:4] *= factor
+    actual = forecast_histories([loads[:stop]], "local")[0, :2, 0]
+    np.testing.assert_allclose(actual, loads[stop], rtol=0.25)

@@ -20,17 +20,15 @@ def forecast_next_day(compute_loads, step_seconds, resume_day, day_count, time_z
     return forecast.load_kw, truth[-slot_count:]
 
 
-FORMER_SEASON_XFAIL = pytest.mark.xfail(strict=True, reason="readings before the gap always count")
+FORMER_SEASON_XFAIL = pytest.mark.xfail(strict=True, reason="one such day can also be weather")
 
 
 @pytest.mark.parametrize("step_seconds", [900, 3600])
 @pytest.mark.parametrize(
     ("former_peak_kw", "peak_kw", "day_count"),
     [
-        *(pytest.param(20, 100, days, marks=FORMER_SEASON_XFAIL) for days in (1, 2, 3, 5)),
-        *(pytest.param(100, 20, days, marks=FORMER_SEASON_XFAIL) for days in (1, 5)),
-        (100, 20, 2),
-        (100, 20, 3),
+        *(pytest.param(*peaks, 1, marks=FORMER_SEASON_XFAIL) for peaks in [(20, 100), (100, 20)]),
+        *((*peaks, days) for peaks in [(20, 100), (100, 20)] for days in (2, 3, 5)),
     ],
 )
 def test_a_solar_site_is_forecast_in_its_new_season(
@@ -69,3 +67,14 @@ def test_a_higher_standby_load_after_the_gap_keeps_the_working_hours():
 
     actual, expected = forecast_next_day(compute_loads, 900, 215, 2)
     assert actual[48] == pytest.approx(expected[48], rel=0.3)
+
+
+@pytest.mark.parametrize("step_seconds", [900, 3600])
+@pytest.mark.parametrize("day_count", [1, 2, 3])
+def test_a_holiday_after_the_gap_keeps_the_working_hours(step_seconds, day_count):
+    def compute_loads(days):
+        is_open = (days % 7 < 5) & (np.abs(days % 1 - 0.5) < 0.2) & (days // 1 != 217)
+        return np.where(is_open, 100, 20)
+
+    actual, expected = forecast_next_day(compute_loads, step_seconds, 218 - day_count, day_count)
+    assert max(actual) > 0.6 * expected.max()

@@ -25,10 +25,17 @@ def test_a_placeholder_does_not_delay_the_first_signature():
     assert create_workload(create_buffer(loads)).compute_signatures([0]) != [None]
 
 
-@pytest.mark.xfail(strict=True, reason="training screens only faults far above the load")
 def test_a_placeholder_of_zero_is_a_gap_in_updates():
     loads, updates = generate_loads(1, days=5), []
     for value in (0, np.nan):
         loads[0, 200:224] = value
         updates += create_workload(create_buffer(loads.copy())).compute_updates([0], None, 1)
     assert updates[0] == updates[1]
+
+
+def test_a_first_weekend_shutdown_stays_in_updates():
+    loads, updates = generate_loads(1, days=10), []
+    for value in (0, np.nan):
+        loads[0, 5 * 96 - 24 : 7 * 96 + 24] = value
+        updates += create_workload(create_buffer(loads.copy())).compute_updates([0], None, 1)
+    assert updates[0] != updates[1]

@@ -56,22 +56,20 @@ def compute_persistence_weights(
     magnitudes = stack_shifts(np.abs(loads[:, 1:]), errors.shape[2])[:, -_SCORED_STEPS:]
     is_idle = magnitudes.mean(axis=1) < MIN_SCALABLE_LOAD
     own_errors = np.maximum(own_errors, is_idle * _MIN_DAY_ERROR_SHARE * day_errors)
-    # A flat load that a timer switches has small errors too, until the switch that is due.
-    own_errors = np.maximum(
-        own_errors[:, None], _find_switches(window, usual_loads, deviations, errors.shape[3])
-    )
-    ratios = model_errors[:, None] / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
+    ratios = model_errors / (_EQUAL_WEIGHT_RATIO * own_errors + _MIN_ERROR)
     shares = _WEIGHT_DECAY ** np.maximum(np.arange(1, window.horizon + 1) - _FULL_WEIGHT_LEADS, 0)
-    weights = convert_error_ratios(ratios, _WEIGHT_EXPONENT)
-    return np.asarray(weights * shares[:, None], np.float32)
+    weights = convert_error_ratios(ratios, _WEIGHT_EXPONENT)[:, None] * shares[:, None]
+    # A flat load that a timer switches has small errors too, until the switch that is due.
+    is_switched = _find_switches(window, usual_loads, deviations, errors.shape[3])
+    return np.asarray(weights * ~is_switched, np.float32)
 
 
 def _find_switches(
     window: LoadWindow, usual_loads: Floats, deviations: Floats, origin_count: int
-) -> Floats:
-    """Return [device, lead, origin]: the size of the median day's change up to each lead.
+) -> NDArray[np.bool_]:
+    """Return [device, lead, origin]: whether the median day changes up to each lead.
 
-    It is 0 unless it exceeds the median day's errors on past changes: the sum of the recent ones,
+    The change must exceed the median day's errors on past changes: the sum of the recent ones,
     plus the largest other one of the last day.
     """
     errors = np.abs(np.diff(deviations, prepend=deviations[:, :1]))
@@ -80,4 +78,4 @@ def _find_switches(
     error_sums += day_errors[:, _SCORED_STEPS:].max(axis=1, keepdims=True, initial=0)
     leads = stack_shifts(usual_loads[:, -origin_count - window.horizon :], window.horizon + 1)
     changes = np.abs(leads[:, 1:] - leads[:, :1])
-    return np.asarray(changes * (changes > error_sums))
+    return np.asarray(changes > error_sums)

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from meshfl.learning.arrays import Floats, compute_median_of_three, select_ranked
+from meshfl.learning.arrays import Floats, compute_median_of_three, count_steps, select_ranked
 from meshfl.learning.shifts import MIN_STEP_RATIO
 
 # An error code, and under a day of readings at a wrong scale, exceed the others by this factor.
@@ -45,6 +45,15 @@ def find_suspect_rows(values: Floats) -> NDArray[np.intp]:
     return np.unique(rows[2 * indexes >= is_known[rows].sum(axis=1)])
 
 
+def find_dropouts(values: Floats) -> _Mask:
+    """Return the mask of each row's lowest magnitude, if it repeats in too few runs for a habit."""
+    magnitudes = np.abs(values)
+    is_lowest = magnitudes == np.fmin.reduce(magnitudes, axis=1, keepdims=True, initial=np.inf)
+    run_counts = count_steps(is_lowest[:, :-1] & (magnitudes[:, 1:] > magnitudes[:, :-1]))
+    is_rare = (run_counts <= count_required_runs(False)) & (count_steps(is_lowest) > run_counts)
+    return np.asarray(is_lowest & (is_rare & (run_counts > 0))[:, None])
+
+
 def _find_fault(
     values: Floats, steps: NDArray[np.intp], slot_count: int, is_working_day: _Mask
 ) -> _Mask | None:
@@ -74,6 +83,7 @@ def _find_fault(
         run_starts = _find_run_starts(is_event, is_reading)
         if (
             len(run_starts) > min_count
+            or _starts_on_timer(run_starts, slot_count)
             or recurs_daily(is_event, is_observed, slot_count, min_day_count)
             or recurs_weekly(run_starts, slot_count, min_count)
             # Working days do not disprove a load that runs only on other days.
@@ -141,6 +151,12 @@ def recurs_weekly(run_starts: NDArray[np.intp], slot_count: int, min_count: int)
     distance_days = np.abs(run_starts[:, None] - run_starts) / slot_count
     weekly_count = int((np.abs(distance_days - _WEEK_DAYS) <= 0.25).any(axis=1).sum())
     return weekly_count >= min_count and 2 * weekly_count > len(run_starts)
+
+
+def _starts_on_timer(run_starts: NDArray[np.intp], slot_count: int) -> bool:
+    """Return whether at least three `run_starts` all lie within an hour of one time of day."""
+    offsets = (run_starts - run_starts[0] + slot_count // 2) % slot_count
+    return len(run_starts) >= 3 and slot_count >= 24 and bool(np.ptp(offsets) <= slot_count // 24)
 
 
 def _find_run_starts(is_event: _Mask, is_reading: _Mask) -> NDArray[np.intp]:

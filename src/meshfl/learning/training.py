@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats
 from meshfl.learning.forecaster import round_readings
-from meshfl.learning.placeholders import find_suspect_rows, remove_placeholders
+from meshfl.learning.placeholders import find_dropouts, find_suspect_rows, remove_placeholders
 from meshfl.learning.segment import MIN_MEMBERS_PER_PART
 from meshfl.learning.window import (
     WINDOW_STEPS,
@@ -30,10 +30,14 @@ _WINDOW_READING_COUNT = 16 * WINDOW_STEPS
 
 
 def remove_batch_placeholders(batch: SeriesBatch, horizon: int) -> None:
-    """Replace ended faults far above a device's loads with NaN, in place."""
-    for row in find_suspect_rows(batch.values):
+    """Replace ended faults with NaN, in place."""
+    is_dropout, high_rows = find_dropouts(batch.values), find_suspect_rows(batch.values)
+    for row in np.union1d(high_rows, np.flatnonzero(is_dropout.any(axis=1))):
         calendar, values = build_batch_calendar(batch, horizon), batch.values[row]
         is_working_day = calendar.step_day_types[: len(values)] == 0
+        # A young cluster must learn its members' first weekend shutdown.
+        if row not in high_rows and is_working_day[is_dropout[row]].mean() < 0.5:
+            continue
         if np.isfinite(rounded := round_readings(values)).any():
             loads = remove_placeholders(rounded, calendar.slot_count, is_working_day)
             if np.isfinite(loads).sum() >= _MIN_SCREENED_DAYS * calendar.slot_count:
