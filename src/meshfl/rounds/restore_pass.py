@@ -4,6 +4,7 @@ Most nodes of several devices hold a copy of each version. So that they do not a
 scans the history for what witnesses supply, and only then, if needed, for the remaining copies.
 """
 
+import math
 from collections.abc import Callable
 from enum import Enum, auto
 from functools import partial
@@ -35,6 +36,8 @@ class _PassState(Enum):
     # The device waits for the write of a reply, after which it fetches again or has finished.
     STORING = auto()
     STORING_LAST = auto()
+    # On field links, it waits for new credit.
+    PAUSED = auto()
     CANCELED = auto()
 
 
@@ -62,7 +65,7 @@ class RestorePass:
         # As in RestoreRequest.
         self.is_exhaustive, self.targets = False, b""
         self._persist_progress = persist_progress
-        self._state = _PassState.FETCHING
+        self._state = _PassState.PAUSED
         self._after_key = (first_version, "")
         self._includes_copies = False
         # The start of the first request for which a custodian withheld a copy.
@@ -70,6 +73,9 @@ class RestorePass:
         # The size of the newest fetched model; 0 if none was fetched.
         self.model_bytes = 0
         self._credit_bytes = FIELD_BUDGET_BYTES
+        # The newest pause lasts this many round intervals, whose length the operator may change.
+        self._pause_interval_count = 0
+        self._pause_start = self._pause_end = 0.0
         self._schedule_request(0.0)
 
     def cancel_requests(self) -> None:
@@ -78,16 +84,26 @@ class RestorePass:
     def handle_durable(self) -> bool:
         """Continue, as the device has no outstanding write. Return True at the end."""
         if self._state is _PassState.STORING:
-            self._state, pause_seconds = _PassState.FETCHING, 0.0
+            self._state, self._pause_interval_count = _PassState.PAUSED, 0
+            self._pause_start, self._pause_end = self._port.get_time(), math.inf
             while self._credit_bytes <= 0:
                 self._credit_bytes += FIELD_BUDGET_BYTES
-                pause_seconds += self._platform.settings.round_interval_seconds
-            self._schedule_request(pause_seconds)
+                self._pause_interval_count += 1
+        if self._state is _PassState.PAUSED:
+            interval_seconds = self._platform.settings.round_interval_seconds
+            pause_end = self._pause_start + self._pause_interval_count * interval_seconds
+            if pause_end != self._pause_end:
+                self._pause_end = pause_end
+                self._schedule_request(max(0.0, pause_end - self._port.get_time()))
         return self._state is _PassState.STORING_LAST
 
     def _schedule_request(self, delay_seconds: float) -> None:
-        timeout_seconds = TIMEOUT_HOP_COUNT * self._platform.hop_seconds
-        self._port.call_later(delay_seconds, partial(self._send_request, timeout_seconds))
+        self._port.call_later(delay_seconds, partial(self._end_pause, self._pause_end))
+
+    def _end_pause(self, pause_end: float) -> None:
+        if self._state is _PassState.PAUSED and pause_end == self._pause_end:
+            self._state = _PassState.FETCHING
+            self._send_request(TIMEOUT_HOP_COUNT * self._platform.hop_seconds)
 
     def _send_request(self, timeout_seconds: float) -> None:
         if self.model_bytes:
