@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from meshfl.faults.actions import NodeConditions, SetConditions
+from meshfl.faults.actions import NodeConditions, SetConditions, SetDeviceRunning
 from meshfl.protocol.history import Save, WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.simulation import Simulation
@@ -90,4 +90,28 @@ def test_rounds_wait_for_slow_disks_that_the_quorum_needs():
         simulation.run_for(20)
         # An epoch has at most 6 writes in a row.
         assert len(collect_entries(simulation, 120, Save)) >= 120 / 6 / 1.5
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("fault_seconds", [0, 3])
+@pytest.mark.parametrize(
+    "conditions", [NodeConditions(is_disk_full=True), NodeConditions(write_delay_seconds=16)]
+)
+def test_a_replaced_device_on_a_bad_disk_starts_and_relays(conditions, fault_seconds):
+    with start_simulation(FLEET) as simulation:
+        simulation.run_for(4)
+        node, host = next(
+            item for item in simulation.get_hosts().items() if not item[1].get_proposers()
+        )
+        simulation.apply_action(SetConditions(node, conditions))
+        simulation.run_for(fault_seconds)
+        index = min(host.specs)
+        simulation.apply_action(SetDeviceRunning(node, index, False))
+        simulation.apply_action(SetDeviceRunning(node, index, True, wipe=True))
+        simulation.run_for(3)
+        assert collect_entries(simulation, 3, WaveEnd)[-1].event.tree_size == FLEET.device_count
+        assert "the disk is" in host.get_status(index).reason
+        simulation.apply_action(SetConditions(node, NodeConditions()))
+        simulation.run_for(20)
+        assert {status.state for status in simulation.get_statuses().values()} == {"training"}
     check_promises(simulation)

@@ -45,6 +45,8 @@ class GroupCommit:
         self._blob_keys = {key for key, _ in store.scan_prefix(archive.PART_PREFIX)}
         self.archive = WitnessArchive(store)
         self._queued: dict[int, DurableState] = {}
+        # By device, the state of its newest wipe.
+        self._empty_states: dict[int, DurableState] = {}
         # Replaced before they were written; their versions are archived all the same.
         self._superseded: dict[DurableState, None] = {}
         self._in_flight: Write | None = None
@@ -62,6 +64,25 @@ class GroupCommit:
     def has_unwritten_state(self, index: int) -> bool:
         is_in_flight = self._in_flight is not None and index in self._in_flight.states
         return is_in_flight or index in self._queued
+
+    def adopt_empty_state(self, index: int) -> bool:
+        """Let a wiped device start before its write. Return False for any other device.
+
+        An empty state holds no promise, so a crash that brings the former one back breaks none.
+        """
+        in_flight = self._in_flight.states if self._in_flight else {}
+        state = self._queued.get(index) or in_flight[index]
+        if state is not self._empty_states.get(index):
+            return False
+        if self._in_flight and index in in_flight:
+            # The result of that write must not reach the new boot.
+            self._in_flight.groups[in_flight.pop(index)].remove(index)
+        self._durable[index] = self._queued[index] = state
+        return True
+
+    def queue_empty_state(self, index: int) -> None:
+        self._empty_states[index] = DurableState()
+        self.queue_state(index, self._empty_states[index])
 
     def queue_state(self, index: int, state: DurableState) -> None:
         replaced = self._queued.get(index)
