@@ -7,6 +7,7 @@ from meshfl.protocol.policy import Rollback, SetFrozen, SetSettings
 from meshfl.rounds.version_lookup import VersionLookup
 from meshfl.simulator.light_fleet import LightFleet
 from tests.mesh.support import list_roots, run_to_round
+from tests.rounds.support import list_saves
 from tests.support.simulated_fleet import (
     check_promises,
     cut_off_nodes,
@@ -187,4 +188,21 @@ def test_a_late_empty_reply_does_not_replace_a_found_model(monkeypatch):
         on_second(versions)
         on_first(())
         assert wait_for_rollback(simulation) == ("committed", target.model_hash)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize(("second_version", "expected_version"), [(1, 2), (3, 3)])
+def test_only_a_committed_rollback_cancels_a_pending_one(second_version, expected_version):
+    with start_simulation(LightFleet(30, 5, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(20)
+        apply_directive(simulation, SetFrozen(True))
+        hashes = {save.version: save.model_hash for save in list_saves(simulation, 3)}
+        for version in (2, second_version):
+            simulation.issue_directive(4, Rollback("c1", version))
+        simulation.run_for(60)
+        epoch = get_newest_epoch(simulation)
+        assert epoch.get_head("c1").model_hash.hex() == hashes[expected_version] != hashes[4]
+        state = "committed" if second_version == expected_version else "failed"
+        assert epoch.record.policy.rollbacks[-1] == Rollback("c1", second_version, state)
+        assert epoch.record.policy.get_rollback("c1").state == "committed"
     check_promises(simulation)

@@ -74,7 +74,7 @@ class Policy(Struct, frozen=True, array_like=True):
     # Applies to all clusters other than `freeze_exceptions`.
     is_frozen: bool = False
     freeze_exceptions: tuple[str, ...] = ()
-    # The newest of each cluster.
+    # The newest of each cluster, after any that were still pending when it was applied.
     rollbacks: tuple[Rollback, ...] = ()
     # Those of the newest applied directive. Release 0.2 recorded no hash.
     chain_hash: bytes = b""
@@ -109,7 +109,9 @@ class Policy(Struct, frozen=True, array_like=True):
         return self.is_frozen != (cluster_id in self.freeze_exceptions)
 
     def get_rollback(self, cluster_id: str) -> Rollback | None:
-        return next((item for item in self.rollbacks if item.cluster_id == cluster_id), None)
+        """Return the cluster's newest rollback that has not failed, or else its newest."""
+        items = [item for item in reversed(self.rollbacks) if item.cluster_id == cluster_id]
+        return min(items, key=lambda item: item.state == "failed", default=None)
 
     def override_settings(self, settings: FleetSettings) -> FleetSettings:
         overridden = replace(settings, **dict(self.settings))
@@ -152,8 +154,25 @@ class Policy(Struct, frozen=True, array_like=True):
                 added = (cluster_id,) if is_frozen != self.is_frozen else ()
                 return replace(policy, freeze_exceptions=kept + added)
             case Rollback():
-                return policy.set_rollback(directive)
+                earlier = (
+                    item
+                    for item in self.rollbacks
+                    if item.cluster_id != directive.cluster_id
+                    or (item.state == "pending" and item != directive)
+                )
+                return replace(policy, rollbacks=(*earlier, directive))
         return policy
+
+    def finish_rollback(self, rollback: Rollback, *, is_committed: bool) -> "Policy":
+        """Only a committed `rollback` cancels the earlier ones of its cluster."""
+        index = self.rollbacks.index(rollback)
+        earlier = (
+            item
+            for item in self.rollbacks[:index]
+            if item.cluster_id != rollback.cluster_id or not is_committed
+        )
+        finished = replace(rollback, state="committed" if is_committed else "failed")
+        return replace(self, rollbacks=(*earlier, finished, *self.rollbacks[index + 1 :]))
 
     def set_rollback(self, rollback: Rollback) -> "Policy":
         others = (item for item in self.rollbacks if item.cluster_id != rollback.cluster_id)
