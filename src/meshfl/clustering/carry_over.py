@@ -5,13 +5,13 @@ without it. The silent members of any other cluster are counted under its identi
 hold until they return, or if that ends, in the cluster that succeeds it.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 from msgspec import msgpack, structs
 from numpy.typing import NDArray
 
-from meshfl.clustering.encoding import DIMENSION, Floats
+from meshfl.clustering.encoding import DIMENSION, Floats, Indexes
 from meshfl.clustering.partition import (
     MAX_LANDMARK_COUNT,
     PartitionRecord,
@@ -19,25 +19,29 @@ from meshfl.clustering.partition import (
     decode_record,
     plan_partition,
 )
-from meshfl.clustering.summary import filter_summary
+from meshfl.clustering.summary import decode_summary, filter_summary
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
 def plan_repartition(
-    summary: bytes, previous: bytes, silent_counts: Sequence[int], absent: Collection[int]
+    summary: bytes,
+    previous: bytes,
+    silent_counts: Sequence[int],
+    absent: Collection[int],
+    surveyed_counts: Mapping[int, int] | None = None,
 ) -> bytes | None:
     """Return the partition that replaces `previous`, or None if that stays.
 
     `silent_counts` holds, by cluster index, the members to carry over: all members of the `absent`
-    clusters, and of the others those that are not in `summary`.
+    clusters, and of the others those that are not in `summary`. `surveyed_counts` has those in it.
     """
     old = decode_record(previous)
     present = [index for index in range(len(old.cluster_numbers)) if index not in absent]
     if not present:
         return None
-    planned = plan_partition(
-        _remove_members(summary, previous, absent), msgpack.encode(_select_clusters(old, present))
-    )
+    heard_counts = {index: (surveyed_counts or {}).get(index, 0) for index in absent}
+    summary = _remove_members(summary, previous, heard_counts)
+    planned = plan_partition(summary, msgpack.encode(_select_clusters(old, present)))
     if planned is None:
         return None
     new = decode_record(planned)
@@ -91,16 +95,27 @@ def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRe
     )
 
 
-def _remove_members(summary: bytes, partition: bytes, indexes: Collection[int]) -> bytes:
-    """Drop the supernodes that fit one of the clusters `indexes`. Outliers stay."""
-    rule = decode_partition(partition)
+def _remove_members(summary: bytes, partition: bytes, member_counts: Mapping[int, int]) -> bytes:
+    """Drop the supernodes that the rule assigns to the cluster indexes in `member_counts`.
 
-    def select_others(centroids: Floats) -> NDArray[np.bool_]:
+    A cluster's outliers stay only if most of them cannot be among that many surveyed members.
+    """
+    rule, survey = decode_partition(partition), decode_summary(summary)
+
+    def assign_centroids(centroids: Floats) -> tuple[Indexes, NDArray[np.bool_]]:
         scores = rule.score_landmarks(centroids)
         nearest = scores.argmin(axis=1)
         distances = scores.min(axis=1) + np.vecdot(centroids, centroids)
-        is_member = np.isin(rule.labels[nearest], list(indexes))
-        return np.asarray((distances > rule.squared_radii[nearest]) | ~is_member)
+        return rule.labels[nearest], distances > rule.squared_radii[nearest]
+
+    nodes = survey.sample.append_rows(survey.others)
+    labels, is_outlier = assign_centroids(nodes.centroids)
+    outlier_counts = np.bincount(labels, nodes.counts * is_outlier, len(rule.cluster_ids))
+    outnumbered = [i for i, count in member_counts.items() if outlier_counts[i] > 2 * count]
+
+    def select_others(centroids: Floats) -> NDArray[np.bool_]:
+        labels, is_outlier = assign_centroids(centroids)
+        return ~np.isin(labels, list(member_counts)) | (is_outlier & np.isin(labels, outnumbered))
 
     return filter_summary(summary, select_others)
 

@@ -19,7 +19,7 @@ from meshfl.clustering.table_updates import repartition_table, select_labeled
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.promises import merge_votes
 from meshfl.consensus.quorum import VoterStatus, decode_vote_set, encode_vote
-from meshfl.protocol.answers import ChoiceAnswer
+from meshfl.protocol.answers import ChoiceAnswer, Move
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Epoch, Version, decode_indexes, encode_indexes
 from meshfl.protocol.round_messages import ChoiceRequest
@@ -47,23 +47,26 @@ def build_choice(
     cluster_index = membership.choose_cluster(request.partition)
     device = encode_vote(index, VoterStatus.CONFIRMED)
     # The record may not admit a device that is outside the roster.
-    if not request.is_anonymous or is_first_wave or index not in head.roster:
-        return ChoiceAnswer(Votes(device, 1, members={cluster_index: device}))
-    former_id = membership.get_counted_cluster(head) if head.get_label(index) == UNKNOWN else None
-    former_counts = {head.cluster_indexes[former_id]: 1} if former_id else None
-    return ChoiceAnswer(Votes(device, 1), {cluster_index: 1}, former_counts)
+    is_anonymous = request.is_anonymous and not is_first_wave and index in head.roster
+    moves = None
+    if former_id := membership.get_counted_cluster(head):
+        is_unlabeled = is_anonymous and head.get_label(index) == UNKNOWN
+        moves = {(head.cluster_indexes[former_id], cluster_index, is_unlabeled): 1}
+    if is_anonymous:
+        return ChoiceAnswer(Votes(device, 1), {cluster_index: 1}, moves)
+    return ChoiceAnswer(Votes(device, 1, members={cluster_index: device}), None, moves)
 
 
 def merge_choices(parts: Sequence[ChoiceAnswer], is_compact: bool = False) -> ChoiceAnswer:
     if len(parts) == 1:
         return parts[0]
     counts: Counter[int] = Counter()
-    former_counts: Counter[int] = Counter()
+    moves: Counter[Move] = Counter()
     for part in parts:
         counts.update(part.counts)
-        former_counts.update(part.former_counts)
+        moves.update(part.move_counts)
     votes = merge_votes((part.votes for part in parts), is_compact)
-    return ChoiceAnswer(votes, dict(counts) or None, dict(former_counts) or None)
+    return ChoiceAnswer(votes, dict(counts) or None, dict(moves) or None)
 
 
 def apply_choices(
@@ -79,13 +82,16 @@ def apply_choices(
     identified = {i: decode_vote_set(votes) for i, votes in (choices.votes.members or {}).items()}
     table = repartition_table(record.member_table, successors, heard, identified)
     former_entries = {entry.head.cluster_id: entry for entry in record.clusters}
+    unlabeled_counts: Counter[int] = Counter()
+    for (old_index, _, is_unlabeled), move_count in (choices.move_counts or {}).items():
+        unlabeled_counts[old_index] += is_unlabeled * move_count
     entries = []
     for index, cluster_id in enumerate(cluster_ids):
         former = former_entries.get(cluster_id, ClusterEntry(Version(cluster_id), 0))
         waiting, carried_count = BitMap(), 0
         for old_index in (i for i, successor in enumerate(successors) if successor == index):
             waiting |= decode_indexes(record.clusters[old_index].joiners) - heard
-            heard_count = (choices.former_counts or {}).get(old_index, 0)
+            heard_count = unlabeled_counts[old_index]
             carried_count += max(0, _count_unlabeled_members(head, old_index) - heard_count)
         member_count = (
             len(select_labeled(table, index) | waiting)

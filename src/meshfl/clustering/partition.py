@@ -120,7 +120,7 @@ def plan_partition(summary: bytes, previous: bytes | None) -> bytes | None:
         return None
     # An identifier stays with the members that still fit its landmarks. Outliers only break ties.
     fitting = replace(nodes, counts=nodes.counts / np.where(is_outlier, nodes.counts.sum(), 1))
-    numbers = _inherit_numbers(_count_overlaps(old, fitting, grouping), record.cluster_numbers)
+    numbers = inherit_numbers(_count_overlaps(old, fitting, grouping), record.cluster_numbers)
     return _encode_partition(nodes, grouping, record.prefix, record.next_number, numbers)
 
 
@@ -144,7 +144,7 @@ def _is_nearly_diagonal(overlaps: Floats) -> bool:
     return True
 
 
-def _inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int, int]:
+def inherit_numbers(overlaps: Floats, old_numbers: tuple[int, ...]) -> dict[int, int]:
     """Pass each number to the new cluster with most of its members. In a merge the largest wins."""
     numbers: dict[int, int] = {}
     for position in np.argsort(-overlaps.max(axis=1), kind="stable"):

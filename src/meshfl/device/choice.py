@@ -5,11 +5,13 @@ from collections.abc import Callable
 from pyroaring import AbstractBitMap
 
 from meshfl.clustering.choices import apply_choices, is_choice_anonymous, merge_choices
+from meshfl.clustering.inheritance import correct_identifiers
 from meshfl.clustering.partition_ids import compute_partition_id
 from meshfl.clustering.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import decode_vote_set
 from meshfl.device.collect_retry import MAX_RETRY_COUNT
+from meshfl.device.epoch_builder import list_carried_clusters
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import Answer, ChoiceAnswer
@@ -47,6 +49,7 @@ class ChoiceDriver:
         self._on_restart = on_restart
         self._choices = ChoiceAnswer()
         self._retry_count = 0
+        self._may_correct = bool(self._head.partition)
 
     def start_wave(self) -> None:
         roster = self._record.roster
@@ -58,6 +61,12 @@ class ChoiceDriver:
             encode_indexes(excluded),
         )
         self._runner.run_wave(request, self._handle_answer)
+
+    def _correct_identifiers(self) -> bytes | None:
+        if not (self._may_correct and (moves := self._choices.move_counts)):
+            return None
+        carried_indexes = list_carried_clusters(self._record)
+        return correct_identifiers(self._partition, self._head.partition, moves, carried_indexes)
 
     def _handle_answer(self, answer: Answer) -> None:
         assert isinstance(answer, ChoiceAnswer)
@@ -73,6 +82,10 @@ class ChoiceDriver:
         elif 4 * missing_count >= len(self._surveyed):
             # The partition no longer describes the devices that are present.
             self._on_restart()
+        elif corrected := self._correct_identifiers():
+            # The devices remember their choices under the partition's identifier, which changes.
+            self._partition, self._choices, self._may_correct = corrected, ChoiceAnswer(), False
+            self._runner.schedule_step(0, self.start_wave)
         else:
             record = apply_choices(self._record, self._head, self._partition, self._choices)
             partition_hash = compute_hash(record.partition).hex()
