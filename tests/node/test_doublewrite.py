@@ -6,6 +6,7 @@ import random
 
 import pytest
 
+from meshfl.node.storage.backup import back_up_directory
 from meshfl.node.storage.data_directory import READINGS_FILE, open_directory
 from meshfl.node.storage.store import UnavailableStoreError
 from tests.node.test_store_crashes import (
@@ -103,6 +104,19 @@ def test_the_checkpoint_at_the_close_survives_a_truncated_log(tmp_path):
     assert crashes
     for files in crashes:
         assert read_rows(restore_files(tmp_path / "copy", files | {LOG_NAME: b""})) == rows
+
+
+def test_a_backup_completes_an_interrupted_checkpoint(tmp_path):
+    directory, rows = write_killed_directory(tmp_path, 40)
+    with open_directory(directory, IDENTITY) as (_, store):
+        store.write_batch({})
+        with record_crashes(directory) as crashes:
+            store.write_batch(rows := dict.fromkeys(rows, b"\2" * 500))
+    for index, files in enumerate(crashes[-5:]):
+        directory = restore_files(tmp_path / "copy", files | {LOG_NAME: b""})
+        back_up_directory(IDENTITY.node, directory, backup := tmp_path / f"backup-{index}")
+        assert not (backup / DOUBLEWRITE_NAME).exists()
+        assert read_rows(backup) == rows
 
 
 def test_an_unusable_doublewrite_file_refuses_no_commit(tmp_path):

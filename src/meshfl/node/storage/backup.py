@@ -18,6 +18,7 @@ from meshfl.host.backups import mark_backup
 from meshfl.node.files import PRIVATE_DIRECTORY_MODE, is_locked, sync_directory, sync_trees
 from meshfl.node.storage.commit_counter import get_counter_path
 from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE, read_identity
+from meshfl.node.storage.doublewrite import complete_checkpoint, get_doublewrite_path
 from meshfl.node.storage.log_damage import find_log_damage
 from meshfl.node.storage.repair import QUARANTINE_PREFIX, find_current_file, open_intact_store
 from meshfl.node.storage.unreadable_pages import copy_readable_pages
@@ -84,13 +85,17 @@ def copy_database(database_path: Path, copy_directory: Path) -> None:
     with suppress(FileNotFoundError):
         counter_path = get_counter_path(database_path)
         copy_readable_pages(counter_path, copy_directory / counter_path.name)
+    copy_path = copy_directory / database_path.name
     with ExitStack() as stack:
+        # This precedes the copy of the log too, so that it holds no later commit.
+        stack.callback(get_doublewrite_path(copy_path).unlink, missing_ok=True)
+        with suppress(OSError):
+            shutil.copyfile(get_doublewrite_path(database_path), get_doublewrite_path(copy_path))
         with suppress(FileNotFoundError):
             fcntl.flock(stack.enter_context(log_path.open("rb")), fcntl.LOCK_SH)
         while attempt_count < MIN_COPY_ATTEMPT_COUNT or time.monotonic() < deadline:
             attempt_count += 1
             revision = _read_revision(database_path)
-            copy_path = copy_directory / database_path.name
             unreadable_count = copy_readable_pages(database_path, copy_path)
             (copy_directory / log_path.name).unlink(missing_ok=True)
             with suppress(FileNotFoundError):
@@ -98,6 +103,7 @@ def copy_database(database_path: Path, copy_directory: Path) -> None:
             if _read_revision(database_path) == revision and (
                 unreadable_count or not _is_torn_copy(copy_path, database_path)
             ):
+                complete_checkpoint(copy_path)
                 return
     raise StorageError(f"{database_path} changes too often to be copied; stop its node first")
 
