@@ -14,7 +14,12 @@ days by a line. Over 16 generated additions and removals, the forecasts that wer
 The first version looked for a line only at the steps of `levels.py`. An added load changes the weekly cycle, so
 that missed the transfer back, and left the history 150 kW too high.
 
-**Cost.** The buildings' day-ahead MAE rose by 0.2% and their RMSE by 0.4%, on every fifth one. The first switch
+A sweep of 320 generated episodes then showed that a line outlasted its episode by days. The newest line is now
+dropped once two hours of readings are closer to the earlier load.
+
+**Cost.** A line still lasts until the next fit. In the six days after a small episode of 18 kW, the MAE is 2.1 kW
+instead of 1.0, and during it 4.2 instead of 6.2. After days of low solar power, single forecasts are off by up
+to 110 kW instead of 41. The buildings' day-ahead MAE rose by 0.2% and their RMSE by 0.4%, on every fifth one. The first switch
 remains ambiguous. An addition that stays within the band by day starts no shift before the evening:
 `test_a_small_added_load_stays_on_its_first_evening` is expected to fail.
 

@@ -3,6 +3,9 @@
 import numpy as np
 import pytest
 
+from meshfl.learning.calendar import build_calendar
+from meshfl.learning.transforms import fit_transforms
+from tests.learning.support import START_SECONDS
 from tests.learning.test_coarse_meters import post_loads
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_scheduled_loads import generate_schedule
@@ -50,3 +53,11 @@ def test_a_small_added_load_stays_on_its_first_evening():
     loads[28 * 96 :] += 40
     actual = forecast_histories([loads[: 28 * 96 + 72]], "local")[0, 0, 0]
     assert actual == pytest.approx(60, rel=0.2)
+
+
+@pytest.mark.parametrize(("return_hours", "expected_offset_kw"), [(0, 150), (1, 150), (4, 0)])
+def test_a_return_to_the_earlier_load_drops_the_transform(return_hours, expected_offset_kw):
+    loads = np.float32(generate_office(96)[: 28 * 96])
+    loads[22 * 96 : len(loads) - 4 * return_hours] += 150
+    transforms = fit_transforms(loads, build_calendar(START_SECONDS // 900, len(loads), 900, "UTC"))
+    assert transforms[:, 2].sum() == pytest.approx(expected_offset_kw, abs=5)

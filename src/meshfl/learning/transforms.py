@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from meshfl.learning.arrays import Floats, count_steps, select_ranked
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar
 from meshfl.learning.levels import MAX_FACTOR, MIN_STEP_MULTIPLE
+from meshfl.learning.shifts import count_shift_steps
 
 # Readings that need more transforms are dropped.
 _MAX_TRANSFORM_COUNT = 6
@@ -40,10 +41,15 @@ def fit_transforms(values: Floats, calendar: Calendar) -> Floats:
     Each row is the number of newest steps that it omits, a slope and an offset, or else zeros.
     """
     rows, values, changes = [], values.copy(), _find_changes(values, calendar)
+    has_ended = False
     for change, following in pairwise([*changes, slice(len(values), None)]):
-        if line := _fit_change(values[: following.start], calendar, change):
-            rows.append((len(values) - line[0], *line[1:]))
+        if line := _fit_change(values, calendar, change, following.start):
+            index, slope, offset, has_ended = line
+            rows.append((len(values) - index, slope, offset))
             apply_transforms(np.array(rows[-1:], np.float32), values)
+    if has_ended:
+        # A return to the earlier load needs no two days to be confirmed.
+        rows.pop()
     if len(rows) > _MAX_TRANSFORM_COUNT:
         rows = rows[-_MAX_TRANSFORM_COUNT:]
         rows[0] = rows[0][0], np.nan, np.nan
@@ -86,15 +92,18 @@ def _find_changes(values: Floats, calendar: Calendar) -> list[slice]:
 
 
 def _fit_change(
-    values: Floats, calendar: Calendar, change: slice
-) -> tuple[int, float, float] | None:
-    """Return the index within `change`, the slope and the offset, if a line explains `values`."""
+    values: Floats, calendar: Calendar, change: slice, stop: int
+) -> tuple[int, float, float, bool] | None:
+    """Return the index within `change`, the slope, the offset, and whether the load has returned.
+
+    Return None unless a line explains the `values` from `change` to the index `stop`.
+    """
     grid = calendar.fold_series(values[None, : change.start], np.nan)[0]
     grid[np.flatnonzero((grid == grid).any(axis=1))[:-_PROFILE_DAYS]] = np.nan
     is_type = calendar.day_types == np.arange(DAY_TYPE_COUNT)[:, None]
     profile = np.array([select_ranked(np.where(m[:, None], grid, np.nan), 0.5) for m in is_type])
     usual = calendar.unfold_grid(profile[calendar.day_types])[: len(values)]
-    (steps,) = np.isfinite(values - usual).nonzero()
+    (steps,) = np.isfinite(values - usual)[:stop].nonzero()
     steps = steps[steps >= change.stop]
     is_odd_day = calendar.cells[steps] // calendar.slot_count % 2 == 1
     if len(steps) < max(calendar.slot_count, 24) or is_odd_day.all() or not is_odd_day.any():
@@ -110,8 +119,11 @@ def _fit_change(
     is_better = line_error < _MAX_ERROR_RATIO * np.abs(factor * expected - actual).sum()
     if not (is_better and 1 / MAX_FACTOR < slope < MAX_FACTOR):
         return None
-    excess_errors = (np.abs(values - usual) - np.abs(values - slope * usual - offset))[change]
-    return change.start + int(np.append(0, np.nancumsum(excess_errors)).argmin()), slope, offset
+    excess_errors = np.abs(values - usual) - np.abs(values - slope * usual - offset)
+    index = change.start + int(np.append(0, np.nancumsum(excess_errors[change])).argmin())
+    return_error = -np.nancumsum(excess_errors[index:][::-1]).min()
+    min_return_error = count_shift_steps(calendar.slot_count) * excess_errors[steps].max()
+    return index, slope, offset, bool(return_error > min_return_error)
 
 
 def _fit_line(
