@@ -168,3 +168,14 @@ def test_a_cluster_trains_although_no_disk_has_its_best_model(monkeypatch):
                 del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
         run_rounds(simulation, 5)
     check_promises(simulation)
+
+
+@pytest.mark.usefixtures("worsening_model")
+@pytest.mark.parametrize("mode", ["shared-tree", "cluster-aggregators"])
+def test_the_best_version_limits_the_loss_if_no_sampled_member_has_history(monkeypatch, mode):
+    # An odd draw selects no member.
+    monkeypatch.setattr("meshfl.rounds.trainer.draw_integer", lambda *_: 1)
+    with create_simulation(LightFleet(40, 5, 1), {"aggregation_mode": mode}) as simulation:
+        losses = list_served_losses(simulation, 12)
+    assert 0.104 < max(losses) <= 0.11
+    check_promises(simulation)

@@ -61,6 +61,9 @@ def build_candidate_sets(
             continue
         with _contain_errors(candidate_set):
             _add_candidates(candidate_set, aggregation)
+        is_trained = candidate_set.candidates and not candidate_set.is_rollback
+        if is_trained and candidate_set.head_model is not None and total.comparison is None:
+            candidate_set.best_model = models.get_model(entry.best_hash)
     plain = {
         c.cluster_index: c.candidates[0]
         for c in candidate_sets

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from meshfl.protocol.answers import ClusterSum, ValidationResult, Witness
+from meshfl.protocol.answers import ClusterSum, Comparison, ValidationResult, Witness
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, compute_hash
 from meshfl.protocol.round_messages import ValidationGroup, ValidationScope
@@ -74,13 +74,15 @@ class CandidateSet:
     holders: tuple[Witness, ...] = ()
     selection: Selection | None = None
     aggregator: int | None = None
+    # Set if the collect wave had no comparison. The nearest members then score this model too.
+    best_model: bytes | None = None
 
     @property
     def cluster_index(self) -> int:
         return self.total.cluster_index
 
     def build_group(self, scope: ValidationScope) -> ValidationGroup:
-        baseline = () if self.head_model is None else (self.head_model,)
+        baseline = [model for model in (self.head_model, self.best_model) if model is not None]
         model_hashes = tuple(map(compute_hash, (*baseline, *self.candidates)))
         # Outdated routes can fail a sample of one size again and again.
         growth = SAMPLE_GROWTH_FACTOR**self.attempt_count
@@ -126,9 +128,12 @@ class CandidateSet:
     def _select_model(self, result: ValidationResult) -> Selection | None:
         if not self.candidates or result.failed_count > result.scored_count:
             return None
-        regression = compute_regression(self.total.comparison)
+        comparison = self.total.comparison
+        if self.best_model is not None and result.scored_count:
+            comparison = Comparison(result.loss_sums[0], result.loss_sums[1], None)
+        regression = compute_regression(comparison)
         best_hash = self.entry.best_hash if regression > 1 else self.entry.head.model_hash
-        if self.is_rollback and self.total.comparison is None:
+        if self.is_rollback and comparison is None:
             # A model is committed again for members that may have neither of the two yet.
             best_hash = self.entry.best_hash or best_hash
         if not result.scored_count and self.candidates == [self.head_model]:

@@ -114,7 +114,8 @@ class DelegationTask(ValidationTask, kw_only=True):
         for delegation in own_delegations:
             index = delegation.total.cluster_index
             entry = entries[index] = replace(entries[index], member_count=delegation.member_count)
-            if entry.head.model_hash and entry.head.model_hash not in models.models:
+            best_hash = b"" if delegation.total.comparison else entry.best_hash
+            if {entry.head.model_hash, best_hash} - {b""} - models.models.keys():
                 self.outcomes += (Outcome(delegation.total, self.port.index),)
             else:
                 sums[index] = delegation.total
