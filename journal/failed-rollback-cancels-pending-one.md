@@ -9,6 +9,10 @@
 **Fix.** A pending rollback stays until a later one commits. The proposer tries the newest that has not failed. Applying them one per epoch was
 rejected on paper: the rollback of a paused cluster would block all later changes.
 
-**Cost.** One more epoch after such a failure. The status shows the newest rollback only.
+**Cost.** One more epoch after such a failure. The command of the later rollback waits for the earlier one.
+
+**Regression.** At first the status showed the newest rollback, so the earlier command reported a failure and then took effect
+(`pending_rollback_reported_as_failed`, from an independent test of this fix). It now shows the one in effect, and a command compares
+its version. `tests/rounds/test_rollback_status.py` checks the status.
 
 **Test.** `test_only_a_committed_rollback_cancels_a_pending_one` in `tests/simulator/test_directives.py`.

@@ -129,6 +129,11 @@ def roll_back_cluster(
             "retry; a rollback cannot reach a version from before `meshfl recover` or a change of "
             "horizon or model, which has another cluster identifier"
         )
+    if rollback and rollback.version != version:
+        raise MeshflError(
+            f"the rollback of {cluster_id} to version {version} failed or was superseded; "
+            f"another one, to version {rollback.version}, is {rollback.state}"
+        )
     return fleet
 
 

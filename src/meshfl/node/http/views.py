@@ -128,7 +128,8 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
 def build_fleet_info(node: Node) -> schema.FleetInfo:
     epoch = node.host.newest_epoch
     policy = epoch.record.policy
-    rollbacks = {r.cluster_id: schema.RollbackInfo(r.version, r.state) for r in policy.rollbacks}
+    effective = filter(None, map(policy.get_rollback, epoch.cluster_indexes))
+    rollbacks = {r.cluster_id: schema.RollbackInfo(r.version, r.state) for r in effective}
     member_counts = count_serving_members(epoch)
     clusters = [
         schema.ClusterInfo(
