@@ -15,6 +15,9 @@ decoder of `readings.parquet` passes rows to the nodes instead of means, and so 
 **Failed attempt.** A prototype without segments parsed the whole file at each poll if a logger repeated its last row
 (1.4 s instead of 0.17 s for 8 million rows). It also took rows within one second for duplicates.
 
+**Later.** An independent test found that a withdrawn last step lost the file's cadence. The two steps before it are now
+read again too.
+
 **Cost.** CPU time of two alternating runs on a loaded machine:
 
 | Read | Before | After |

@@ -10,6 +10,9 @@ were unused.
 **Fix.** It keeps its earlier spelling, unless a present device has an equivalent one. One that the fleet never had is
 still normalized.
 
+**Failed attempt.** At first any equivalent text got the revoked spelling, so that none could be corrected. An independent
+test found that (`enroll_restores_revoked_spelling`). Only the exact text reuses it now.
+
 **Cost.** After any revocation, an enrollment decodes all specs and changes once.
 
 **Test.** `test_a_revoked_identifier_is_enrolled_again_in_its_spelling`.

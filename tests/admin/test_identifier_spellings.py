@@ -52,5 +52,8 @@ def test_a_revoked_identifier_is_enrolled_again_in_its_spelling(create_fleet):
         revoke_devices(state, ["pole\u00a07", "pole\u00a08"])
     run_command("device", "enroll", "pole\u00a07", *options)
     assert read_registry(fleet.state).device_ids[-1] == "pole\u00a07"
+    run_command("device", "revoke", "pole\u00a07", "--state", fleet.state)
+    run_command("device", "enroll", "pole 7", *options)
+    assert read_registry(fleet.state).device_ids[-1] == "pole 7"
     with pytest.raises(InputError, match="pole 8"):
         run_command("device", "enroll", "pole\u00a08", *options)

@@ -97,6 +97,16 @@ def test_a_repeated_last_row_costs_no_further_pass(tmp_path, small_chunks, monke
     assert expected.cadence and history.cadence == expected.cadence
 
 
+def test_a_withdrawn_last_step_leaves_the_earlier_cadence(tmp_path, small_chunks):
+    rows = format_series(range(35), interval=60)
+    path = write_fleet(tmp_path, {"a": rows}) / "readings/a.csv"
+    [expected] = read_histories(path, None, 900, tmp_path / "cache")
+    for load in (1, ""):
+        path.write_text(path.read_text() + format_rows([START + 3600], [load]))
+        [history] = read_histories(path, None, 900, tmp_path / "cache")
+    assert expected.cadence and history.cadence == expected.cadence
+
+
 @pytest.mark.parametrize(("ending", "expected"), [("", [9, 2]), ("\n", [9]), ("4", [9, 4])])
 def test_only_a_terminated_row_withdraws_a_reading(tmp_path, ending, expected):
     write_fleet(tmp_path, {"a": f"{format_series([9, 2])}2024-01-01T00:15:00Z,{ending}"})

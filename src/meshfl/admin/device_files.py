@@ -46,10 +46,12 @@ def open_device_ids(path: Path) -> Iterator[list[str]]:
 
 
 @contextmanager
-def open_new_devices(path: Path, existing_ids: Iterable[str | None]) -> Iterator[list[NewDevice]]:
+def open_new_devices(
+    path: Path, existing_ids: Iterable[str | None], revoked_ids: Container[str]
+) -> Iterator[list[NewDevice]]:
     """Like open_device_ids. A device may have several rows, each with further neighbors."""
     rows = _read_rows(path, ["device_id", "neighbors"], ["node", "address"])
-    rows = _resolve_identifiers(rows, existing_ids)
+    rows = _resolve_identifiers(rows, existing_ids, revoked_ids)
     devices: dict[str, NewDevice] = {}
     for location, device_id, neighbors, node, address in rows:
         earlier = devices.get(device_id, NewDevice(device_id, []))
@@ -65,10 +67,12 @@ def open_new_devices(path: Path, existing_ids: Iterable[str | None]) -> Iterator
         yield list(devices.values())
 
 
-def resolve_new_device(device: NewDevice, existing_ids: Iterable[str | None]) -> NewDevice:
+def resolve_new_device(
+    device: NewDevice, existing_ids: Iterable[str | None], revoked_ids: Container[str]
+) -> NewDevice:
     """Return `device` with its identifiers split and spelled as those of a row of a file."""
     row = _Row("", device.device_id, list(device.neighbor_ids), "", "")
-    [row] = _resolve_identifiers([row], existing_ids)
+    [row] = _resolve_identifiers([row], existing_ids, revoked_ids)
     return device._replace(device_id=row.device_id, neighbor_ids=row.neighbors)
 
 
@@ -98,9 +102,13 @@ def _read_rows(path: Path, required_names: list[str], optional_names: list[str])
     ]
 
 
-def _resolve_identifiers(rows: list[_Row], existing_ids: Iterable[str | None]) -> list[_Row]:
+def _resolve_identifiers(
+    rows: list[_Row], existing_ids: Iterable[str | None], revoked_ids: Container[str]
+) -> list[_Row]:
     """Split the neighbors, and give equivalent identifiers the fleet's spelling or a normal one."""
-    spellings = map_spellings(filter(None, existing_ids))
+    # Only the exact spelling reuses a revoked identifier, so that an enrollment can correct one.
+    reused_ids = (row.device_id for row in rows if row.device_id in revoked_ids)
+    spellings = map_spellings(chain(filter(None, existing_ids), reused_ids))
 
     def resolve_spelling(text: str) -> str:
         normalized = normalize_identifier(text)

@@ -93,11 +93,11 @@ class FleetIndex:
             message += f"; give the exact spelling for {format_names(list(map(ascii, matches)))}"
         raise FieldError(message, "device_id", device_id)
 
-    def list_known_identifiers(self) -> list[str]:
-        """Return the devices' identifiers, and the revoked ones that are equivalent to none."""
+    def find_reusable_identifiers(self) -> set[str]:
+        """Return the revoked identifiers that are equivalent to none of a present device."""
         groups = self._spellings.values() if None in self._registry.device_ids else ()
         unused_groups = (group for group in groups if self.devices.keys().isdisjoint(group))
-        return [*self.devices, *sorted(set().union(*unused_groups))]
+        return set().union(*unused_groups)
 
     @cached_property
     def _spellings(self) -> dict[str, set[str]]:

@@ -67,9 +67,10 @@ def run_enroll(
     if (device_id is None) == (path is None) or (path and (neighbors or node or address)):
         raise InputError("give either DEVICE_ID with --neighbors, or --from FILE")
     with change_fleet(state, urls) as operator:
-        known_ids = FleetIndex(operator.registry).list_known_identifiers()
+        known_ids = operator.registry.device_ids
+        revoked_ids = FleetIndex(operator.registry).find_reusable_identifiers()
         if path:
-            with open_new_devices(path, known_ids) as devices:
+            with open_new_devices(path, known_ids, revoked_ids) as devices:
                 entries = enroll_devices(operator, devices, api_port)
             print(f"Enrolled devices: {len(entries):,}. Their nodes: {len(set(entries)):,}.")
             if any(device.node_name is None for device in devices):
@@ -82,7 +83,7 @@ def run_enroll(
                 )
             return
         device = resolve_new_device(
-            NewDevice(device_id or "", neighbors or (), node, address), known_ids
+            NewDevice(device_id or "", neighbors or (), node, address), known_ids, revoked_ids
         )
         [entry] = enroll_devices(operator, [device], api_port)
         print(f"Enrolled {device.device_id} on {entry.name} ({entry.api_url}).")

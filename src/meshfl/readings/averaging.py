@@ -79,6 +79,9 @@ class StepAverager:
             self._add_block(_Block(means, counts, self._select_final_timestamps(timestamps[rows])))
             steps, timestamps, loads = steps[~is_inside], timestamps[~is_inside], loads[~is_inside]
 
+    def get_end_step(self) -> int:
+        return max((block.means.end_step for block in self._blocks.values()), default=0)
+
     def get_counts(self, steps: NDArray[np.int64]) -> NDArray[np.int64]:
         """Return the number of readings in each of the ascending `steps`."""
         counts = np.zeros(len(steps), np.int64)

@@ -26,6 +26,18 @@ def rebuild_revisited_steps(
     averagers: Mapping[str, StepAverager], read_rows: Callable[[DeviceSteps], Iterable[DeviceRows]]
 ) -> None:
     """`read_rows` yields at least the added rows of the given steps, in the file's order."""
+    end_steps = {a: a.get_end_step() for a in averagers.values() if len(a.revisited_steps)}
+    _rebuild_steps(averagers, read_rows)
+    for averager, previous_end_step in end_steps.items():
+        # After a withdrawal of the last step, the cadence needs the timestamps of the two before.
+        if (end_step := averager.get_end_step()) < previous_end_step:
+            averager.revisited_steps = np.arange(end_step - 2, end_step)
+    _rebuild_steps(averagers, read_rows)
+
+
+def _rebuild_steps(
+    averagers: Mapping[str, StepAverager], read_rows: Callable[[DeviceSteps], Iterable[DeviceRows]]
+) -> None:
     for steps in _split_passes(averagers):
         records: dict[str, bytearray] = defaultdict(bytearray)
         for device_id, timestamps_us, loads in read_rows(steps):
