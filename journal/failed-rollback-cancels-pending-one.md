@@ -9,7 +9,7 @@
 **Fix.** A pending rollback stays until a later one commits. The proposer tries the newest that has not failed. Applying them one per epoch was
 rejected on paper: the rollback of a paused cluster would block all later changes.
 
-**Cost.** One more epoch after such a failure. The command of the later rollback waits for the earlier one.
+**Cost.** One more epoch after such a failure.
 
 **Regression.** At first the status showed the newest rollback, so the earlier command reported a failure and then took effect
 (`pending_rollback_reported_as_failed`, from an independent test of this fix). It now shows the one in effect, and a command compares

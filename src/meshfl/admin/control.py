@@ -242,15 +242,19 @@ def _wait_for_directive(
             chain_hashes = list_chain_hashes(state.registry.changes)
             if fleet.change_conflict and applied_hash not in chain_hashes:
                 raise ChangeConflictError("the change has not taken effect")
-        if applied_hash in chain_hashes[change_count:] and not _is_pending(fleet, directive):
+        if applied_hash in chain_hashes[change_count:] and not _is_pending(
+            fleet, directive, is_newest=applied_hash == chain_hashes[change_count]
+        ):
             return fleet
         if time.monotonic() >= deadline:
             return None
         time.sleep(POLL_SECONDS)
 
 
-def _is_pending(fleet: FleetInfo, directive: Directive) -> bool:
+def _is_pending(fleet: FleetInfo, directive: Directive, *, is_newest: bool) -> bool:
+    """If `directive` is the newest change, another rollback is shown only after it has failed."""
     return isinstance(directive, Rollback) and any(
-        c.cluster_id == directive.cluster_id and c.rollback and c.rollback.state == "pending"
+        c.rollback.state == "pending" and (c.rollback.version == directive.version or not is_newest)
         for c in fleet.clusters
+        if c.cluster_id == directive.cluster_id and c.rollback
     )
