@@ -8,7 +8,8 @@ load and a file of its export were netted.
 **Fix.** That guess is deleted, so the overlap is refused. An import that is itself negative by the
 export is refused too.
 
-**Cost.** To be netted with a file of export, a file must name import or consumption in its header.
+**Cost.** To be netted with a file of export, a file must name import or consumption in its header,
+or the export needs `--subtract-column`.
 
 **Test.** `test_an_export_file_is_not_subtracted_from_an_undirected_load` in
 `tests/readings/test_import_exact_names.py`.

@@ -7,11 +7,12 @@ multiplied all loads by 1,000. Its leads showed that `Zone,A,W` was taken for a 
 **Cause.** A title's symbol was applied unless it matched a known spelling of an amount, and then it was
 dropped silently.
 
-**Fix.** Those patterns are deleted. A title or a text column states a unit only after a label such as
-`Unit`, or without an unknown word or a number other than a date. Any other symbol is refused, unless
-the file states its unit elsewhere. A row of units has no unknown label.
+**Fix.** A title states a unit only after a label such as `Unit`, or after a quantity. A labeled rating of
+power is reported and not applied. So is a `Total` of energy, unless the values add up to it. That, and
+any other symbol, is refused if the file states no unit elsewhere. A first attempt refused ratings and
+totals too, which failed the script's control.
 
-**Cost.** Above a header without a unit, `Lastgang in kWh` and `Rated power;2 MW` need `--unit`. The
-latter is the script's control, which cannot be told from `Channel;2 MW`.
+**Cost.** Above a header without a unit, `Annual consumption;3500 kWh` needs `--unit`. Still open: energy
+below the total of another period is read as kW, with a finding. That file cannot be told from the control.
 
 **Test.** `test_an_inexact_unit_needs_the_flag` in `tests/readings/test_import_exact_names.py`.

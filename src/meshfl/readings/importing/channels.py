@@ -1,5 +1,6 @@
 """Nets the channels of one meter: imports minus exports, over any tariff registers."""
 
+import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import reduce
@@ -9,7 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.errors import InputError
-from meshfl.readings.importing.exact_names import find_channel_direction, resembles_outflow_channel
+from meshfl.readings.importing.exact_names import (
+    find_channel_direction,
+    find_joint_directions,
+    resembles_outflow_channel,
+)
 from meshfl.readings.importing.options import ImportOptions, MissingChannelPolicy
 from meshfl.readings.importing.records import Channel, Meter, RawReadings, SeriesKey
 from meshfl.readings.importing.vocabulary import (
@@ -192,8 +197,13 @@ def _refuse_total(device_id: str, channels: dict[Channel, Meter], options: Impor
         if names_single_part(channel.name):
             # A name such as "L1+L2+L3" or "3-phase" is shown to be a total by its values alone.
             parts = _add_meters(others.values())
+            # "L1" beside only "L2" and "L3" is a part, even if it equals their sum.
+            families = {re.sub(r"[1-9]|\b[ABC]\b", "1", other.name) for other in channels}
             is_total = (
-                len(others) > 1 and _includes_load(total, parts) and _includes_load(parts, total)
+                len(others) > 1
+                and len(families) > 1
+                and _includes_load(total, parts)
+                and _includes_load(parts, total)
             )
         else:
             # No name says that the two add up: "Peak demand" beside "Import" may be its maximum.
@@ -218,7 +228,7 @@ def _includes_load(total: Meter, part: Meter) -> bool:
 def _select_subtracted(device_id: str, names: set[str], options: ImportOptions) -> set[str]:
     """Return the channels to subtract. Options decide first, then an exact direction."""
     unlisted = sorted(names.difference(options.subtract_channels, options.add_channels, [""]))
-    directions = {name: find_channel_direction(name) for name in unlisted}
+    directions = find_joint_directions(names - {""}, find_channel_direction)
     adds_other_names = len(names) == 1 or options.subtract_channels
     unknown = [
         name

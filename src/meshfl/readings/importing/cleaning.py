@@ -71,7 +71,10 @@ class Cleaner:
     def _group_series(self) -> deque[dict[SeriesKey, RawSeries]]:
         """Return the series of each meter whose times are comparable before they are localized."""
         groups: dict[tuple[str, str, bool], dict[SeriesKey, RawSeries]] = defaultdict(dict)
-        for key, series in self._select_series(dict(self._readings.take_series())).items():
+        are_totals = bool(self._options.has_register_totals)
+        for key, series in self._select_series(
+            dict(self._readings.take_series(are_totals))
+        ).items():
             group = groups[key.device_id, key.label, bool(series.clocks.any())]
             group[key] = self._locator.prepare_series(key, series)
         return deque(groups.values())
@@ -139,6 +142,7 @@ class Cleaner:
             localized = self._locator.locate_totals(key, series)
         else:
             if unit in ENERGY_UNITS:
+                self._check_stated_interval(key, measure_lengths())
                 loads *= 3600 / measure_lengths()
                 for length in np.unique(measure_lengths()):
                     self._readings.add_note(f"Converted {unit} per {length / 60:g} minutes to kW.")
@@ -157,6 +161,16 @@ class Cleaner:
             self._readings.counts[description] += int(is_counted.sum())
         is_kept = is_valid & ~localized.is_skipped
         return Meter(localized.timestamps[is_kept], loads[is_kept])
+
+    def _check_stated_interval(self, key: SeriesKey, lengths: NDArray[np.int64]) -> None:
+        if not key.unit_seconds or self._options.interval_minutes:
+            return
+        if len(others := lengths[lengths != key.unit_seconds]):
+            raise InputError(
+                f"{key.source}: the unit is energy per {key.unit_seconds / 60:g} minutes, but rows "
+                f"of meter {key.device_id!r} are {others[0] / 60:g} minutes apart; pass "
+                "--interval-minutes with the time that one value covers"
+            )
 
     def _choose_unit(
         self, key: SeriesKey, measure_lengths: Callable[[], NDArray[np.int64]]
@@ -203,9 +217,9 @@ class Cleaner:
         if options.missing_channel is None and len(overlap := np.intersect1d(timestamps, gaps)):
             raise InputError(
                 f"meter {device_id!r} has values at {format_timestamp(overlap[0])} in two files, "
-                "one of them without import or without export; merge these files, name their "
-                "columns Import and Export, or pass --missing-channel gap to skip the "
-                "incomplete rows"
+                "one of them without import or without export; pass the export's column as "
+                "--subtract-column if the other file holds only import, or --missing-channel gap "
+                "to discard the incomplete rows if it holds the net load"
             )
         total_count = len(np.union1d(timestamps, gaps))
         count_incomplete_intervals(device_id, len(gaps), total_count, options, self._readings)

@@ -13,6 +13,7 @@ from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.exact_names import names_only_load
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
+from meshfl.readings.importing.unit_evidence import holds_only_units
 from meshfl.readings.importing.units import find_declared_unit, names_other_quantity
 from meshfl.readings.importing.vocabulary import TIMESTAMP_NAMES, UNIT_NAMES, fold_name
 from meshfl.readings.tables import TableFile, open_table, split_line
@@ -37,14 +38,9 @@ class Columns:
                 self.names.pop(self.get_index(name), None)
 
     def get_index(self, name: str) -> int:
-        """Return the column that an option names. "A+" and "A-" differ only in punctuation."""
-        if self.table.names.count(name) == 1:
-            return self.table.names.index(name)
-        # A row of units has extended the names.
-        extended = [i for i, other in enumerate(self.table.names) if other.startswith(f"{name} (")]
-        if len(extended) == 1 and self.table.find_column(name) is None:
-            return extended[0]
-        return self.table.require_column(name)
+        """Return the column that an option names."""
+        index = _find_named_column(self.table, name)
+        return self.table.require_column(name) if index is None else index
 
     def get_sample(self, index: int) -> list[str]:
         """Return the column's first distinct cells, without those that stand for a gap."""
@@ -80,6 +76,42 @@ class Columns:
         return InputError(
             f"{self.table.display_name}: cannot choose among the columns {names[:12]}; pass {flag}"
         )
+
+
+def _find_named_column(table: TableFile, name: str) -> int | None:
+    # "A+" and "A-" differ only in punctuation.
+    if table.names.count(name) == 1:
+        return table.names.index(name)
+    # A row of units has extended the names.
+    extended = [i for i, other in enumerate(table.names) if other.startswith(f"{name} (")]
+    index = table.find_column(name)
+    return extended[0] if index is None and len(extended) == 1 else index
+
+
+def remove_absent_columns(
+    table: TableFile, options: ImportOptions
+) -> tuple[ImportOptions, list[str]]:
+    """Return `options` without the flags that name no column of `table`, and the removed names.
+
+    A sum of columns stays whole, so a table with only some of its terms is refused.
+    """
+    absent: list[str] = []
+
+    def select_present(*names: str) -> tuple[str, ...]:
+        if any(_find_named_column(table, name) is not None for name in names):
+            return names
+        absent.extend(names)
+        return ()
+
+    channel = options.channel_column
+    present = replace(
+        options,
+        value_columns=select_present(*options.value_columns),
+        subtract_columns=select_present(*options.subtract_columns),
+        ignore_columns=tuple(filter(select_present, options.ignore_columns)),
+        channel_column=channel if channel and select_present(channel) else None,
+    )
+    return present, absent
 
 
 def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list[str]]:
@@ -119,9 +151,14 @@ def _has_column_units(table: TableFile, line: str) -> bool:
     if len(cells) != len(table.names) or len(units) < 2 or not any(map(find_declared_unit, units)):
         return False
     # In "Zone,A,W", the label makes the symbols names. That of a unit row may be a date format.
-    labels = (cell for cell in cells if cell not in units)
+    labels = [cell for cell in cells if cell and cell not in units]
+    if labels == cells[:1] and holds_only_units(cells[0], cells):
+        return True
     return all(
-        names_only_load(cell, *UNIT_NAMES, *TIMESTAMP_NAMES, "[dmyhstj]+") for cell in labels
+        names_only_load(
+            cell, *UNIT_NAMES, *TIMESTAMP_NAMES, "[dmyhstj]+|measure(ment)?|engineering"
+        )
+        for cell in labels
     )
 
 

@@ -3,18 +3,13 @@
 import re
 from dataclasses import dataclass
 
-import numpy as np
-
 from meshfl.errors import InputError
-from meshfl.readings.cells import encode_text, parse_text
+from meshfl.readings.cells import parse_text
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
-from meshfl.readings.importing.exact_names import (
-    find_exact_direction,
-    names_only_flow,
-    resembles_outflow_channel,
-)
-from meshfl.readings.importing.headers import Columns, open_export
+from meshfl.readings.importing.direction_texts import find_direction_columns, states_export
+from meshfl.readings.importing.exact_names import has_outflow_word, names_only_load
+from meshfl.readings.importing.headers import Columns, open_export, remove_absent_columns
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
@@ -22,14 +17,15 @@ from meshfl.readings.importing.time_columns import (
     take_timestamp_column,
 )
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit, find_title_units
+from meshfl.readings.importing.titles import TitleAmount, parse_titles, states_scale
+from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit, holds_only_units
 from meshfl.readings.importing.units import (
     find_declared_unit,
     names_other_quantity,
     states_amount,
 )
 from meshfl.readings.importing.value_columns import ValueColumns, take_value_columns
-from meshfl.readings.importing.vocabulary import Direction, find_direction
+from meshfl.readings.importing.vocabulary import find_direction
 from meshfl.readings.tables import TableFile
 
 
@@ -43,9 +39,16 @@ class Layout:
     device: int | None
     channel: int | None
     unit: int | None
+    # No cell of the column `unit` is a name.
+    has_only_units: bool
     # What the title lines or a column of remarks say about all rows.
     title_units: list[UnitMention]
+    title_amounts: list[TitleAmount]
     zone_remark: str | None
+    # Cells and title lines that resemble export or generation, but change no sign.
+    outflow_remarks: list[str]
+    # The columns that the options name, but that only other tables may have.
+    absent_columns: list[str]
     # The columns with numbers that no role and no option names.
     unused_numeric_columns: list[int]
 
@@ -68,6 +71,38 @@ class Layout:
 
 def detect_layout(export: Export, options: ImportOptions) -> Layout:
     table, title_lines = open_export(export, options)
+    present, absent = remove_absent_columns(table, options)
+    try:
+        layout = _assign_roles(table, title_lines, present, absent)
+    except InputError as error:
+        if not absent:
+            raise
+        raise InputError(f"{error}; it has no column {absent[0]!r}") from error
+    if absent and _may_replace_absent_column(layout, present):
+        for name in (name for name in absent if name not in options.ignore_columns):
+            table.require_column(name)
+    return layout
+
+
+def _may_replace_absent_column(layout: Layout, options: ImportOptions) -> bool:
+    """Return whether a column that `options` do not name is unused or has no exact name."""
+    names, values = layout.table.names, layout.values
+    if not all(names_other_quantity(names[index]) for index in layout.unused_numeric_columns):
+        return True
+    if options.value_columns or layout.times.offsets:
+        return False
+    detected = set(values.indexes).difference(values.subtracted)
+    is_detected_export = not (detected or options.subtract_columns)
+    return (
+        values.are_meters
+        or is_detected_export
+        or not all(names_only_load(names[index], vocabulary.IMPORT_WORDS) for index in detected)
+    )
+
+
+def _assign_roles(
+    table: TableFile, title_lines: list[str], options: ImportOptions, absent_columns: list[str]
+) -> Layout:
     columns = Columns(table, options)
     timestamp = take_timestamp_column(columns, options)
     device = None
@@ -76,11 +111,16 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
         device = columns.take_column(options.device_column, device_names, "--device-column")
     channel_names = vocabulary.CHANNEL_NAMES
     channel = columns.take_column(options.channel_column, channel_names, "--channel-column")
+    outflow_remarks: list[str] = []
     if channel is None:
-        channel = columns.take_single(_find_direction_columns(columns, device), "--channel-column")
+        candidates, outflow_remarks = find_direction_columns(columns, device)
+        channel = columns.take_single(candidates, "--channel-column")
     unit = columns.take_column(None, vocabulary.UNIT_NAMES, "--ignore-column")
     if unit is None:
         unit = columns.take_single(_find_unit_columns(columns), "--ignore-column")
+    has_only_units = unit is not None and holds_only_units(
+        table.names[unit], columns.get_sample(unit)
+    )
     times = take_time_columns(columns, timestamp, options)
     if device is not None and not options.device_column:
         _refuse_row_numbers(columns, device, times)
@@ -90,20 +130,46 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
             f"{table.display_name} says {end_remark!r}; "
             "pass --interval-label end or --interval-label start"
         )
+    if not options.unit and (scale_remark := next(filter(states_scale, title_lines), None)):
+        raise InputError(
+            f"{table.display_name} says {scale_remark[:80]!r}, so the unit may have a multiplier; "
+            "pass --unit, after converting the values if no unit fits"
+        )
     if times.offsets:
         values = ValueColumns(list(times.offsets))
     else:
         values = take_value_columns(columns, device is not None, options)
-    title_units = [unit for line in title_lines for unit in find_title_units(line)]
-    remarks = [cell for index in columns.names for cell in columns.get_sample(index)[:1]]
-    title_units += [
-        unit for cell in filter(states_amount, remarks) for unit in find_title_units(cell)
+    if channel is None and not (values.subtracted or options.value_columns):
+        value_name = table.names[values.indexes[0]]
+        if len(values.indexes) == 1 and not find_direction(value_name):
+            _refuse_export_title(table, title_lines, value_name)
+        outflow_remarks += filter(has_outflow_word, title_lines)
+    cells = [
+        (name, cell) for i, name in columns.names.items() for cell in columns.get_sample(i)[:1]
     ]
+    remarks = [cell for _, cell in cells]
+    title_units, title_amounts = parse_titles(
+        [*title_lines, *(f"{name};{cell}" for name, cell in cells if states_amount(cell))]
+    )
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
     zone_remark = zone_remark or _find_zone_cell(columns, options)
     numeric = columns.find_by_content(lambda cell: re.fullmatch(r"[-+]?[\d.,]+", cell))
     unused = sorted(set(numeric).difference(values.indexes, columns.find_by_content(is_date_like)))
-    return Layout(table, times, values, device, channel, unit, title_units, zone_remark, unused)
+    return Layout(
+        table,
+        times,
+        values,
+        device,
+        channel,
+        unit,
+        has_only_units,
+        title_units,
+        title_amounts,
+        zone_remark,
+        outflow_remarks,
+        absent_columns,
+        unused,
+    )
 
 
 def _refuse_row_numbers(columns: Columns, device: int, times: TimeColumns) -> None:
@@ -126,47 +192,12 @@ def _refuse_row_numbers(columns: Columns, device: int, times: TimeColumns) -> No
     )
 
 
-def _find_direction_columns(columns: Columns, device: int | None) -> list[int]:
-    """Return the columns whose cells are exact directions. Refuse those that resemble one."""
-    indexes = []
-    for index in columns.find_by_content(lambda cell: not re.fullmatch(r"\w?[-\d,]*\.?\d*", cell)):
-        cells = [cell for cell in columns.get_sample(index) if not names_other_quantity(cell)]
-        if not (outflows := list(filter(resembles_outflow_channel, cells))):
-            continue
-        has_import = Direction.IMPORT in map(find_direction, cells)
-        # A text that is constant for each meter may describe it, as a department "Export" does.
-        is_channel = has_import and _varies_within_meter(columns.table, device, index)
-        if all(map(find_exact_direction, cells)) and (
-            is_channel or all(map(find_remark_unit, outflows))
-        ):
-            indexes.append(index)
-        elif suspects := [
-            cell
-            for cell in outflows
-            if is_channel or find_remark_unit(cell) or names_only_flow(cell)
-        ]:
-            inexact = [cell for cell in cells if not find_exact_direction(cell)]
-            examples = " and ".join(map(repr, dict.fromkeys([suspects[0], *inexact[:1]])))
-            raise InputError(
-                f"{columns.table.display_name}: column {columns.names[index]!r} says "
-                f"{examples}; pass it as --channel-column to import "
-                "negative load, or as --ignore-column"
-            )
-    return indexes
-
-
-def _varies_within_meter(table: TableFile, device: int | None, column: int) -> bool:
-    """Return whether one meter has two texts in `column`, which has several in the whole table."""
-    if device is None:
-        return True
-    first_cells: dict[str, str] = {}
-    for chunk in table.read_chunks([device, column]):
-        (meters, meter_codes), (cells, cell_codes) = map(encode_text, chunk)
-        for code in np.unique(meter_codes.astype(np.int64) * len(cells) + cell_codes).tolist():
-            meter, cell = meters[code // len(cells)], cells[code % len(cells)]
-            if cell and first_cells.setdefault(meter, cell) != cell:
-                return True
-    return False
+def _refuse_export_title(table: TableFile, title_lines: list[str], value_name: str) -> None:
+    for line in filter(states_export, title_lines):
+        raise InputError(
+            f"{table.display_name} says {line[:80]!r}; pass column {value_name!r} as "
+            "--subtract-column to import it as negative load, or as --value-column to keep its sign"
+        )
 
 
 def _find_unit_columns(columns: Columns) -> list[int]:

@@ -11,8 +11,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from meshfl.readings.importing.options import IntervalLabel, Unit
-from meshfl.readings.importing.second_fractions import average_rounded_rows
+from meshfl.readings.importing.second_fractions import average_rounded_rows, interpolate_totals
 from meshfl.readings.importing.units import MissingUnit
+from meshfl.readings.tables import TableFile
 
 EMPTY_VALUES = "empty or infinite values, left as gaps"
 
@@ -58,6 +59,8 @@ class SeriesKey(NamedTuple):
     shares_rows: bool = False
     # The header names import, so the series is no net load.
     is_named_import: bool = False
+    # The interval that a unit such as "kWh/30min" states.
+    unit_seconds: int | None = None
 
 
 class Meter(NamedTuple):
@@ -89,6 +92,8 @@ class RawReadings:
         # Evidence of the time zone.
         self.declared_zones: set[str] = set()
         self.offset_samples: list[datetime] = []
+        # The first table, and the columns of the options that no table so far has.
+        self._absent_columns: tuple[TableFile, list[str]] | None = None
         self._codes: dict[SeriesKey, int] = {}
         self._chunks: list[tuple[NDArray[np.generic], ...]] = []
 
@@ -99,6 +104,17 @@ class RawReadings:
     def add_finding(self, finding: str) -> None:
         if finding not in self.findings:
             self.findings.append(finding)
+
+    def record_absent_columns(self, table: TableFile, names: list[str]) -> None:
+        first_table, absent = self._absent_columns or (table, names)
+        self._absent_columns = first_table, [name for name in absent if name in names]
+
+    def check_absent_columns(self) -> None:
+        """After the last table, refuse an option that names a column of none."""
+        if self._absent_columns:
+            table, names = self._absent_columns
+            for name in names:
+                table.require_column(name)
 
     def add_chunk(
         self,
@@ -118,7 +134,7 @@ class RawReadings:
         """Return the keys of all series in file order."""
         return list(self._codes)
 
-    def take_series(self) -> Iterator[tuple[SeriesKey, RawSeries]]:
+    def take_series(self, are_totals: bool) -> Iterator[tuple[SeriesKey, RawSeries]]:
         """Yield each series once, with its readings in file order."""
         if not self._chunks:
             return
@@ -134,7 +150,10 @@ class RawReadings:
         for key, (start, stop) in zip(self._codes, pairwise(bounds.tolist()), strict=True):
             series = RawSeries(*(column[start:stop] for column in columns))
             if (errors := rounding_errors[start:stop]).any():
-                is_kept, means = average_rounded_rows(series.seconds, errors, series.values)
+                values = series.values
+                if are_totals:
+                    values = interpolate_totals(series.seconds, errors, values)
+                is_kept, means = average_rounded_rows(series.seconds, errors, values)
                 series = series.select_rows(is_kept)._replace(values=means)
             if start < stop:
                 yield key, series

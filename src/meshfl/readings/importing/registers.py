@@ -24,10 +24,6 @@ _MIN_DRIFT_SHARE = 0.25
 _MIN_REPEATED_FALLS = 3
 # A net register was reset if it falls by this many times the 90% quantile of those falls.
 _MIN_RESET_FALLS = 10
-# A change of this many times the register's largest load is another meter's or a faulty total.
-_MIN_JUMP_RATIO = 20
-# One meter swap, and a faulty total at each end.
-_MAX_JUMP_COUNT = 3
 # Energy over a longer gap than this, or than the meter's interval, has no known time.
 _MAX_SPAN_SECONDS = 3600
 
@@ -103,19 +99,6 @@ def _find_discontinuities(values: NDArray[np.float64]) -> NDArray[np.bool_]:
     return is_discontinuity
 
 
-def _find_jumps(changes: NDArray[np.float64], spans: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """Return which `changes` in kWh are far above every load that lasts two intervals.
-
-    A replaced meter, or a faulty first or last total, moves the register once without a return.
-    """
-    rates = np.abs(changes) / spans
-    sustained_rate = np.minimum(rates[:-1], rates[1:]).max(initial=0)
-    is_jump = (rates > _MIN_JUMP_RATIO * sustained_rate) & (np.abs(changes) > _MIN_REGISTER_LEVEL)
-    # A coarse register, or a load that runs in pulses, moves only or often by such changes.
-    is_rare = sustained_rate > 0 and is_jump.sum() <= _MAX_JUMP_COUNT
-    return np.where(is_rare, is_jump, False)
-
-
 def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
     """Return the mean kW from each of the sorted, distinct `totals` in kWh until the next one."""
     timestamps, values = totals
@@ -124,7 +107,5 @@ def convert_totals(totals: Meter, readings: RawReadings) -> Meter:
     is_gap = spans > max(_MAX_SPAN_SECONDS, 1.5 * (measure_interval(timestamps) or 0))
     readings.counts["intervals in which a register was reset, left as gaps"] += int(is_reset.sum())
     readings.counts["increases of a register over a gap, left as gaps"] += int(is_gap.sum())
-    is_jump = _find_jumps(np.where(is_reset | is_gap, 0, changes), spans)
-    readings.counts["jumps of a register, as at a meter swap, left as gaps"] += int(is_jump.sum())
-    is_kept = ~(is_reset | is_gap | is_jump)
+    is_kept = ~(is_reset | is_gap)
     return Meter(timestamps[:-1][is_kept], (changes * 3600 / spans)[is_kept])

@@ -11,6 +11,8 @@ from meshfl.readings.cells import cast_microseconds, parse_text
 _FRACTION_PATTERN = r"(?::\d\d[.,]|^1\d{9}\.?)(?P<digits>\d\d?)"
 # Closer rows may be one poll of several meters or channels, and so remain duplicates.
 _MIN_DISTANCE_CENTISECONDS = 50
+# From this interval on, rounding to seconds changes the load of an interval by at most 1%.
+_MIN_COARSE_SECONDS = 100
 
 
 def parse_rounding_errors(column: pa.Array) -> NDArray[np.int8]:
@@ -34,3 +36,21 @@ def average_rounded_rows(
     with np.errstate(invalid="ignore"):
         means = np.bincount(groups, np.where(has_value, values, 0)) / np.bincount(groups, has_value)
     return is_first, means
+
+
+def interpolate_totals(
+    seconds: NDArray[np.int64], rounding_errors: NDArray[np.int8], totals: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the `totals` of a register at the rounded `seconds`. A zero may be a placeholder."""
+    rows = np.flatnonzero(np.isfinite(totals) & (totals != 0))
+    times, first_rows, indexes = np.unique(
+        100 * seconds[rows] + rounding_errors[rows], return_index=True, return_inverse=True
+    )
+    if len(times) < 3 or np.median(np.diff(times)) >= 100 * _MIN_COARSE_SECONDS:
+        return totals
+    slopes = np.diff(totals[rows[first_rows]]) / np.diff(times)
+    # The minmod limiter keeps a reset or a faulty total from spreading to the adjacent rows.
+    limited = np.median([slopes[:-1], slopes[1:], np.zeros(len(slopes) - 1)], axis=0)
+    result = totals.copy()
+    result[rows] -= rounding_errors[rows] * np.pad(limited, 1, "edge")[indexes]
+    return result

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
+from meshfl.errors import InputError
 from meshfl.readings.cells import (
     NO_TIMESTAMP,
     check_present,
@@ -37,6 +38,7 @@ from meshfl.readings.importing.unit_evidence import (
 )
 from meshfl.readings.importing.units import (
     MissingUnit,
+    find_interval_seconds,
     find_unit,
     names_other_quantity,
     strip_unit_suffix,
@@ -71,6 +73,7 @@ class TableReader:
         self._interval = layout.times.numbered_seconds or measure_interval(self._offsets)
         self._header_units = self._find_header_units()
         self._keys: dict[tuple[str, str, str], list[SeriesKey]] = {}
+        self._value_sum = 0.0
 
     @property
     def has_meter_identifiers(self) -> bool:
@@ -79,6 +82,12 @@ class TableReader:
     def read_rows(self) -> None:
         layout = self._layout
         self._readings.add_note(layout.describe_roles())
+        self._readings.record_absent_columns(self._table, layout.absent_columns)
+        if layout.outflow_remarks:
+            self._readings.add_note(
+                f"Text such as {layout.outflow_remarks[0][:80]!r} was not taken as a direction "
+                "(--channel-column, --subtract-column)."
+            )
         columns = layout.list_used_columns()
         unused = sorted(set(range(len(self._table.names))).difference(columns))
         if names := [name for index in unused if (name := self._table.names[index])]:
@@ -96,6 +105,22 @@ class TableReader:
             if len(arrays[0]):
                 self._read_chunk(chunk)
         self._times.check_label()
+        self._check_title_amounts()
+
+    def _check_title_amounts(self) -> None:
+        """Before kW is assumed, refuse values that add up to a total of energy. Report the rest."""
+        units = {key.unit for keys in self._keys.values() for key in keys}
+        if self._options.unit or MissingUnit.UNSTATED not in units:
+            return
+        for amount in self._layout.title_amounts:
+            if amount.is_sum(self._value_sum):
+                raise InputError(
+                    f"{self._table.display_name}: the values add up to {amount.line[:80]!r}, "
+                    "so they may be energy; pass --unit"
+                )
+            self._readings.add_finding(
+                f"an amount in {amount.unit} was not taken as the unit of the values (--unit)"
+            )
 
     def _read_chunk(self, chunk: Chunk) -> None:
         layout = self._layout
@@ -108,6 +133,8 @@ class TableReader:
                 {index: cells.take(rows) for index, cells in chunk.items()},
                 values[rows],
             )
+        if layout.title_amounts:
+            self._value_sum += float(values.sum(where=np.isfinite(values)))
         seconds, clocks = self._times.parse_chunk(chunk)
         is_blank = seconds == NO_TIMESTAMP
         check_present(self._table, is_blank[:, None], values, "timestamp")
@@ -209,10 +236,15 @@ class TableReader:
             suffix = header.removeprefix(strip_unit_suffix(header))
             quantity = suffix if index in values.homonyms else header
             mention = self._header_units[index]
-            unit = self._find_stated_unit(unit_cell, channel_cell, quantity, mention)
+            unit, unit_seconds = self._find_stated_unit(unit_cell, channel_cell, quantity, mention)
             if values.are_meters and mention and (mention.is_explicit or mention.unit == unit):
                 meter = strip_unit_suffix(meter)
             is_named_net = has_word(quantity, r"net|netto\w*")
+            # With --subtract-column, a table without that column lacks the export.
+            lacks_export = bool(self._options.subtract_columns) and not (
+                values.subtracted or channel_cell
+            )
+            is_import = lacks_export or find_direction(quantity) == Direction.IMPORT
             key = SeriesKey(
                 source=self._table.display_name,
                 device_id=meter or normalize_identifier(self._export.default_device_id),
@@ -224,7 +256,8 @@ class TableReader:
                 is_named_register=has_word(quantity, REGISTER_WORDS),
                 has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
                 shares_rows=values.are_meters and len(indexes) > 1,
-                is_named_import=find_direction(quantity) == Direction.IMPORT and not is_named_net,
+                is_named_import=is_import and not is_named_net,
+                unit_seconds=unit_seconds,
             )
             keys.append(key)
         return keys
@@ -239,23 +272,23 @@ class TableReader:
 
     def _find_stated_unit(
         self, cell: str, channel: str, header: str, header_unit: UnitMention | None
-    ) -> Unit | MissingUnit:
+    ) -> tuple[Unit | MissingUnit, int | None]:
+        """Return the unit, and the seconds of an interval that it states."""
         if any(map(names_other_quantity, (f"({cell})", channel))):
-            return MissingUnit.OTHER_QUANTITY
+            return MissingUnit.OTHER_QUANTITY, None
         if cell and not (find_unit(cell) or self._options.unit):
             raise self._table.build_value_error(
                 cell, f"is not one of the units {', '.join(Unit)}; remove those rows or pass --unit"
             )
-        unit_header = "" if self._layout.unit is None else self._table.names[self._layout.unit]
-        cell_unit = find_cell_unit(cell, unit_header)
+        cell_unit = find_cell_unit(cell, self._layout.has_only_units)
         row_units = [unit for unit in (cell_unit, find_channel_unit(channel)) if unit]
         if not row_units and names_other_quantity(header) and not self._layout.values.are_meters:
-            return MissingUnit.OTHER_QUANTITY
+            return MissingUnit.OTHER_QUANTITY, None
         mentions = [*row_units, *filter(None, [header_unit])]
         titles, source = self._layout.title_units, self._table.display_name
         if chosen := choose_unit(mentions, titles, self._options.unit, source):
             if chosen in titles:
                 self._readings.add_note(f"A title line names the unit {chosen.unit} (--unit).")
-            return chosen.unit
+            return chosen.unit, find_interval_seconds(chosen.text)
         is_energy = has_word(header, ENERGY_WORDS)
-        return MissingUnit.UNSTATED_ENERGY if is_energy else MissingUnit.UNSTATED
+        return (MissingUnit.UNSTATED_ENERGY if is_energy else MissingUnit.UNSTATED), None

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 from meshfl.errors import InputError
@@ -25,12 +26,22 @@ _QUANTITY_WORDS = (
 )
 # In "kW_H", "kW HR" and "kW hour average", the second word may be no part of the unit.
 _DETACHED_HOUR = re.compile(r"((?i:w_h(rs?|ours?)?|w hour)|[Ww] HR?)(?![^\W_])")
-# As in "Load (1000 kW)" and "Load (kW x 10)", but not in "(1.8.0 kWh)".
-_MULTIPLIER = re.compile(r"(?i)[(\[][x\s]*\d+([.,]\d+)?\s*[km]?wh?\b|\b[km]?wh?\s*[x*\u00d7]\s*\d")
-_FIELD_SEPARATOR = re.compile(r"[;,|\t]")
-# As in "Meter;7;Unit;kWh".
-_LABELED_UNIT = re.compile(
-    rf"(?i)(?:^|[;,|\t])\W*(?:{vocabulary.UNIT_NAMES[0]})\W*[:;,=|\t](?P<unit>[^;,|\t]+)"
+_SYMBOL = r"[km]?wh?(?![^\W_])"
+_POWER_OF_TEN = r"(?:1(?:[,.'\u2019 ]?0)+|0[.,]0*1)(?![.,]?\d)"
+# As in "Load (250 kW)" and the unit "1000 kW", but not in "(1.8.0 kWh)".
+_LEADING_FACTOR = re.compile(rf"(?i)([(\[][x\s]*\d+([.,]\d+)?|^\s*{_POWER_OF_TEN})\s*{_SYMBOL}")
+_MULTIPLIER = re.compile(
+    # "in 1000 kW" and "Load 1000 kW"
+    rf"(?i)(\b(in|en|of)\s+{_POWER_OF_TEN}|(^|[ _])({vocabulary.LOAD_WORDS})[ _]1000)"
+    rf"[\s_]*{_SYMBOL}"
+    # "(kW) x 40", "kW/10" and "x1000"
+    rf"|(?<![^\W_]){_SYMBOL}[\s_,()\[\]]*([x*\u00d7]\s*\d|/\s*{_POWER_OF_TEN}\s*([)\]]|$))"
+    rf"|((?<![^\W_])(?-i:x)|[*\u00d7])\s*{_POWER_OF_TEN}"
+    # "(1 000 kW)", "(k kW)" and "(kW 1000)"
+    rf"|[(\[]\s*(({_POWER_OF_TEN}|k (?=k))\s*{_SYMBOL}|{_SYMBOL}[\s,]*{_POWER_OF_TEN}[)\]])"
+    # "'000", "10^3" and "thousands", but not "Thousand Oaks"
+    r"|(?<!\d)['\u2019(\[]000s?\b|\b1?000s\b|\b10(\^|\u00b3)|\b1e[36]\b"
+    rf"|\b(thousands?|millions?|tausend|tsd|mio|milliers)\b(?!\s+(?!of\b|de\b|{_SYMBOL})\w)"
 )
 # A date or an OBIS code, or a year or month that follows the unit in the same field.
 _DATE = re.compile(r"\b\d+([./-])\d\d?\1\d+\b|(?<=[\w)\]])[ -]+20\d\d(\d\d){,2}\W*$")
@@ -41,20 +52,12 @@ class UnitMention(NamedTuple):
     # False if the symbol may also be part of a name.
     is_explicit: bool
     text: str
+    # A number in `text` is part of a meter's name, as in "x10 (kW)" beside "x11 (kW)".
+    is_numbered_meter: bool = False
 
 
-def find_title_units(line: str) -> list[UnitMention]:
-    """Return the explicit unit of a title `line`, or else every symbol that may be a unit."""
-    labeled = [match["unit"] for match in _LABELED_UNIT.finditer(line)]
-    fields = _FIELD_SEPARATOR.split(line)
-    # A field such as "contracted power 50 kW" does not change the meaning of the others.
-    statement = ";".join(field for field in fields if not states_amount(field))
-    mentions = list(filter(None, map(find_remark_unit, labeled or [statement])))
-    if mentions and all(mention.is_explicit for mention in mentions):
-        return mentions
-    parts = [line, *fields, *re.findall(r"\w{2,}", line)]
-    units = {mention.unit for mention in map(find_remark_unit, parts) if mention}
-    return [UnitMention(unit, False, line) for unit in sorted(units)]
+def remove_dates(text: str) -> str:
+    return _DATE.sub("", text)
 
 
 def find_remark_unit(text: str) -> UnitMention | None:
@@ -62,7 +65,7 @@ def find_remark_unit(text: str) -> UnitMention | None:
     if (mention := find_quantity_unit(text, False)) is None:
         return None
     # In "Power (W) 2000", the number is no year.
-    undated = text if mention.unit == Unit.W else _DATE.sub("", text)
+    undated = text if mention.unit == Unit.W else remove_dates(text)
     has_number = re.search(r"(?<![^\W_])\d", remove_unit(undated))
     if not has_number and _has_only_quantity(text):
         return mention._replace(is_explicit=not names_other_quantity(text))
@@ -76,17 +79,34 @@ def _has_only_quantity(text: str) -> bool:
     words = remove_unit(text)
     if _is_initial(text) and not _is_bracketed(text) and has_word(words, vocabulary.PART_WORDS):
         return False
+    if _matches_context(text, r"(?i)\b(site|meter|channel)[\s:;,_]+", "") and find_unit(text) in (
+        Unit.W,
+        Unit.MW,
+    ):
+        return False
     if has_word(words, "min|max"):
         return False
     has_quantity = has_word(words, *_QUANTITY_WORDS) or find_direction(words) is not None
     return not vocabulary.split_words(words) or (
-        has_quantity and names_only_flow(text, *_QUANTITY_WORDS, "all|are|data")
+        has_quantity and names_only_flow(text, *_QUANTITY_WORDS, "alle?|are|data")
     )
 
 
-def find_cell_unit(cell: str, header: str) -> UnitMention | None:
-    """Return the unit in a `cell`. Under a `header` such as "Region", "MW" alone may be a name."""
-    if has_word(f"{header} {vocabulary.fold_name(header)}", *vocabulary.UNIT_NAMES):
+def holds_only_units(header: str, cells: Sequence[str]) -> bool:
+    """Return whether a column is named as units, or has a cell such as "kW" that is no name."""
+    return has_word(f"{header} {vocabulary.fold_name(header)}", *vocabulary.UNIT_NAMES) or any(
+        map(_is_only_symbol, cells)
+    )
+
+
+def _is_only_symbol(cell: str) -> bool:
+    """Return whether `cell` is only a unit. "W" and "MW" may also be a zone or a region."""
+    return bool(re.fullmatch("kw|[km]?wh|[km]varh?", vocabulary.fold_name(cell)))
+
+
+def find_cell_unit(cell: str, is_unit_column: bool) -> UnitMention | None:
+    """Return the unit in a `cell`. Without `is_unit_column`, "MW" alone may be a name."""
+    if is_unit_column:
         return find_quantity_unit(cell)
     mention = find_remark_unit(cell)
     if mention and mention.unit in (Unit.W, Unit.MW) and not remove_unit(cell).strip():
@@ -99,6 +119,8 @@ def find_channel_unit(name: str) -> UnitMention | None:
     mention = find_remark_unit(name)
     if mention and _is_unmistakable(name, mention.unit) and not states_amount(name):
         return mention._replace(is_explicit=True)
+    if mention is None and _is_initial(name) and _is_word(name):
+        return UnitMention(Unit.W, False, name)
     return mention
 
 
@@ -146,7 +168,17 @@ def find_meter_units(headers: Sequence[str]) -> list[UnitMention | None]:
             mentions.append(UnitMention(unit, False, header))
         else:
             mentions.append(None)
-    return mentions
+    families = {re.sub(r"\d+", "0", header) for header in headers if not _has_multiplier(header)}
+    return [
+        mention
+        and mention._replace(is_numbered_meter=re.sub(r"\d+", "0", mention.text) in families)
+        for mention in mentions
+    ]
+
+
+@lru_cache(1 << 12)
+def _has_multiplier(text: str, is_explicit: bool = True) -> bool:
+    return bool(_MULTIPLIER.search(text) or (is_explicit and _LEADING_FACTOR.search(text)))
 
 
 def choose_unit(
@@ -164,7 +196,9 @@ def choose_unit(
     if not any(mention.is_explicit for mention in candidates):
         units.add(Unit.KW)
     for mention in candidates:
-        if mention.is_explicit and not given and _MULTIPLIER.search(mention.text):
+        if not (given or mention.is_numbered_meter) and _has_multiplier(
+            mention.text, mention.is_explicit
+        ):
             raise InputError(
                 f"{source}: the unit in {mention.text[:80]!r} may have a multiplier; pass --unit, "
                 "after converting the values if no unit fits"

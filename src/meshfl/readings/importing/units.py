@@ -43,6 +43,16 @@ _HOUR_SUFFIX = re.compile(
 )
 _DIVISION = r"[\s_()\[\]]*(?:/|(?:per|pro|par|por|je)(?![a-z]))[\s_-]*"
 _ENERGY_PER_HOUR = re.compile(rf"(?i)wh([)\]]?){_DIVISION}(?:h|{HOUR_WORDS})(?![^\W_])")
+_MINUTES = r"(\d+)[ _-]?m(?:in(?:ute[ns]?|s|ut[oi]s?)?)?"
+_QUARTER_HOUR = r"viertelstunde|quarter(?:[ _-]?hour)?|kwartier|cuarto|qh|(?:1/4|\u00bc) ?h"
+_DURATION_SECONDS = {
+    r"(\d+) ?s(?:ec(?:onds?)?)?": 1,
+    _MINUTES: 60,
+    r"(\d+)'": 60,
+    _QUARTER_HOUR: 900,
+    r"half(?:[ _-]?hour(?:ly)?)?|hh|halbe? ?stunde": 1800,
+    r"(\d+(?:[.,]\d+)?) ?h(?:rs?|ours?)?": 3600,
+}
 _CYRILLIC_UNIT = re.compile(r"\b[кМ]?Вт([ .·*-]?ч)?\b")
 _LATIN_LETTERS = str.maketrans("кМВч", "kMWh", "т")
 # A symbol is a word, follows a lowercase word as in "energyWh", or has a prefix and ends the text.
@@ -86,15 +96,31 @@ def remove_unit(text: str) -> str:
     # A row of units may repeat the header's.
     while (symbol := find_unit_symbol(text)) and find_unit(text) == unit:
         text = f"{symbol.string[: symbol.start()]} {symbol.string[symbol.end() :]}"
-    return re.sub(r"(?i)\d+[ -]?min(ute[ns]?|s)?(?![a-z])", " ", text)
+    return re.sub(rf"(?i)({_MINUTES}|{_QUARTER_HOUR})(?![a-z])", " ", text)
+
+
+def _find_divisor(text: str) -> str:
+    """Return the text after "kWh/" or "kWh per", or an empty string."""
+    symbol = find_unit_symbol(text)
+    divisor = symbol and re.match(f"(?is){_DIVISION}(.+)", symbol.string[symbol.end() :])
+    return divisor[1] if divisor else ""
+
+
+def find_interval_seconds(text: str) -> int | None:
+    """Return the interval of a unit such as "kWh/30min" or "kWh (30 min)"."""
+    symbol = find_unit_symbol(text)
+    suffix = _find_divisor(text) or (symbol.string[symbol.end() :] if symbol else "")
+    for pattern, seconds in _DURATION_SECONDS.items():
+        if match := re.match(rf"(?i)[\s,()\[\]]*(?:{pattern})(?![^\W_])", suffix):
+            return round(seconds * float(match[1].replace(",", ".") if match.groups() else 1))
+    return None
 
 
 def has_unknown_divisor(text: str) -> bool:
-    """Return whether the unit is per something other than the interval, as in "kWh/day"."""
-    symbol = find_unit_symbol(text)
-    divisor = symbol and re.match(f"(?is){_DIVISION}(.+)", symbol.string[symbol.end() :])
-    interval = rf"(?i)(\d+[ _-]?min\w*|half|{TIME_WORDS})(?![a-z])"
-    return bool(divisor and not re.match(interval, divisor[1]))
+    """Return whether the unit is per something other than an interval, as in "kWh/day"."""
+    divisor = _find_divisor(text)
+    is_per_row = re.match(rf"(?i)({TIME_WORDS}|read(ing)?|meter)(?![a-z])", divisor)
+    return bool(divisor and not (is_per_row or find_interval_seconds(text)))
 
 
 def _rank_symbol(symbol: re.Match[str]) -> tuple[bool, int, int]:

@@ -7,14 +7,23 @@ from dataclasses import dataclass
 from meshfl.errors import InputError
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.exact_names import (
+    find_code_direction,
     find_exact_direction,
+    find_joint_directions,
+    has_outflow_word,
+    names_only_flow,
     names_only_load,
     resembles_outflow,
 )
 from meshfl.readings.importing.headers import Columns
 from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.importing.units import find_unit, names_other_quantity, strip_unit_suffix
+from meshfl.readings.importing.units import (
+    find_unit,
+    has_unknown_divisor,
+    names_other_quantity,
+    strip_unit_suffix,
+)
 from meshfl.readings.importing.vocabulary import (
     Direction,
     find_direction,
@@ -65,10 +74,11 @@ def take_value_columns(
         re.fullmatch(vocabulary.VALUE_NAME, fold_name(strip_unit_suffix(name)))
         for name in named.values()
     )
+    has_outflow = any(map(_may_measure_outflow, loads.values()))
     # Otherwise a column of unknown meaning may be another meter, and must not be dropped.
     if (has_device_column or has_usual_name) and _are_exact_loads(columns, named, loads):
-        loads = named
-    candidates = columns.find_by_name("loadkw") or list(loads)
+        loads = {i: name for i, name in loads.items() if i in named or _may_measure_outflow(name)}
+    candidates = list(loads) if has_outflow else columns.find_by_name("loadkw") or list(loads)
     # Among several quantities of one meter, the load must have a usual name or state its unit.
     is_evident = has_device_column or has_usual_name or any(map(find_unit, loads.values()))
     if subtracted and not any(_holds_number(columns, index) for index in candidates):
@@ -77,11 +87,32 @@ def take_value_columns(
         if not subtracted:
             return _choose_sign(columns, candidates[0])
         return ValueColumns([*candidates, *subtracted], subtracted)
-    if not subtracted and (exports := _find_export_columns(loads)):
+    exports = () if subtracted else _find_export_columns(loads)
+    if exports and not any(_may_hold_attribute(columns, index, loads) for index in exports):
         return ValueColumns(candidates, exports)
     meter_flag = "" if has_device_column else ", or --meter-columns if each is a meter"
     choices = candidates if len(candidates) > 1 else list(numeric)
     raise columns.build_choice_error(choices, _VALUE_FLAGS + meter_flag)
+
+
+def _may_measure_outflow(name: str) -> bool:
+    """Return whether `name` is like "Roof export kW", and not like "Solar radiation (W/m2)"."""
+    if not find_unit(name):
+        return has_outflow_word(name) and names_only_flow(name)
+    return _resembles_outflow_column(name) and not has_unknown_divisor(name)
+
+
+def _resembles_outflow_column(name: str) -> bool:
+    return resembles_outflow(name) or find_code_direction(name) not in (None, Direction.IMPORT)
+
+
+def _may_hold_attribute(columns: Columns, index: int, loads: dict[int, str]) -> bool:
+    """Return whether a column without a unit, such as "PV", may be a flag or a capacity."""
+    cells = columns.get_sample(index)
+    is_constant = len([cell for cell in cells if re.search("[1-9]", cell)]) == 1
+    has_varying_load = any(len(columns.get_sample(i)) >= _MIN_VARYING_CELLS for i in loads)
+    is_plain_export = len(split_words(loads[index])) == 1 and find_exact_direction(loads[index])
+    return is_constant and has_varying_load and not (find_unit(loads[index]) or is_plain_export)
 
 
 def _are_exact_loads(columns: Columns, named: dict[int, str], loads: dict[int, str]) -> bool:
@@ -89,14 +120,15 @@ def _are_exact_loads(columns: Columns, named: dict[int, str], loads: dict[int, s
     varying = {index for index in loads if len(columns.get_sample(index)) >= _MIN_VARYING_CELLS}
     if not named or (varying and all(len(columns.get_sample(index)) == 1 for index in named)):
         return False
-    return all(names_only_load(name) or find_exact_direction(name) for name in named.values())
+    directions = find_joint_directions(named.values())
+    return all(names_only_load(name) or directions[name] for name in named.values())
 
 
 def _choose_sign(columns: Columns, index: int) -> ValueColumns:
     """Return the table's only value column, which is negative load if it measures export."""
     name = columns.names[index]
     is_export = find_exact_direction(name) == Direction.EXPORT and not _list_parts([name])
-    if resembles_outflow(name) and not is_export:
+    if _resembles_outflow_column(name) and not is_export:
         raise InputError(
             f"{columns.table.display_name}: column {name!r} may measure export; pass it as "
             "--subtract-column to import it as negative load, or as --value-column to keep its sign"
@@ -245,7 +277,10 @@ def _are_meters(columns: Columns, names: dict[int, str], homonyms: tuple[int, ..
 
 def _find_export_columns(names: dict[int, str]) -> tuple[int, ...]:
     """Return the columns to subtract, if `names` are one import and one export, by any tariffs."""
-    directions = {index: find_exact_direction(name) for index, name in names.items()}
+    joint_directions = find_joint_directions(names.values())
+    directions = {index: joint_directions[name] for index, name in names.items()}
+    # Only the channel code GG is exact as generation.
+    directions |= {i: Direction.EXPORT for i in names if directions[i] == Direction.GENERATION}
     families = {(directions[i], re.sub(r"[1-9]", "1", name)) for i, name in names.items()}
     if len(families) != 2 or set(directions.values()) != {Direction.IMPORT, Direction.EXPORT}:
         return ()

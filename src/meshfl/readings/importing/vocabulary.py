@@ -35,7 +35,10 @@ TIMESTAMP_NAMES = (
 )
 CALENDAR_NAME = "year|month|day|week|weekday|dayofweek|index|row|unnamed0|"
 CHANNEL_NAMES = ("consumptioncategory|channel", "kanal|canal|(flow)?direction|obis(code)?")
-UNIT_NAMES = ("units?|uom|unitofmeasure(ment)?|(mass)?einheit|unite|unidad|unita|eenheid|enhe[td]",)
+UNIT_NAMES = (
+    "(engineering|measurement)?units?|uom|units?ofmeasure(ment)?|(mass)?einheit(en)?|unite|unidad"
+    "|unita|eenheid|enhe[td]",
+)
 VALUE_NAME = "(net|active)?(load|power|demand|consumption|energy|usage|value|reading)|[km]?wh|[km]w"
 
 START_WORDS = (
@@ -96,12 +99,20 @@ IMPORT_WORDS = (
 )
 EXPORT_WORDS = (
     r"export\w*|inject\w*|feedin|\w*einspeis\w+|teruglever\w*|teruggeleverd|vertid[ao]"
-    r"|excedentes?|inyec\w+|immessa|immissione|oddan\w+|b\d"
+    r"|excedentes?|inyec\w+|immessa|immissione|oddan\w+|rue?ck(liefer|speis)\w+|b\d"
 )
 GENERATION_WORDS = (
     r"generat\w+|generacion|produ[ck]+[ct]i\w+|produced|produzione|\w*erzeugung|opwek\w*|tuotanto"
     r"|solar|pv|gg"
 )
+# These may mean export, but never decide a sign.
+OUTFLOW_HINT_WORDS = (
+    "received|returned|sold|surplus|ue?berschuss|abgabe|lieferung|outflow|backfeed|reverse"
+    "|yield|ertrag"
+)
+OUTFLOW_ABBREVIATIONS = "exp|gen|rec|out|ae"
+# These label an amount that describes a connection, and not its readings.
+RATING_WORDS = r"rated|rating|contract\w*|capacity|installed|nominal|limit|(nenn|anschluss)\w+"
 UNDIRECTED_WORDS = r"delivered|received|lieferung|levering|in|out"
 
 
@@ -142,9 +153,13 @@ def names_single_part(name: str) -> bool:
 def find_direction(name: str) -> Direction | None:
     """Return the direction of flow that a word in the name of a column or channel suggests."""
     # IEC 62056: A+ and the OBIS codes 1.x.y are active import; A- and 2.x.y are active export.
-    if code := re.search(r"(?<![\d.])([12])\.(?:[4-9]|29)\.\d|\bA([+-])(?!\w)|([+-])A\b", name):
+    # "Phase-A" and the date 2.5.2025 are no codes.
+    if code := re.search(
+        r"(?<![\d.])([12])\.(?:[4-9]|29)\.\d(?!\d{3})|\bA([+-])(?!\w)|(\+|(?<![^\W_])-)A\b",
+        re.sub(r"(?i)(ph|f)ase[\s_-]*A\b", "", name),
+    ):
         return Direction.IMPORT if {"1", "+"} & set(code.groups()) else Direction.EXPORT
-    is_export = has_word(name, EXPORT_WORDS) or re.search("feedin|togrid", fold_name(name))
+    is_export = has_word(name, EXPORT_WORDS) or re.search("feedin|to(the)?grid", fold_name(name))
     if has_word(name, "net") or (is_export and has_word(name, IMPORT_WORDS)):
         return None
     if is_export:

@@ -1,0 +1,174 @@
+"""Finds the direction of flow in columns of text and in title lines."""
+
+import re
+from itertools import pairwise
+
+import numpy as np
+
+from meshfl.errors import InputError
+from meshfl.readings.cells import encode_text
+from meshfl.readings.importing import vocabulary
+from meshfl.readings.importing.exact_names import (
+    find_code_direction,
+    find_exact_direction,
+    find_joint_directions,
+    has_outflow_word,
+    names_only_flow,
+    resembles_outflow_channel,
+)
+from meshfl.readings.importing.headers import Columns
+from meshfl.readings.importing.unit_evidence import find_remark_unit, remove_dates
+from meshfl.readings.importing.units import find_unit, names_other_quantity
+from meshfl.readings.importing.vocabulary import (
+    Direction,
+    find_direction,
+    fold_name,
+    has_word,
+    split_words,
+)
+from meshfl.readings.tables import TableFile
+
+_FLOW_HEADER = (
+    "(read(ing)?|meter|energy|flow|mpan|register|data)?typ[eo]?|flow|register(code|id)?"
+    r"|\w*richtung|obis\w+|kennz(ahl|iffer)"
+)
+_EXPORT_MARK_HEADER = "imp(ort)?exp(ort)?|exp(ort)?imp(ort)?|isexport"
+# Beside these, "export" is the file itself.
+_FILE_WORDS = "csv|excel|manual|data|file|portal|profile|readings?"
+_VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|rev(ision)?|release|build"
+_TARIFF_WORDS = "tarif+a?|plan|rate|product|contract"
+_NAME_HEADER_WORDS = (
+    r"\w*name|customer|client|kunde|owner|company|supplier|retailer|ad+ress?e?|street|city|town"
+    "|site|location|building|feeder|substation|department|sector|industry|notes?|remarks?|comments?"
+    "|file|origin|activity"
+)
+_NAME_WORDS = (
+    f"(?!farm|park|plant|station)({vocabulary.SITE_WORDS})|ltd|inc|llc|plc|gmbh|ag|bv|home"
+)
+
+
+def find_direction_columns(columns: Columns, device: int | None) -> tuple[list[int], list[str]]:
+    """Return the columns of exact directions, and cells of others that are taken as names.
+
+    Refuse a column that may be either.
+    """
+    indexes: list[int] = []
+    names = []
+    for index in columns.find_by_content(lambda cell: not re.fullmatch(r"\w?[-\d,]*\.?\d*", cell)):
+        header = columns.names[index]
+        cells = [cell for cell in columns.get_sample(index) if not names_other_quantity(cell)]
+        outflows = list(filter(resembles_outflow_channel, cells))
+        if not outflows or has_word(header, _VERSION_WORDS):
+            continue
+        has_import = Direction.IMPORT in map(find_direction, cells)
+        has_inflow = has_import or any(has_word(cell, "delivered|imp") for cell in cells)
+        # A text that is constant for each meter may describe it, as a department "Export" does.
+        is_channel = has_import and _varies_within_meter(columns.table, device, index)
+        is_flow = bool(re.fullmatch(_FLOW_HEADER, fold_name(header)))
+        if is_channel:
+            is_exact = all(find_joint_directions(cells).values())
+        else:
+            is_meter_type = (
+                (
+                    is_flow
+                    or all(
+                        has_word(cell, vocabulary.LOAD_WORDS, "electricity") for cell in outflows
+                    )
+                )
+                and has_import
+                and not any(map(has_outflow_word, columns.table.names))
+            )
+            is_exact = all(map(find_exact_direction, cells)) and (
+                is_meter_type or all(map(find_remark_unit, outflows))
+            )
+        # Other than the OBIS codes of energy, 1.4.2 and 2.5.0 may be versions.
+        may_be_version = any(re.fullmatch(r"\d\.[^8]\.\d+", cell) for cell in cells)
+        if is_exact and (is_flow or not may_be_version):
+            indexes.append(index)
+        elif suspects := [
+            cell
+            for cell in outflows
+            if is_channel
+            or _may_be_direction(cell, header, is_flow or has_inflow)
+            or _has_import_counterpart(cell, cells)
+        ]:
+            inexact = [cell for cell in cells if not find_exact_direction(cell)]
+            examples = " and ".join(map(repr, dict.fromkeys([suspects[0], *inexact[:1]])))
+            raise _build_direction_error(columns, index, examples)
+        else:
+            names.append(outflows[0])
+    for index in set(
+        columns.find_by_name(f"{_EXPORT_MARK_HEADER}|(nmi)?suffix|{_FLOW_HEADER}")
+    ).difference(indexes):
+        cells = columns.get_sample(index)
+        is_mark = len(cells) > 1 and index in columns.find_by_name(_EXPORT_MARK_HEADER)
+        if is_mark or {Direction.IMPORT, Direction.EXPORT} == set(map(find_code_direction, cells)):
+            raise _build_direction_error(columns, index, " and ".join(map(repr, cells[:2])))
+    return indexes, names
+
+
+def _build_direction_error(columns: Columns, index: int, examples: str) -> InputError:
+    return InputError(
+        f"{columns.table.display_name}: column {columns.names[index]!r} says {examples}; "
+        "pass it as --channel-column (with --subtract-channel for an export) or --ignore-column"
+    )
+
+
+def _has_import_counterpart(cell: str, cells: list[str]) -> bool:
+    """Return whether `cell` is like "Export North", and one of `cells` like "Import North"."""
+    words = set(split_words(cell))
+    return any(
+        {find_exact_direction(word) for word in difference} == {Direction.IMPORT, Direction.EXPORT}
+        for other in cells
+        if len(difference := words.symmetric_difference(split_words(other))) == 2
+    )
+
+
+def _may_be_direction(cell: str, header: str, has_flow_context: bool) -> bool:
+    """Return False if `header` or a word of `cell` shows it to be a name, a tariff or a status."""
+    if find_remark_unit(cell):
+        return True
+    if not has_outflow_word(cell):
+        # A code such as B1, or a word such as "Received".
+        is_known = names_only_flow(
+            cell, vocabulary.OUTFLOW_HINT_WORDS, vocabulary.OUTFLOW_ABBREVIATIONS
+        )
+        is_hint = has_flow_context and not has_word(header, "status|quality")
+        return is_known and (is_hint or find_direction(cell) is not None)
+    if re.fullmatch(f"({_FILE_WORDS})export", fold_name(cell)) and not has_flow_context:
+        return False
+    ends_with_export = find_exact_direction(cell.split()[-1]) == Direction.EXPORT
+    if has_word(header, _TARIFF_WORDS):
+        return ends_with_export or (
+            names_only_flow(cell) and fold_name(cell) not in ("solar", "pv")
+        )
+    is_name = has_word(header, _NAME_HEADER_WORDS) or has_word(cell, _NAME_WORDS)
+    return ends_with_export or names_only_flow(cell) or not is_name
+
+
+def _varies_within_meter(table: TableFile, device: int | None, column: int) -> bool:
+    """Return whether one meter has two texts in `column`, which has several in the whole table."""
+    if device is None:
+        return True
+    first_cells: dict[str, str] = {}
+    for chunk in table.read_chunks([device, column]):
+        (meters, meter_codes), (cells, cell_codes) = map(encode_text, chunk)
+        for code in np.unique(meter_codes.astype(np.int64) * len(cells) + cell_codes).tolist():
+            meter, cell = meters[code // len(cells)], cells[code % len(cells)]
+            if cell and first_cells.setdefault(meter, cell) != cell:
+                return True
+    return False
+
+
+def states_export(line: str) -> bool:
+    """Return whether a title `line` is like "Export (kWh)", and not like "Meter export"."""
+    text = line if has_word(line, "obis") else remove_dates(line)
+    is_channel = has_word(line, *vocabulary.CHANNEL_NAMES)
+    return not has_word(line, _TARIFF_WORDS) and any(
+        find_exact_direction(field) == Direction.EXPORT
+        and (is_channel or find_unit(field) or not has_word(field, r"export\w*"))
+        and not re.search(f"({_FILE_WORDS})export", fold_name(field))
+        # "Feed-in: no" and "Total export (kWh);120" do not describe the values.
+        and not re.match(r"(?i)\W*(\d|(no|yes|nein|ja)\b)", following)
+        for field, following in pairwise([*re.split(r"[:=;,|\t]", text), ""])
+    )

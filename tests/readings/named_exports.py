@@ -1,0 +1,293 @@
+"""Generates exports with realistic names and units in every layout, each with its true kW."""
+
+import random
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+START = np.datetime64("2024-02-20T00:00")
+ROW_COUNT = 96
+TIMES = [START + 15 * index for index in range(ROW_COUNT)]
+FIRST, SECOND, THIRD = np.random.default_rng(0).integers(10, 900, (3, ROW_COUNT)) / 10
+# The kW of a value of 1 in a row of 15 minutes.
+FACTORS = {"kW": 1, "W": 1e-3, "MW": 1e3, "kWh": 4, "Wh": 4e-3, "MWh": 4e3}
+SPELLINGS = FACTORS | {"K Wh": 4, "kWh/15min": 4, "kWh/15m": 4, "kWh/Viertelstunde": 4, "kWh/hr": 1}
+LOADS = ["Load", "Active power", "Verbrauch", "Electricity consumption", "Net load", "Delivered"]
+PAIRS = [
+    ("Import", "Export"),
+    ("Electricity import", "Electricity export"),
+    ("Consumption", "Solar export"),
+    ("Consumption", "Surplus export"),
+    ("Import meter", "Export meter"),
+    ("Import from the grid", "Export to the grid"),
+    ("Lastgang Bezug", "Lastgang Einspeisung"),
+    ("Bezug", "Rücklieferung"),
+    ("Afname Actief", "Injectie Actief"),
+    ("OBIS 1.29.0", "OBIS 2.29.0"),
+    ("Main import", "Main export"),
+    ("Bezug vom Netz", "Einspeisung ins Netz"),
+    ("Energy +A", "Energy -A"),
+]
+# The second name is an outflow only beside the first.
+DEPENDENT_PAIRS = [
+    ("Consumption", "Production"),
+    ("Verbrauch", "Erzeugung"),
+    ("Energy+A", "Energy-A"),
+]
+AMBIGUOUS_OUTFLOWS = ["Net export", "Export limit", "Solar generation", "Received", "Roof export"]
+AMBIGUOUS_TYPES = [
+    ("Kind", "Delivered", "Received"),
+    ("Name", "Import North", "Export North"),
+    ("Import/Export", "I", "E"),
+    ("Suffix", "E1", "B1"),
+    ("Type", "AI", "AE"),
+]
+METER_PAIRS = [("Feeder-A", "Feeder-B"), ("x10", "x11"), ("1000", "1001"), ("Exp 1", "Exp 2")]
+PARTS = [
+    ("Phase-A", "Phase-B", "Phase-C"),
+    ("Phase A", "Phase B", "Phase C"),
+    ("Import L1", "Import L2", "Import L3"),
+]
+UNIT_TITLES = [
+    *("Unit: {}", "Unit of measure: {}", "Meter;7;Unit;{}", "Values in {}", "Alle Werte in {}"),
+    *("Lastgang in {}", "Load profile ({})", "Consumption ({}) 2024", "Acme 12 load report ({})"),
+]
+UNIT_LABELS = ["", "Unit", "Unit of measure", "Einheiten", "Engineering units", "Phys. Dim."]
+# These do not describe the values, which are in kW.
+IRRELEVANT_TITLES = [
+    *("Rated power;2 MW", "Contract: 6 kW", "Address;12 W Main St"),
+    *(
+        "Price;0.30 EUR/kWh",
+        "Customer;BMW",
+        "Data export",
+        "Feed-in: no",
+        "Multiplier: 1",
+        f"Total (kWh);{FIRST.sum() / 4:.0f}",
+    ),
+]
+AMBIGUOUS_TITLES = [
+    ("Peak demand (MW)\n0.063", "kW"),
+    ("Peak demand;89 MW", "MW"),
+    ("Total consumption (kWh)\n4200", "kW"),
+    (f"Total (kWh);{FIRST.sum():.0f}", "kWh"),
+    (f"Total;{FIRST.sum() / 1000:.3f} kWh", "Wh"),
+    ("Jahresverbrauch:;35000;kWh", "kWh"),
+    ("Rated power;2;Unit;MW", "kW"),
+    ("Base load;2;Unit;MW", "kW"),
+    ("Average load (MW)\nAcme;0.04", "kW"),
+    ("0.5;Average load (MW)", "kW"),
+    ("Peak demand (MW)\n\n0.063", "kW"),
+    ("Contract no;123;MW", "MW"),
+    ("Unit: kW\nMultiplier: 1000", "MW"),
+    ("Unit: kW\nValues in thousands", "MW"),
+    ("Unit: 1,000 kW", "MW"),
+    ("Unit of measure: 1000 kW", "MW"),
+    ("Unit: 1000 kW", "MW"),
+    ("Values in 1000 kW", "MW"),
+    ("Values in thousands of kWh", "MWh"),
+]
+MULTIPLIERS = [
+    *("(1 000 kW)", "(kW 1000)", "in Tsd. kW"),
+    *("(1000 kW)", "(in 1000 kW)", "('000 kW)", "(\u00d71000 kW)", "(kW) x1000", "(thousand kW)"),
+    *("in 1,000 kW", "(kW, thousands)", "(10^3 kW)", "x1000 (kW)", "(kW '000)", "1000 kW"),
+]
+IRRELEVANT_TEXTS = [
+    ("Tariff", "Flat", "Solar"),
+    ("Customer name", "Wine Importers Ltd", "Acme Exports Ltd"),
+    ("Customer", "Bakery", "Acme Solar"),
+    ("Address", "12 W Main St", "3 Solar Street"),
+    ("Description", "Office", "Production hall"),
+    ("Postcode", "E1 6AN", "B1 1AA"),
+    ("Status", "Estimated", "Received"),
+    ("Source", "CSV export", "CSV export"),
+    ("Firmware", "1.8.0", "2.8.0"),
+    ("Feeder", "North-B", "North-A"),
+]
+
+
+class Case(NamedTuple):
+    files: list[str]
+    expected: dict[str, np.ndarray]
+    # The flags that resolve an ambiguous case. A refusal must name the first.
+    flags: tuple[str, ...] = ()
+
+    def describe_files(self):
+        heads = (text.partition(f"{TIMES[1]}")[0][:160] for text in self.files)
+        return " ".join([*heads, *self.flags]).replace(f"{START};", "").replace("\n", "|")
+
+
+def format_table(header, *series):
+    """Return one row per time and entry of `series`, whose cells are texts or arrays."""
+    lines = [f"Timestamp;{header}"]
+    for (index, time), cells in product(enumerate(TIMES), series):
+        texts = (cell if isinstance(cell, str) else f"{cell[index]:g}" for cell in cells)
+        lines.append(";".join([str(time), *texts]))
+    return "\n".join(lines) + "\n"
+
+
+def format_columns(values, unit, meter="a"):
+    header = ";".join(f"{name} ({unit})" for name in values)
+    return format_table(f"Meter;{header}", (meter, *values.values()))
+
+
+def format_unit_row(values, unit):
+    text = format_table(";".join(["Meter", *values]), ("a", *values.values()))
+    return text.replace("\n", "\n;" + f";{unit}" * len(values) + "\n", 1)
+
+
+def format_titled(values, unit):
+    return f"Unit: {unit}\n" + format_table(";".join(["Meter", *values]), ("a", *values.values()))
+
+
+def format_channels(values, unit, header="Channel"):
+    return format_table(f"Meter;{header};Value ({unit})", *(("a", *row) for row in values.items()))
+
+
+def format_days(values, unit):
+    header = ["Meter", "Channel", "Unit", "Date", *(str(time)[-5:] for time in TIMES)]
+    rows = (["a", name, unit, "2024-02-20", *map(str, cells)] for name, cells in values.items())
+    return "".join(";".join(row) + "\n" for row in (header, *rows))
+
+
+COLUMN_LAYOUTS = [format_columns, format_unit_row, format_titled]
+CHANNEL_LAYOUTS = [format_channels, format_days]
+LAYOUTS = [*COLUMN_LAYOUTS, *CHANNEL_LAYOUTS]
+UNITLESS_TABLE = format_table("Meter;Value", ("a", FIRST))
+
+
+def generate_direction_cases(choose_unit):
+    for (inflow, outflow), layout in product([*PAIRS, *DEPENDENT_PAIRS], LAYOUTS):
+        unit, factor = choose_unit()
+        yield Case(
+            [layout({inflow: FIRST, outflow: SECOND}, unit)], {"a": (FIRST - SECOND) * factor}
+        )
+    for inflow, outflow in [*PAIRS, *DEPENDENT_PAIRS]:
+        text = format_channels({inflow: FIRST, outflow: SECOND}, "kW", "Text")
+        yield Case([text], {"a": FIRST - SECOND})
+    for inflow, outflow in PAIRS:
+        unit, factor = choose_unit()
+        files = [format_columns({inflow: FIRST}, unit), format_columns({outflow: SECOND}, unit)]
+        yield Case(files, {"a": (FIRST - SECOND) * factor})
+        yield Case(files[1:], {"a": -SECOND * factor})
+        text = format_table(f"Meter;Type;{unit}", ("a", inflow, FIRST), ("b", outflow, SECOND))
+        flags = ("--unit", unit) if unit == "W" else ()
+        yield Case([text], {"a": FIRST * factor, "b": -SECOND * factor}, flags)
+    for names, layout in product(PARTS, CHANNEL_LAYOUTS):
+        unit, factor = choose_unit()
+        for first in (FIRST, SECOND + THIRD):
+            text = layout(dict(zip(names, (first, SECOND, THIRD), strict=True)), unit)
+            yield Case([text], {"a": (first + SECOND + THIRD) * factor})
+    for name in ("Load 2.5.2025", "Phase-A", "12-A"):
+        yield Case([format_columns({name: FIRST}, "kW")], {"a": FIRST})
+
+
+def generate_ambiguous_direction_cases(choose_unit):
+    for name, sign in product(
+        [
+            *AMBIGUOUS_OUTFLOWS,
+            "Export from grid",
+            "Import to the grid",
+            "Einspeisung vom Netz",
+            "GG",
+            "Gen",
+            "P-",
+            "Load-A",
+            "Production",
+        ],
+        (1, -1),
+    ):
+        unit, factor = choose_unit()
+        flags = "--value-column" if sign > 0 else "--subtract-column", f"{name} ({unit})"
+        yield Case([format_columns({name: FIRST}, unit)], {"a": sign * FIRST * factor}, flags)
+    for name in AMBIGUOUS_OUTFLOWS:
+        unit, factor = choose_unit()
+        values = {"Grid import": FIRST, name: SECOND}
+        other_file = format_columns({"Grid import": THIRD}, "kW", "b")
+        for verb, loads in (("subtract", (FIRST - SECOND) * factor), ("ignore", FIRST * factor)):
+            for layout in CHANNEL_LAYOUTS:
+                yield Case([layout(values, unit)], {"a": loads}, (f"--{verb}-channel", name))
+        files = [format_columns(values, unit), other_file]
+        expected = {"a": (FIRST - SECOND) * factor, "b": THIRD}
+        yield Case(files, expected, ("--subtract-column", f"{name} ({unit})"))
+        expected = {"a": FIRST * factor, "b": THIRD}
+        yield Case(files, expected, ("--value-column", f"Grid import ({unit})"))
+        text = format_table("Meter;Type;kW", ("a", "Consumption", FIRST), ("c", name, SECOND))
+        for flag, sign in (("--ignore-column", 1), ("--channel-column", -1)):
+            flags = (flag, "Type", *(("--subtract-channel", name) if sign < 0 else ()))
+            yield Case([text, other_file], {"a": FIRST, "b": THIRD, "c": sign * SECOND}, flags)
+    for header, inflow, outflow in AMBIGUOUS_TYPES:
+        text = format_table(f"Meter;{header};kW", ("a", inflow, FIRST), ("b", outflow, SECOND))
+        flags = "--channel-column", header, "--subtract-channel", outflow
+        yield Case([text], {"a": FIRST, "b": -SECOND}, flags)
+    for name in ("PV", "Export meter"):
+        text = format_titled({"Consumption": FIRST, name: "1"}, "kW")
+        yield Case([text], {"a": FIRST}, ("--value-column", "Consumption"))
+    text = format_table("Meter;Load kW;Export kW", ("a", FIRST, SECOND))
+    yield Case([text], {"a": FIRST}, ("--value-column", "Load kW"))
+    yield Case([text], {"a": FIRST - SECOND}, ("--subtract-column", "Export kW"))
+    files = [format_table("Meter;kWh", ("a", FIRST)), format_columns({"Export": SECOND}, "kWh")]
+    yield Case(files, {"a": 4 * (FIRST - SECOND)}, ("--subtract-column", "Export (kWh)"))
+    yield Case(files, {"a": 4 * FIRST}, ("--missing-channel", "gap"))
+    for title in ("Active export (kW)", "Einspeisung", "Direction;Export"):
+        yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": -FIRST}, ("--subtract-column", "Value"))
+
+
+def generate_unit_cases(choose_unit):
+    for name, layout in product(LOADS, LAYOUTS):
+        unit, factor = choose_unit()
+        yield Case([layout({name: FIRST}, unit)], {"a": FIRST * factor})
+    for unit, factor in SPELLINGS.items():
+        yield Case([format_columns({"Load": FIRST}, unit)], {"a": FIRST * factor})
+    wide_table = format_table("F1;F2", (FIRST, SECOND))
+    for title, (unit, factor) in product(UNIT_TITLES, FACTORS.items()):
+        expected = {"F1": FIRST * factor, "F2": SECOND * factor}
+        # Beside a number, W may be an initial or the unit of an amount.
+        flags = ("--unit", unit) if unit == "W" and "2" in title else ()
+        yield Case([f"{title.format(unit)}\n{wide_table}"], expected, flags)
+    for label in UNIT_LABELS:
+        yield Case([f"{label};kW;MW\n{wide_table}"], {"F1": FIRST, "F2": 1000 * SECOND})
+        text = format_table("Meter;CH1;CH2;CH3", ("a", FIRST, SECOND, THIRD))
+        yield Case([f"{label};;kW;kvar;V\n{text}"], {"a": FIRST})
+    for header in ("Unit", "Measure", "Dimension", "Einh.", "U.M."):
+        text = format_table(f"Meter;{header};Value", ("a", "kW", FIRST), ("b", "MW", SECOND))
+        yield Case([text], {"a": FIRST, "b": 1000 * SECOND})
+    for title, unit in AMBIGUOUS_TITLES:
+        yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": FIRST * FACTORS[unit]}, ("--unit", unit))
+    for suffix in MULTIPLIERS:
+        text = format_table(f"Meter;Load {suffix}", ("a", FIRST))
+        yield Case([text], {"a": 1000 * FIRST}, ("--unit", "MW"))
+    for channel in ("Total W", "P1_W", "Main meter W", "L1 W"):
+        text = format_table("Meter;Channel;Value", ("a", channel, FIRST))
+        yield Case([text], {"a": FIRST / 1000}, ("--unit", "W"))
+    for unit, minutes in product(
+        ("kWh/30mins", "kWh/hh", "kWh/0.5h", "kWh per half hour"), (15, 30)
+    ):
+        flags = "--interval-minutes", str(minutes)
+        yield Case([format_columns({"Energy": FIRST}, unit)], {"a": FIRST * 60 / minutes}, flags)
+
+
+def generate_irrelevant_text_cases():
+    for (first, second), suffix in product(METER_PAIRS, ("", " kW", " (kW)")):
+        text = format_table(f"{first}{suffix};{second}{suffix}", (FIRST, SECOND))
+        yield Case([text], {first: FIRST, second: SECOND})
+    for title in IRRELEVANT_TITLES:
+        yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": FIRST})
+    for header, first, second in IRRELEVANT_TEXTS:
+        text = format_table(f"Meter;{header};Value", ("a", first, FIRST), ("b", second, SECOND))
+        yield Case([text], {"a": FIRST, "b": SECOND})
+    for header, flags in (("Firmware", ()), ("SW version", ()), ("X", ("--ignore-column", "X"))):
+        text = format_table(f"Meter;{header};Load (kW)", ("a", "2.5.0", FIRST))
+        yield Case([text.replace("2.5.0", "1.4.2", ROW_COUNT // 2)], {"a": FIRST}, flags)
+
+
+def generate_cases(seed):
+    generator = random.Random(seed)
+
+    def choose_unit():
+        return generator.choice(list(FACTORS.items()))
+
+    yield from generate_direction_cases(choose_unit)
+    yield from generate_ambiguous_direction_cases(choose_unit)
+    yield from generate_unit_cases(choose_unit)
+    yield from generate_irrelevant_text_cases()
