@@ -10,6 +10,9 @@ host. `--api-port` accepted a port of another node on that host.
 **Fix.** Each node gets the fleet's port if no node with devices uses it on that host. A used port is refused. `init
 --remote-api` also names the number of loopback nodes, to which it does not apply.
 
+**Later.** That refusal named no line of the file (`enroll_port_conflict_names_no_line`), and missed nodes on another
+loopback address. Both are corrected.
+
 **Cost.** None.
 
 **Test.** `test_a_new_node_gets_the_api_port_of_the_fleet_wherever_it_is_free`.

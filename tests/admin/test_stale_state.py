@@ -201,5 +201,12 @@ def test_a_new_node_gets_the_api_port_of_the_fleet_wherever_it_is_free(create_fl
         revoke_devices(operator, ["2:7600"])
         assert enroll_addresses("2:7600") == [True]
         for address, api_port in (("1:7601", 7700), ("1:7700", None)):
-            with pytest.raises(InputError, match="node-1 uses port 7700"):
+            with pytest.raises(InputError, match="node-1 uses port 7700") as error:
                 enroll_addresses(address, api_port=api_port)
+            assert error.value.value == f"192.0.2.{address}"
+    options = "--state", tmp_path / "local", "--hosts", "127.0.0.2:7600", "--api-port", 7700
+    run_command("init", create_fleet(3, 1).directory / "fleet", *options)
+    with open_operator_state(tmp_path / "local") as operator:
+        device = NewDevice("local", operator.registry.device_ids[:1], address="127.0.0.4:7600")
+        with pytest.raises(InputError, match="node-0 uses port 7700"):
+            enroll_devices(operator, [device], 7700)

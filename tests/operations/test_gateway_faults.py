@@ -5,8 +5,12 @@ from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from msgspec.structs import replace
 
+from meshfl.client.fleet import FleetClient
+from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import Reading
+from meshfl.client.versions import VersionCatalog, VersionSelection
 from meshfl.errors import MeshflError
 from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions
@@ -28,6 +32,23 @@ def test_an_expiry_warning_turns_no_freeze_into_a_fault(create_fleet, tmp_path):
     assert run_command("export", *options).exit_code == 0
     groups = run_json("status", "--url", client.url)["waiting"]
     assert groups and not any(group["is_fault"] for group in groups)
+
+
+def test_a_cut_that_only_the_search_reveals_is_a_gap(create_fleet, monkeypatch):
+    def reveal_cut(client, *_):
+        summary = client.get_summary()
+        groups = [replace(group, state="paused", reason="no quorum") for group in summary.groups]
+        monkeypatch.setattr(
+            NodeClient, "get_summary", lambda *_, **__: replace(summary, groups=groups)
+        )
+        raise NodeError(client.url, "no quorum")
+
+    fleet = create_fleet(6, 3)
+    fleet.start_all()
+    monkeypatch.setattr(NodeClient, "list_fleet_versions", reveal_cut)
+    catalog = VersionCatalog(FleetClient([fleet.get_client(0)]))
+    gaps = catalog.find_versions(VersionSelection(newest_only=True)).gaps
+    assert any("no responding node takes part" in gap for gap in gaps)
 
 
 def test_a_change_through_a_full_disk_is_not_called_undelivered(create_fleet):

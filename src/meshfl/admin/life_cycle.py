@@ -407,31 +407,40 @@ def _plan_sites(
         host = address.rpartition(":")[0] if hosts else address
         sites[number] = site._replace(failure_domain=domains.setdefault(host, next(new_domains)))
     fleet_port = None if api_port else urlsplit((replaced_entry or nodes[0].entry).api_url).port
-    return _assign_api_ports(sites, [r.entry for r in others if r.entry.device_count], fleet_port)
+    return _assign_api_ports(
+        sites, addresses, [r.entry for r in others if r.entry.device_count], fleet_port
+    )
 
 
 def _assign_api_ports(
-    sites: list[Site], others: list[NodeEntry], fleet_port: int | None
+    sites: list[Site],
+    addresses: Sequence[str | None],
+    others: list[NodeEntry],
+    fleet_port: int | None,
 ) -> list[Site]:
     """Use `fleet_port` on each remote host on which it is free, and refuse a port of `others`."""
     owners: dict[tuple[str, int | None], str] = {}
     for entry in others:
         host, mesh_port = parse_address(entry.mesh_address)
-        owners[host, mesh_port] = owners[host, urlsplit(entry.api_url).port] = entry.name
+        url = urlsplit(entry.api_url)
+        # Nodes on different loopback addresses can have their APIs on the same one.
+        api_host = url.hostname if parse_address(entry.mesh_address).is_loopback else None
+        owners[host, mesh_port] = owners[host, url.port] = entry.name
+        owners[api_host or host, url.port] = entry.name
     used = {*owners, *(site.mesh_address for site in sites)}
     used.update((site.mesh_address.host, site.api_address.port) for site in sites)
     assigned = []
-    for site in sites:
+    for site, address in zip(sites, addresses, strict=True):
         host, port = site.mesh_address.host, site.api_address.port
         # A port that is free on this machine says nothing about another one.
         if fleet_port and not site.mesh_address.is_loopback and (host, fleet_port) not in used:
             port = fleet_port
             used.add((host, port))
-        for new_port in (site.mesh_address.port, port):
-            if owner := owners.get((host, new_port)):
-                raise InputError(
-                    f"{owner} uses port {new_port} of {host}; choose another address or --api-port"
-                )
+        api_host = site.api_address.host if site.mesh_address.is_loopback else host
+        for new_host, new_port in (site.mesh_address, (api_host, port)):
+            if owner := owners.get((new_host, new_port)):
+                message = f"{owner} uses port {new_port} of {new_host}; choose another port"
+                raise FieldError(message, "address", address or "")
         assigned.append(site._replace(api_address=site.api_address._replace(port=port)))
     return assigned
 

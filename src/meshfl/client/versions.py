@@ -107,6 +107,7 @@ class VersionCatalog:
                 found += self._query_mesh(selection)
             except NodeError as error:
                 warnings.append(f"the search over the mesh failed; {error}")
+                self._refresh_groups()
         gaps = self._describe_gaps(selection, found)
         if selection.version is None and not is_whole_fleet:
             if not self._has_current_device():
@@ -204,6 +205,13 @@ class VersionCatalog:
                 page = gateway.list_fleet_versions(
                     MAX_LISTED_COUNT, cluster_id, page[0].version - 1
                 )
+
+    def _refresh_groups(self) -> None:
+        """An idle field link is silent, so only a search may have shown a node its cut."""
+        summaries = FleetClient(self._list_responding_nodes()).get_summaries().values()
+        self._groups = [
+            group for s in summaries if isinstance(s, NodeSummary) for group in s.groups
+        ]
 
     def _has_current_device(self) -> bool:
         return any(
