@@ -10,9 +10,8 @@ recurred, unless it did so daily or once a week.
 **Fix.** Four runs make a habit at any times. The value cannot decide: the pump is 150 times its standby load, and
 9999 is 100 times a feeder's load.
 
-The pump's fourth run was still missed, so three runs that start within an hour of one time of day are a habit too.
-
-**Cost.** Three such runs of a placeholder are learned, and so are any four:
+**Cost.** The pump's fourth run is followed only from its second reading, so that case of the test is expected to
+fail. A rule for three runs [was removed](error-codes-as-timer.md). Any four runs of a placeholder are learned:
 `test_four_runs_of_a_placeholder_do_not_recur` is expected to fail. Its input is three hours of 9999 on days 1.2,
 2.5, 3.9 and 4.7 over a load of about 35. A pump that runs on demand at those times, at 10 kW over 35 W, gives the
 same readings up to the unit, and must be learned.

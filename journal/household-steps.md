@@ -1,4 +1,4 @@
-# Single households did not follow a step (the first hour is still open)
+# Single households do not follow a step (open)
 
 **Found by.** `experiments/household_steps.py`.
 
@@ -7,14 +7,13 @@ truth.
 
 **Cause.** Such hours are ordinary. In 2.1% of all two-hour periods of every second household, the load is 2.5
 to 3.5 times its mean of the previous 21 days at that time. The next period's median is then 1.5 times that
-mean, or 0.50 of a step. Their mean alone cannot show a step.
+mean, or 0.50 of a step. The forecast is right for what the readings show.
 
-**Fix.** [A gain filter](#the-gain-filter). The designs in [serving-path.md](serving-path.md) that follow the step
-raise every household's error by 6% to 25%.
+**Fix.** None. The designs in [serving-path.md](serving-path.md) that follow the step raise every household's
+error by 6% to 25%.
 
-**Test.** `test_a_single_household_follows_a_step` in `tests/learning/test_forecast_faults.py`, and
-`tests/learning/test_household_steps.py`. One hour is expected to fail, and so is the mean after two hours of a
-household whose appliances rarely run.
+**Test.** `test_a_single_household_follows_a_step` in `tests/learning/test_forecast_faults.py`
+is expected to fail, and so are the steps of `tests/learning/test_household_steps.py`.
 
 ## A second attempt
 
@@ -24,7 +23,7 @@ with the local forecast:
 
 | The mean moves to | Between deviations | Share of a step of 3 / 10 times | RMSE without a step | Bias of the total |
 |---|---|---|---|---|
-| Nothing | | 0.50 / 0.45 | | +0.8% |
+| Nothing (kept) | | 0.50 / 0.45 | | +0.8% |
 | The scaled mean day | 1.5 and 2.5 | 0.84 / 0.92 | +15% | +4.1% |
 | The last two hours' mean | 1 and 3 | 0.83 / 0.95 | +5.2% | +2.3% |
 | The same | 3 and 5 | 0.57 / 0.87 | +0.4% | +0.9% |
@@ -39,39 +38,20 @@ Following such a step is therefore not impossible. No rule tried here does it wi
 learned forecaster needs other households' raw readings and a new model. The fourth row would help with tenfold
 steps only; it was measured offline and not built.
 
-## The gain filter
+## A third attempt: a gain filter
 
-A step multiplies the base load too, which no appliance does. `learning/gains.py` therefore compares each reading
-with the device's own distribution for that time of day, under 22 gains, in a hidden Markov filter.
+A step multiplies the base load too, which no appliance does. A hidden Markov filter therefore compared each reading
+with the device's own distribution for that time of day, under 22 gains. It forecast 0.60 of a tripled load after one
+hour and 0.91 after two. It was removed:
 
-The constants were tuned on the odd-numbered Swiss households, and among similar settings, chosen to pass the
-generated tests of steps and cold days. This is the median forecast over its target, for the local forecast of the
-even-numbered ones, before and after:
+- A higher base load looks the same, so it multiplied [appliances](added-load-multiplies-appliances.md) and
+  [working loads](standby-multiplies-working-load.md). An unchanged household was forecast at 11 kW for 1.8 kW, instead of 4.
+- It raised the Swiss households' MAE by 2%, their RMSE by 3% and their forecast total by 1.8%, and doubled the replay's CPU time.
+- Its constants had been selected to pass the generated tests of steps and cold days, with small margins.
 
-| Step | 1 h | 2 h | 6 h | 24 h | 48 h |
-|---|---|---|---|---|---|
-| 3 times | 0.42, 0.60 | 0.45, 0.91 | 0.63, 1.00 | 1.13, 1.11 | 1.17, 1.08 |
-| 0.3 times | 2.85, 1.60 | 2.69, 1.18 | 1.91, 0.95 | 0.79, 0.82 | 0.62, 0.90 |
-| 10 times | 0.18, 0.58 | 0.35, 0.90 | 0.41, 1.07 | 0.98, 1.34 | 0.87, 1.06 |
-| Within a factor of 1.35 | 8%, 35% | 12%, 58% | 21%, 73% | 47%, 58% | 47%, 67% |
-
-A tenfold step now overshoots exactly a day later, probably since its first readings were not yet divided.
-
-**Cost.** Measured with `experiments/replay_forecasts.py` on the last 20%:
-
-| | Households: MAE | RMSE | Coverage | Buildings: MAE | RMSE | Coverage |
-|---|---|---|---|---|---|---|
-| 0.3.0 | 0.4831 | 0.9126 | 79.1% | 0.0538 | 0.0787 | 81.3% |
-| With the filter | 0.4903 | 0.9056 | 79.4% | 0.0538 | 0.0788 | 81.2% |
-
-The MAE is 1.5% above 0.3.0, and 1.8% from day 11 to 80%. The filter alone costs 2% of MAE and 3% of RMSE, most of
-what [the bound](forecast-bound.md) had gained. It raises the households' forecast total by 1.8% of their load. A
-fit grows by 1.5 kB, and the households' replay takes about twice the CPU time. A spike counts more while a gain is
-applied: one of 3 times the peak moves 1% of the households by over 16 times their mean load, instead of 11. In the
-day after 6 hours of a placeholder of 99 kW, their RMSE is 13% higher than without the filter.
-
-| Attempt | Result |
+| Variant | Result |
 |---|---|
+| A gain never raises a forecast above the last day's readings | In [the sweep](added-constant-load.md#sweep-of-episodes), a workshop still got 261 kW for 97, instead of 86, and a household's MAE rose by half |
 | One forecast, always from the divided readings | No bias on real meters, but it absorbed a cold day: the next day's total was 18% too low |
 | Every reading counts at once | 0.76 after one hour, but a lone spike became a step |
 | A cap on a lone reading's evidence | A spike of 3 times the peak still moved the median household by 2.5 times its mean load |

@@ -1,4 +1,4 @@
-# After a long gap, forecasts kept the former season (the first day still does)
+# After a long gap, forecasts keep the former season (open)
 
 **Found by.** The design in [reading-history.md](reading-history.md).
 
@@ -20,18 +20,14 @@ sites and 0.13 against 0.09 on the buildings. Training still uses the older read
 ([gap-discards-working-week.md](gap-discards-working-week.md), [clock-change-in-gap.md](clock-change-in-gap.md)).
 Only a whole new week shows every day type, and by then the error has halved without the rule.
 
-**Fix.** `learning/transforms.py` keeps the older readings, and maps them to the new ones by a line, in local time
-and by day type. The line must halve the error on days that it was not fitted to, and a flat weekend gives only an
-offset. A fit lasts as briefly after a gap as on a new sensor. Day-ahead normalized MAE, before and after:
+**Test.** `test_a_solar_site_is_forecast_in_its_new_season` is expected to fail.
 
-| Days after the gap | 2 | 3 | 5 | 7 | 14 |
-|---|---|---|---|---|---|
-| Solar sites | 0.73, 0.46 | 0.69, 0.42 | 0.51, 0.25 | 0.36, 0.20 | 0.20, 0.19 |
-| Buildings | 0.090, 0.090 | 0.093, 0.088 | 0.082, 0.079 | 0.078, 0.076 | 0.071, 0.071 |
+## A further attempt
 
-The cost is more frequent fits for 1,536 readings after a gap. Changing weather delays the line.
+A transform kept the older readings, and mapped them to the new ones by a cross-validated line. It lowered the solar
+sites' day-ahead normalized MAE from 0.73 to 0.46 two days after the gap, and from 0.51 to 0.25 after five. It was
+[removed](added-constant-load.md), since it also takes [overcast days](solar-after-overcast-days.md) for a season.
+A transform at long gaps alone was not measured.
 
-**Open.** One day cannot decide. A site with a solar peak of 100 kW resumes with a day of 20 kW. In winter its next
-day has 20 kW, and after a cloudy summer day 100 kW. The device knows the dates, but not its site's seasons.
-
-**Test.** `tests/learning/test_seasons.py`. The cases of one day are expected to fail.
+One day cannot decide in any case. A site with a solar peak of 100 kW resumes with a day of 20 kW. In winter its next
+day has 20 kW, and after a cloudy summer day 100 kW.

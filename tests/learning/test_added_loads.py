@@ -3,14 +3,13 @@
 import numpy as np
 import pytest
 
-from meshfl.learning.calendar import build_calendar
-from meshfl.learning.transforms import fit_transforms
-from tests.learning.support import START_SECONDS
 from tests.learning.test_coarse_meters import post_loads
 from tests.learning.test_forecast_faults import forecast_histories
 from tests.learning.test_scheduled_loads import generate_schedule
 
 pytestmark = pytest.mark.filterwarnings("error")
+
+FACTOR_XFAIL = pytest.mark.xfail(strict=True, reason="a step is fitted as a factor")
 
 
 def generate_office(slot_count):
@@ -24,6 +23,7 @@ def check_switches(loads, days, slot_count):
     np.testing.assert_allclose(actual[:, 0, 0], loads[stops], rtol=0.2)
 
 
+@FACTOR_XFAIL
 @pytest.mark.parametrize("slot_count", [96, 24])
 @pytest.mark.parametrize("step_day", [28, 31])
 def test_the_schedule_continues_on_top_of_an_added_load(slot_count, step_day):
@@ -32,6 +32,7 @@ def test_the_schedule_continues_on_top_of_an_added_load(slot_count, step_day):
     check_switches(loads, range(step_day + 1, 45), slot_count)
 
 
+@FACTOR_XFAIL
 def test_the_schedule_continues_after_each_of_many_transfers():
     loads = generate_office(24)
     loads += 150 * (np.arange(len(loads)) // (11 * 24) % 2)
@@ -55,9 +56,9 @@ def test_a_small_added_load_stays_on_its_first_evening():
     assert actual == pytest.approx(60, rel=0.2)
 
 
-@pytest.mark.parametrize(("return_hours", "expected_offset_kw"), [(0, 150), (1, 150), (4, 0)])
-def test_a_return_to_the_earlier_load_drops_the_transform(return_hours, expected_offset_kw):
-    loads = np.float32(generate_office(96)[: 28 * 96])
-    loads[22 * 96 : len(loads) - 4 * return_hours] += 150
-    transforms = fit_transforms(loads, build_calendar(START_SECONDS // 900, len(loads), 900, "UTC"))
-    assert transforms[:, 2].sum() == pytest.approx(expected_offset_kw, abs=5)
+def test_a_transfer_on_the_second_weekend_adds_no_schedule():
+    loads = generate_office(96)[: 13 * 96 + 72]
+    loads[11 * 96 + 48 :] += 80
+    # The device index sets the time of the fit.
+    actual = forecast_histories([loads] * 96, "local")[:, 0]
+    np.testing.assert_allclose(actual, 100, rtol=0.2)

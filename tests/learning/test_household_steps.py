@@ -1,7 +1,5 @@
 """Steps of an irregular load, which stay within its band."""
 
-from itertools import product
-
 import numpy as np
 import pytest
 
@@ -9,7 +7,7 @@ from tests.learning.test_forecast_faults import forecast_histories
 
 pytestmark = pytest.mark.filterwarnings("error")
 
-BASE_LOAD_XFAIL = pytest.mark.xfail(strict=True, reason="no appliance has shown its new power yet")
+WITHIN_BAND_XFAIL = pytest.mark.xfail(strict=True, reason="most readings stay within the band")
 
 
 def generate_households():
@@ -30,21 +28,17 @@ def measure_ratios(changed_loads, source="local", horizon=4):
     return changed / unchanged
 
 
+@WITHIN_BAND_XFAIL
 @pytest.mark.parametrize("source", ["local", "linear"])
-@pytest.mark.parametrize(
-    ("factor", "hours"),
-    [
-        *(pytest.param(factor, 2, marks=BASE_LOAD_XFAIL) for factor in (3, 10)),
-        (0.3, 2),
-        *product((3, 0.3, 10), (4, 9, 30)),
-    ],
-)
+@pytest.mark.parametrize("factor", [3, 0.3, 10])
+@pytest.mark.parametrize("hours", [2, 4, 9, 30])
 def test_a_single_household_follows_a_step_of_its_appliances(source, factor, hours):
     loads = generate_households()
     loads[:, -4 * hours :] *= factor
     np.testing.assert_allclose(np.median(measure_ratios(loads, source), axis=0), factor, rtol=0.25)
 
 
+@WITHIN_BAND_XFAIL
 def test_missed_readings_do_not_end_a_step():
     loads = generate_households()
     loads[:, -24:] *= 3

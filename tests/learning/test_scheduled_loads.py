@@ -23,7 +23,10 @@ def generate_constant_load(weekdays, hours, peak_kw, slot_count):
     return loads + generate_schedule(range(7), range(19, 24), 0, 0.15, slot_count)
 
 
-@pytest.mark.parametrize("days", [7, 9, 14, 28])
+FIRST_RUNS_XFAIL = pytest.mark.xfail(strict=True, reason="three such runs count as an error code")
+
+
+@pytest.mark.parametrize("days", [pytest.param(7, marks=FIRST_RUNS_XFAIL), 9, 14, 28])
 def test_a_constant_load_on_three_weekdays_is_no_error_code(days):
     loads = generate_constant_load([0, 2, 4], range(8, 14), 45.1, 96)
     loads *= np.random.default_rng(1).normal(1, np.where(loads < 1, 0.02, 0))

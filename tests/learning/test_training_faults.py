@@ -39,3 +39,12 @@ def test_a_first_weekend_shutdown_stays_in_updates():
         loads[0, 5 * 96 - 24 : 7 * 96 + 24] = value
         updates += create_workload(create_buffer(loads.copy())).compute_updates([0], None, 1)
     assert updates[0] != updates[1]
+
+
+@pytest.mark.xfail(strict=True, reason="a first weekend shutdown gives the same readings")
+def test_weekend_zeros_are_a_gap_in_updates():
+    loads, updates = generate_loads(1, days=10), []
+    for value in (0, np.nan):
+        loads[0, 5 * 96 + 8 :][:24] = value
+        updates += create_workload(create_buffer(loads.copy())).compute_updates([0], None, 1)
+    assert updates[0] == updates[1]

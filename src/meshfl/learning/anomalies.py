@@ -25,7 +25,6 @@ from meshfl.learning.arrays import (
     stack_shifts,
 )
 from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar, count_slots
-from meshfl.learning.gains import fit_load_costs
 from meshfl.learning.levels import compute_day_factors, find_episodes
 from meshfl.learning.placeholders import (
     count_required_runs,
@@ -37,12 +36,10 @@ from meshfl.learning.placeholders import (
 from meshfl.learning.shifts import (
     Shift,
     count_shift_steps,
-    find_added_loads,
     find_shift_sources,
     forecast_shifts,
     limit_forecasts,
 )
-from meshfl.learning.transforms import apply_transforms, fit_transforms
 from meshfl.learning.window import HISTORY_STEPS, MIN_SCALE_KW
 
 # The median day and the band come from this many of the newest days with readings.
@@ -105,14 +102,11 @@ class ScreenedReadings(NamedTuple):
 def fit_band(values: Floats, calendar: Calendar) -> Records:
     """Describe the usual range of one device's `values`, [step] in kW with NaN for a gap."""
     slot_count = calendar.slot_count
-    is_working_day = calendar.step_day_types[: len(values)] == 0
-    loads = remove_placeholders(values, slot_count, is_working_day)
-    transforms = fit_transforms(_remove_faults(loads, MAX_BAND_PEAKS), calendar)
-    apply_transforms(transforms, loads)
     days = np.full((-(-HISTORY_STEPS // slot_count), slot_count), np.nan, np.float32)
-    days.flat[-len(values) :] = loads
+    is_working_day = calendar.step_day_types[: len(values)] == 0
+    days.flat[-len(values) :] = remove_placeholders(values, slot_count, is_working_day)
     day_factors = compute_day_factors(days)
-    loads *= day_factors.repeat(slot_count)[-len(values) :]
+    loads = (days * day_factors[:, None]).ravel()[-len(values) :]
     screened = _remove_faults(loads, _select_fault_multiple(loads, slot_count))
     loads = _restore_habits(screened, loads, np.zeros(len(loads), np.bool_), slot_count)
     if np.count_nonzero(loads == loads) < _MIN_ROBUST_DAYS * slot_count:
@@ -132,18 +126,14 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
     has_zero = (grid[confirmed] == 0).any(axis=1).astype(np.float32)
     # The second most extreme readings, since the most extreme may be a small spike.
     extremes = readings.take([1, len(readings) - 2], mode="clip")
-    is_regular = mean_deviation < MAX_REGULAR_DEVIATION * unit
     return build_record(
         end_step=calendar.first_step + len(values),
-        transforms=transforms,
         day_factors=day_factors,
         unit=unit,
         # [expected or lowest or highest load, day type, slot], in multiples of `unit`.
         profiles=np.array([profile / unit, *limits], np.float16),
         is_zero_usual=select_ranked(has_zero, USUAL_DAY_FRACTION) > 0,
-        is_regular=is_regular,
-        has_gains=not is_regular and readings[len(readings) // 100] >= 0,
-        load_costs=fit_load_costs(grid[confirmed] / unit),
+        is_regular=mean_deviation < MAX_REGULAR_DEVIATION * unit,
         trough=np.minimum(extremes[0], 0),
         peak=np.maximum(extremes[1], 0),
     )
@@ -169,16 +159,23 @@ def _compute_median_days(grid: Floats, day_types: NDArray[np.intp]) -> Floats:
 def _select_medians(days: Floats, reference: Floats) -> Floats:
     """Return the median of `days`, [day, slot].
 
-    Between two readings, `reference` decides, shifted to their level in the adjacent two hours.
+    Of two readings, the lower one counts. As far as they differ more than in the adjacent two
+    hours, `reference` decides, shifted to their level in those hours.
     """
     medians, is_tie = select_ranked(days, 0.5), (days == days).sum(axis=0) == 2
     if not is_tie.any():
         return medians
-    radius = max(days.shape[1] // 12, 1)
-    padded = (days - reference).take(range(-radius, days.shape[1] + radius), axis=1, mode="wrap")
-    # If the days differ throughout, the lower one counts.
-    offsets = select_ranked(stack_shifts(padded, 2 * radius + 1).reshape(-1, days.shape[1]), 0.4)
-    return np.where(is_tie, (reference + offsets).clip(medians, np.fmax.reduce(days)), medians)
+    slot_count, highest = days.shape[1], np.fmax.reduce(days)
+    radius = max(slot_count // 12, 1)
+
+    def select_adjacent(series: Floats, fraction: float) -> Floats:
+        padded = series.take(range(-radius, slot_count + radius), axis=1, mode="wrap")
+        return select_ranked(stack_shifts(padded, 2 * radius + 1).reshape(-1, slot_count), fraction)
+
+    # A fraction under 0.5 selects the lower day's level if the days differ throughout.
+    expected = reference + select_adjacent(days - reference, 0.4)
+    limits = highest - select_adjacent((highest - medians)[None], 0.5)
+    return np.where(is_tie, np.maximum(np.minimum(expected, limits), medians), medians)
 
 
 def _remove_episodes(loads: Floats, day_factors: Floats, calendar: Calendar) -> Floats:
@@ -305,7 +302,7 @@ def _compute_limits(grid: Floats, day_types: NDArray[np.intp], profile: Floats) 
 
 def remove_anomalies(bands: Records, values: Floats, calendar: Calendar) -> Floats:
     """Return `values` at today's level, with NaN for all that a model should not learn from."""
-    loads = rescale_days(bands, values, calendar)
+    loads = _rescale_days(bands, values, calendar)
     loads[_find_hidden_steps(bands, _decode_limits(bands, calendar), loads, calendar)] = np.nan
     return loads
 
@@ -315,10 +312,10 @@ def screen_readings(
     values: Floats,
     calendar: Calendar,
     origin_count: int,
-    is_repeat: NDArray[np.bool_],
+    is_repeat: NDArray[np.bool_] | None,
 ) -> ScreenedReadings:
     """Prepare forecasts from the last `origin_count` steps of `values`, [device, step]."""
-    loads, limits = rescale_days(bands, values, calendar), _decode_limits(bands, calendar)
+    loads, limits = _rescale_days(bands, values, calendar), _decode_limits(bands, calendar)
     is_hidden = _find_hidden_steps(bands, limits, loads, calendar)
     cells, step_count = _find_limit_cells(calendar), values.shape[1]
     limits = limits.reshape(*limits.shape[:2], -1)
@@ -328,6 +325,7 @@ def screen_readings(
     stretched = expected + MAX_VISIBLE_WIDTHS * (loads[:, recent] - expected)
     is_outside = (stretched < lowest) | (stretched > highest)
     units, is_anomalous = bands["unit"][:, None], is_outside | is_hidden[:, recent]
+    is_repeat = np.zeros(values.shape, np.bool_) if is_repeat is None else is_repeat
     is_lone = _find_lone_repeats(is_anomalous, is_repeat[:, recent])
     sources = find_shift_sources(
         loads[:, recent], expected, is_anomalous, is_lone, calendar.slot_count
@@ -354,26 +352,25 @@ def screen_readings(
     if shift:
         rows = shift.weights.any(axis=(1, 2))
         median_days = limits[rows, 0] / units[rows]
-        series = loads[rows] / units[rows], median_days.take(cells[:step_count], axis=1)
-        lines = Shift(*(field[rows] for field in shift))
-        added_loads = find_added_loads(*series, lines, calendar.slot_count)
-        usual = stack_shifts(
-            median_days[:, cells[step_count - origin_count + 1 :]], origin_count
-        ).mT
-        is_added = bands["is_regular"][rows, None, None] & (added_loads == added_loads)
-        forecasts = np.where(is_added, usual + added_loads, lines.forecasts)
-        shift.forecasts[rows] = limit_forecasts(forecasts, *series, median_days)
+        shift.forecasts[rows] = limit_forecasts(
+            shift.forecasts[rows],
+            loads[rows] / units[rows],
+            median_days.take(cells[:step_count], axis=1),
+            median_days,
+        )
         units = units[:, None]
         shift = shift._replace(forecasts=shift.forecasts * units, levels=shift.levels * units)
     newest = loads[:, -origin_count - 2 :]
     newest = np.where(newest == newest, newest, np.float32(0))
     lasting_loads = compute_median_of_three(newest)[:, None, -origin_count:]
     growth = np.maximum(shift.ratios, 1) if shift else 1
+    readings = np.where(is_repeat, np.float32(0), values)
 
     def compute_bounds(name: str, sign: int) -> Floats:
         extremes = np.maximum(sign * bands[name][:, None, None] * growth, sign * lasting_loads)
-        bounds = sign * MAX_FORECAST_PEAKS * extremes
-        return clip_to_readings(bounds, values, is_repeat)
+        shown_extremes = _find_second_highest(sign * readings, origin_count)
+        # Adding 0 turns -0.0 into 0.0.
+        return np.asarray(sign * MAX_FORECAST_PEAKS * np.minimum(extremes, shown_extremes) + 0)
 
     return ScreenedReadings(
         loads=_replace_anomalies(loads, limits[:, 0], cells, is_hidden),
@@ -384,17 +381,6 @@ def screen_readings(
         usual_loads=recent_limits[:, 0],
         deviations=np.nan_to_num(values[:, recent] - expected),
     )
-
-
-def clip_to_readings(forecasts: Floats, values: Floats, is_repeat: NDArray[np.bool_]) -> Floats:
-    """Limit `forecasts`, [..., device, lead, origin], by the second most extreme `values`."""
-    readings = np.where(is_repeat, np.float32(0), values)
-    low, high = (
-        sign * MAX_FORECAST_PEAKS * _find_second_highest(sign * readings, forecasts.shape[-1])
-        for sign in (-1, 1)
-    )
-    # Adding 0 turns -0.0 into 0.0.
-    return np.asarray(forecasts.clip(low, high) + 0)
 
 
 def _find_second_highest(readings: Floats, origin_count: int) -> Floats:
@@ -415,12 +401,9 @@ def _find_lone_repeats(
     return is_repeat & ~np.take_along_axis(is_anomalous, np.maximum(sources - 1, 0), axis=1)
 
 
-def rescale_days(bands: Records, values: Floats, calendar: Calendar) -> Floats:
+def _rescale_days(bands: Records, values: Floats, calendar: Calendar) -> Floats:
     """Return a copy of `values` at today's level."""
     loads = values.copy()
-    for row in np.flatnonzero(bands["transforms"][:, 0, 0]):
-        stop = bands["end_step"][row] - calendar.first_step
-        apply_transforms(bands["transforms"][row], loads[row, :stop])
     for row in np.flatnonzero((bands["day_factors"] != 1).any(axis=1)):
         stop = bands["end_step"][row] - calendar.first_step
         loads[row, :stop] *= bands["day_factors"][row].repeat(calendar.slot_count)[-stop:]

@@ -88,7 +88,6 @@ def _find_fault(
         run_starts = _find_run_starts(is_event, is_reading)
         if (
             len(run_starts) > min_count
-            or _starts_on_timer(run_starts, slot_count)
             # One run that fills most of the history does not recur.
             or (
                 len(run_starts) >= min(min_day_count, 2)
@@ -160,12 +159,6 @@ def recurs_weekly(run_starts: NDArray[np.intp], slot_count: int, min_count: int)
     distance_days = np.abs(run_starts[:, None] - run_starts) / slot_count
     weekly_count = int((np.abs(distance_days - _WEEK_DAYS) <= 0.25).any(axis=1).sum())
     return weekly_count >= min_count and 2 * weekly_count > len(run_starts)
-
-
-def _starts_on_timer(run_starts: NDArray[np.intp], slot_count: int) -> bool:
-    """Return whether at least three `run_starts` all lie within an hour of one time of day."""
-    offsets = (run_starts - run_starts[0] + slot_count // 2) % slot_count
-    return len(run_starts) >= 3 and slot_count >= 24 and bool(np.ptp(offsets) <= slot_count // 24)
 
 
 def _find_run_starts(is_event: _Mask, is_reading: _Mask) -> NDArray[np.intp]:

@@ -19,7 +19,6 @@ from meshfl.learning.arrays import (
     compute_moving_mean,
     select_ranked,
     stack_lags,
-    stack_newest_lags,
     stack_shifts,
 )
 
@@ -31,14 +30,10 @@ MIN_SCALABLE_LOAD = 0.15
 _MIN_SHIFT_SHARE = 0.5
 _MIN_STEP_SHARE = 0.65
 # A shift that is no step is expected to last this many times as long again.
-REMAINING_DURATION = 2
+_REMAINING_DURATION = 2
 # The slope is drawn toward 1 as by readings of this fraction of the mean load.
 _SLOPE_PRIOR_LOAD = 0.025
 _SHIFT_HOURS = 2
-# A constant load must explain this many more readings than a shift's line, within a period that
-# reaches across a long weekend.
-_MIN_ADDED_READINGS = 2
-_COMPARED_DAYS = 4
 # Usual levels reach from this multiple of the median day's lowest load to that of its highest.
 _MIN_LEVEL_RATIO = 0.7
 _MAX_LEVEL_RATIO = 1.3
@@ -50,9 +45,6 @@ class Shift(NamedTuple):
     weights: Floats
     # [device, 1, origin]: the size of the load, relative to the usual one.
     ratios: Floats
-    # [device, 1, origin]: the line that maps the median day to the last two hours.
-    slopes: Floats
-    offsets: Floats
     # [device, 1, origin]: the level that limits the median's shift, or NaN for no limit.
     levels: Floats
 
@@ -131,39 +123,14 @@ def forecast_shifts(
     slopes = np.where(is_shifted, slopes[origins], np.float32(1))
     is_step = (slopes > MIN_STEP_RATIO) | (slopes < 1 / MIN_STEP_RATIO)
     is_step &= is_regular[:, None, None] & (shares > _MIN_STEP_SHARE)
-    decay_rates = ~is_step / (REMAINING_DURATION * outside_counts)
+    decay_rates = ~is_step / (_REMAINING_DURATION * outside_counts)
     usual = stack_shifts(expected_loads[:, loads.shape[1] - origin_count + 1 :], origin_count).mT
     leads = np.arange(usual.shape[1], dtype=np.float32)[:, None]
     weights = is_shifted * np.exp(-leads * decay_rates)
     levels = _find_usual_levels(loads, is_outside, is_regular, median_days, slot_count)
     # One reading suffices to show that the load is returning.
     levels = loads.clip(np.minimum(levels, expected_past), np.maximum(levels, expected_past))
-    offsets = offsets[origins]
-    return Shift(
-        usual * slopes + offsets, weights, np.abs(slopes), slopes, offsets, levels[origins]
-    )
-
-
-def find_added_loads(
-    loads: Floats, expected_loads: Floats, shift: Shift, slot_count: int
-) -> Floats:
-    """Return [device, 1, origin]: a constant load that explains the shift better, or else NaN.
-
-    Two hours of a flat median day cannot tell it from the shift's line, but earlier readings can.
-    Each of the two scores the error that it removes from `expected_loads`, since its best start.
-    """
-    origin_count, step_count = shift.slopes.shape[2], _COMPARED_DAYS * slot_count
-    actual, usual = (
-        stack_newest_lags(series, step_count, origin_count) for series in (loads, expected_loads)
-    )
-    deviations = actual - usual
-    added_loads = select_ranked(deviations[:, :3].swapaxes(0, 1), 0.5)[:, None]
-    added_scores, line_scores = (
-        np.nancumsum(np.abs(deviations) - np.abs(deviations - fitted), axis=1).max(1, keepdims=True)
-        for fitted in (added_loads, (shift.slopes - 1) * usual + shift.offsets)
-    )
-    is_added = added_scores > line_scores + _MIN_ADDED_READINGS * np.abs(added_loads)
-    return np.where(is_added, added_loads, np.float32(np.nan))
+    return Shift(usual * slopes + offsets[origins], weights, np.abs(slopes), levels[origins])
 
 
 def limit_forecasts(
