@@ -62,3 +62,10 @@ def test_a_transfer_on_the_second_weekend_adds_no_schedule():
     # The device index sets the time of the fit.
     actual = forecast_histories([loads] * 96, "local")[:, 0]
     np.testing.assert_allclose(actual, 100, rtol=0.2)
+
+
+@pytest.mark.xfail(strict=True, reason="two weekend days do not establish a median day")
+def test_a_small_transfer_on_the_second_saturday_is_followed():
+    loads = generate_office(96)[: 13 * 96 + 72]
+    loads[int(12.7 * 96) :] += 40
+    np.testing.assert_allclose(forecast_histories([loads] * 96, "local")[:, 0], 60, rtol=0.2)
