@@ -8,12 +8,9 @@ minority of a paused one.
 
 **Cause.** The survey dropped only the signatures that still fit such a cluster. Its outliers stayed, and formed a cluster of their own.
 
-**Fix.** It drops all signatures that the rule assigns to that cluster. Its outliers count as new once it is resumed or regains its majority.
+**Fix.** Its members omit their signatures from the survey. [Stale landmarks](stale-landmarks.md) has the rule and its cost.
 
-**Failed attempt.** Dropping all outliers failed `test_a_repartition_keeps_an_absent_cluster_and_silent_members`, in which new devices are nearest to an
-absent cluster. So they stay if they are over twice its surveyed members.
-
-**Cost.** A smaller new kind of load that is nearest to such a cluster gets no cluster of its own until then. A device that drifts clearly
-nearer to another cluster still moves.
+**Failed attempts.** The proposer dropped all signatures nearest to that cluster, which hid a new kind of load. It then kept
+outliers that were over twice the surveyed members, which [hid a smaller cluster](frozen-cluster-absorbs-another.md).
 
 **Test.** `test_a_frozen_or_absent_cluster_is_split_only_after_it_resumes` in `tests/simulator/test_drifting_clusters.py`.

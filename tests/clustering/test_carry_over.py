@@ -4,7 +4,9 @@ import pytest
 
 from benchmarks.cluster_pipeline import assign_devices
 from meshfl.clustering.carry_over import plan_repartition
+from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
 
@@ -18,16 +20,35 @@ def get_counts(partition):
     return dict(zip(decoded.cluster_ids, decoded.member_counts, strict=True))
 
 
+def list_surveyed_signatures(partition, cluster_ids, signatures):
+    """Only the members with `cluster_ids` and `signatures` are connected."""
+    entries = tuple(
+        ClusterEntry(Version(cluster_id), count, answered_count=cluster_ids.count(cluster_id))
+        for cluster_id, count in get_counts(partition).items()
+    )
+    head, surveyed = build_epoch(5, range(420), partition, entries), []
+    for cluster_id, signature in zip(cluster_ids, signatures, strict=True):
+        membership = Membership(0, cluster_id, head)
+        membership.set_signature(signature)
+        surveyed.append(membership.enter_survey(head))
+    return list(filter(None, surveyed))
+
+
 def test_an_absent_cluster_is_no_reason_to_repartition(previous):
     summary = summarize_fleet(draw_groups(300, 100))
     assert plan_repartition(summary, previous, [0, 0, 20], {2}) is None
     assert plan_repartition(summary, previous, [300, 100, 20], {0, 1, 2}) is None
-    assert plan_repartition(summary, previous, [300, 100, 0], {0, 1}) is None
+    cluster_ids, signatures = ["c1"] * 150 + ["c2"] * 50 + ["c3"] * 20, draw_groups(150, 50, 20)
+    surveyed = list_surveyed_signatures(previous, cluster_ids, signatures)
+    assert surveyed == list(signatures[200:])
+    assert plan_repartition(summarize_fleet(surveyed), previous, [300, 100, 0], {0, 1}) is None
 
 
 @pytest.mark.parametrize("heard_count", [0, 1, 8])
 def test_a_repartition_keeps_an_absent_cluster_and_silent_members(previous, heard_count):
-    summary = summarize_fleet(draw_groups(200, 70, heard_count, 50))
+    cluster_ids = ["c1"] * 200 + ["c2"] * 70 + ["c3"] * heard_count + ["c1"] * 50
+    signatures = draw_groups(200, 70, heard_count, 50)
+    summary = summarize_fleet(list_surveyed_signatures(previous, cluster_ids, signatures))
     partition = plan_repartition(summary, previous, [0, 30, 20], {2})
     expected = {"c1": 200, "c2": 100, "c3": 20, "c4": 50}
     assert get_counts(partition) == expected

@@ -1,8 +1,11 @@
 """A cluster whose signatures all drift keeps its identifier, its freeze and its pause."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
+from meshfl.clustering.drift import DriftMonitor
 from meshfl.clustering.encoding import encode_signatures
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
@@ -19,6 +22,14 @@ from tests.support.simulated_fleet import (
 )
 
 
+def set_paused(simulation, cluster_id, majority, is_frozen, is_paused):
+    if is_frozen:
+        simulation.issue_directive(0, SetFrozen(is_paused, cluster_id))
+    else:
+        set_running(simulation, majority, not is_paused)
+    simulation.run_for(10)
+
+
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_a_frozen_or_absent_cluster_is_split_only_after_it_resumes(monkeypatch, is_frozen):
     points = np.vstack([draw_points(40, 0), draw_points(13, 1)])
@@ -27,21 +38,14 @@ def test_a_frozen_or_absent_cluster_is_split_only_after_it_resumes(monkeypatch, 
     with start_simulation(LightFleet(53, 1)) as simulation:
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
-
-        def set_paused(is_paused):
-            if is_frozen:
-                simulation.issue_directive(0, SetFrozen(is_paused, cluster_id))
-            else:
-                set_running(simulation, members[6:], not is_paused)
-            simulation.run_for(10)
-
-        set_paused(True)
+        pause = partial(set_paused, simulation, cluster_id, members[6:], is_frozen)
+        pause(True)
         signatures[40:46] = encode_signatures(points[40:46] + draw_points(6, 2, deviation=0))
         report_changes(members[:6])
         simulation.run_for(10)
         assert group_members(simulation)[cluster_id][:6] == members[:6]
         assert get_cluster_entry(simulation, cluster_id).member_count == 13
-        set_paused(False)
+        pause(False)
         assert members[:6] in group_members(simulation).values()
     check_promises(simulation)
 
@@ -63,3 +67,104 @@ def test_a_cluster_that_drifts_as_a_whole_keeps_its_identifier(monkeypatch, is_a
         assert get_newest_epoch(simulation).partition != partition
         assert group_members(simulation) == members
     check_promises(simulation)
+
+
+@pytest.mark.parametrize("is_anonymous", [False, True])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_carried_cluster_keeps_members_that_are_nearer_to_new_landmarks(
+    monkeypatch, is_frozen, is_anonymous
+):
+    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+    points = np.vstack([draw_points(40, 0, deviation=0.02), draw_points(13, 1, deviation=0.02)])
+    signatures = list(encode_signatures(points))
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(53, 1)) as simulation:
+        simulation.run_for(4)
+        groups, partition = group_members(simulation), get_newest_epoch(simulation).partition
+        cluster_id, members = find_smallest_cluster(simulation)
+        pause = partial(set_paused, simulation, cluster_id, members[6:], is_frozen)
+        pause(True)
+        # The common drift exceeds the distance between the clusters.
+        points[:, 2:5] += 3
+        signatures[:] = encode_signatures(points)
+        report_changes(list(range(53 if is_frozen else 46)))
+        simulation.run_for(10)
+        assert get_newest_epoch(simulation).partition != partition
+        assert group_members(simulation)[cluster_id][:6] == members[:6]
+        assert get_cluster_entry(simulation, cluster_id).member_count == 13
+        paused_round = get_cluster_entry(simulation, cluster_id).head.round
+        pause(False)
+        assert group_members(simulation) == groups
+        assert get_cluster_entry(simulation, cluster_id).head.round > paused_round
+    check_promises(simulation)
+
+
+def test_a_frozen_cluster_does_not_absorb_a_drifting_one(monkeypatch):
+    points = np.vstack([draw_points(31, 0), draw_points(9, 1)])
+    signatures = list(encode_signatures(points))
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1)) as simulation:
+        simulation.run_for(4)
+        groups = group_members(simulation)
+        cluster_id, members = find_smallest_cluster(simulation)
+        (frozen_id,) = groups.keys() - {cluster_id}
+        set_paused(simulation, frozen_id, [], is_frozen=True, is_paused=True)
+        first_round = get_cluster_entry(simulation, cluster_id).head.round
+        signatures[31:] = encode_signatures(points[:9] + draw_points(9, 2, deviation=0))
+        report_changes(members)
+        simulation.run_for(10)
+        assert group_members(simulation) == groups
+        assert get_cluster_entry(simulation, cluster_id).head.round > first_round + 3
+    check_promises(simulation)
+
+
+def test_a_first_signature_moves_a_device_in_a_frozen_fleet(monkeypatch):
+    final = list(encode_signatures(np.vstack([draw_points(31, 0), draw_points(9, 1)])))
+    signatures = [*final[:39], None]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1)) as simulation:
+        simulation.run_for(4)
+        cluster_id, members = find_smallest_cluster(simulation)
+        set_paused(simulation, None, [], is_frozen=True, is_paused=True)
+        # The second signature would select the other cluster.
+        for signature in (final[39], final[0]):
+            signatures[39] = signature
+            report_changes([39])
+            simulation.run_for(10)
+            assert group_members(simulation)[cluster_id] == [*members, 39]
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize(
+    "stopped_count",
+    [
+        0,
+        pytest.param(
+            15,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a survey needs 3/4 of the fleet"
+            ),
+        ),
+    ],
+)
+def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(monkeypatch, stopped_count):
+    points = np.vstack([draw_points(40, 0, deviation=0.02), draw_points(13, 1, deviation=0.02)])
+    signatures = list(encode_signatures(points))
+    report_changes = control_signatures(monkeypatch, signatures)
+    # As in a large fleet, the outliers of one cluster cause no survey.
+    monkeypatch.setattr("meshfl.clustering.parameters.SURVEY_OUTLIER_SHARE", 0.5)
+    monitor = DriftMonitor()
+    monkeypatch.setattr("meshfl.device.epoch_builder.DriftMonitor", lambda: monitor)
+    with start_simulation(LightFleet(53, 1, mean_degree=12)) as simulation:
+        simulation.run_for(4)
+        cluster_id, members = find_smallest_cluster(simulation)
+        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        points[:, 2:5] += 3
+        signatures[:] = encode_signatures(points)
+        report_changes(list(range(53)))
+        simulation.run_for(10)
+        set_running(simulation, range(40 - stopped_count, 40), False)
+        # A new proposer knows of no earlier survey.
+        monitor.omitted_ids.clear()
+        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=False)
+        assert group_members(simulation).get(cluster_id) == members

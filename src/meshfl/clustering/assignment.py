@@ -4,25 +4,35 @@ All distances are sums of products of small integers, which float32 holds exactl
 therefore computes the same cluster for a signature, whatever its processor or BLAS.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
 from meshfl.clustering import parameters
-from meshfl.clustering.encoding import DIMENSION, RESOLUTION, check_signature, decode_signatures
-from meshfl.clustering.partition import decode_partition
+from meshfl.clustering.encoding import (
+    DIMENSION,
+    RESOLUTION,
+    Floats,
+    check_signature,
+    decode_signatures,
+)
+from meshfl.clustering.partition import Partition, decode_partition
 
 
-def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> tuple[str, bool]:
+def assign_cluster(
+    partition: bytes, signature: bytes, current: str | None, excluded_ids: Collection[str] = ()
+) -> tuple[str, bool]:
     """Return the cluster for `signature`, and whether it is far from its nearest landmark.
 
     `current` is the device's cluster under this same partition, which it keeps in a near tie.
     Pass None under a new partition, whose member counts assume the nearest landmark.
+    The landmarks of `excluded_ids` are ignored, unless no others remain.
     """
     rule = decode_partition(partition)
     check_signature(signature)
     point = np.frombuffer(signature, np.int8, DIMENSION, 1).astype(np.float32)
     scores, squared_norm = rule.score_landmarks(point), float(point.dot(point))
+    exclude_clusters(rule, scores, excluded_ids)
     nearest = int(scores.argmin())
     distance = scores.item(nearest) + squared_norm
     cluster_id = rule.cluster_ids[rule.labels.item(nearest)]
@@ -34,6 +44,12 @@ def assign_cluster(partition: bytes, signature: bytes, current: str | None) -> t
         if current_distance <= ratio * distance + parameters.MOVE_MARGIN * RESOLUTION**2:
             cluster_id = current
     return cluster_id, distance > rule.squared_radii.item(nearest)
+
+
+def exclude_clusters(rule: Partition, scores: Floats, excluded_ids: Collection[str]) -> None:
+    """Set the landmark `scores` of `excluded_ids` to infinity, unless those are all clusters."""
+    if excluded_ids and not (is_excluded := np.isin(rule.cluster_ids, list(excluded_ids))).all():
+        scores[..., is_excluded[rule.labels]] = np.inf
 
 
 def measure_edges(

@@ -5,13 +5,13 @@ without it. The silent members of any other cluster are counted under its identi
 hold until they return, or if that ends, in the cluster that succeeds it.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from msgspec import msgpack, structs
-from numpy.typing import NDArray
 
-from meshfl.clustering.encoding import DIMENSION, Floats, Indexes
+from meshfl.clustering.assignment import exclude_clusters
+from meshfl.clustering.encoding import DIMENSION
 from meshfl.clustering.partition import (
     MAX_LANDMARK_COUNT,
     PartitionRecord,
@@ -19,28 +19,21 @@ from meshfl.clustering.partition import (
     decode_record,
     plan_partition,
 )
-from meshfl.clustering.summary import decode_summary, filter_summary
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
 
 def plan_repartition(
-    summary: bytes,
-    previous: bytes,
-    silent_counts: Sequence[int],
-    absent: Collection[int],
-    surveyed_counts: Mapping[int, int] | None = None,
+    summary: bytes, previous: bytes, silent_counts: Sequence[int], absent: Collection[int]
 ) -> bytes | None:
     """Return the partition that replaces `previous`, or None if that stays.
 
     `silent_counts` holds, by cluster index, the members to carry over: all members of the `absent`
-    clusters, and of the others those that are not in `summary`. `surveyed_counts` has those in it.
+    clusters, and of the others those that are not in `summary`. It has no member of the former.
     """
     old = decode_record(previous)
     present = [index for index in range(len(old.cluster_numbers)) if index not in absent]
     if not present:
         return None
-    heard_counts = {index: (surveyed_counts or {}).get(index, 0) for index in absent}
-    summary = _remove_members(summary, previous, heard_counts)
     planned = plan_partition(summary, msgpack.encode(_select_clusters(old, present)))
     if planned is None:
         return None
@@ -65,13 +58,17 @@ def plan_repartition(
     return None if is_too_large else msgpack.encode(combined)
 
 
-def list_successors(previous: bytes, partition: bytes) -> list[int]:
+def list_successors(
+    previous: bytes, partition: bytes, carried_ids: Collection[str] = ()
+) -> list[int]:
     """Return, for each cluster of `previous`, the index of the one that gets its silent members."""
     if not previous:
         return []
     old, numbers = decode_record(previous), decode_record(partition).cluster_numbers
     return [
-        numbers.index(number) if number in numbers else _find_successor(old, index, partition)
+        numbers.index(number)
+        if number in numbers
+        else _find_successor(old, index, partition, carried_ids)
         for index, number in enumerate(old.cluster_numbers)
     ]
 
@@ -95,34 +92,12 @@ def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRe
     )
 
 
-def _remove_members(summary: bytes, partition: bytes, member_counts: Mapping[int, int]) -> bytes:
-    """Drop the supernodes that the rule assigns to the cluster indexes in `member_counts`.
-
-    A cluster's outliers stay only if most of them cannot be among that many surveyed members.
-    """
-    rule, survey = decode_partition(partition), decode_summary(summary)
-
-    def assign_centroids(centroids: Floats) -> tuple[Indexes, NDArray[np.bool_]]:
-        scores = rule.score_landmarks(centroids)
-        nearest = scores.argmin(axis=1)
-        distances = scores.min(axis=1) + np.vecdot(centroids, centroids)
-        return rule.labels[nearest], distances > rule.squared_radii[nearest]
-
-    nodes = survey.sample.append_rows(survey.others)
-    labels, is_outlier = assign_centroids(nodes.centroids)
-    outlier_counts = np.bincount(labels, nodes.counts * is_outlier, len(rule.cluster_ids))
-    outnumbered = [i for i, count in member_counts.items() if outlier_counts[i] > 2 * count]
-
-    def select_others(centroids: Floats) -> NDArray[np.bool_]:
-        labels, is_outlier = assign_centroids(centroids)
-        return ~np.isin(labels, list(member_counts)) | (is_outlier & np.isin(labels, outnumbered))
-
-    return filter_summary(summary, select_others)
-
-
-def _find_successor(old: PartitionRecord, index: int, partition: bytes) -> int:
+def _find_successor(
+    old: PartitionRecord, index: int, partition: bytes, excluded_ids: Collection[str]
+) -> int:
     """Return the cluster of `partition` that most landmarks of cluster `index` would join."""
     rule = decode_partition(partition)
     landmarks = np.frombuffer(_select_clusters(old, [index]).landmarks, np.int8)
     scores = rule.score_landmarks(landmarks.reshape(-1, DIMENSION).astype(np.float32))
+    exclude_clusters(rule, scores, excluded_ids)
     return int(np.bincount(rule.labels[scores.argmin(axis=1)]).argmax())

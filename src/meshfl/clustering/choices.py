@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap, BitMap
 
+from meshfl.clustering.carried_clusters import select_carried_ids, select_omitted_ids
 from meshfl.clustering.carry_over import list_successors
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition
@@ -44,7 +45,10 @@ def build_choice(
     index = membership.index
     if not membership.is_signature_known or index in decode_indexes(request.excluded):
         return None
-    cluster_index = membership.choose_cluster(request.partition)
+    # No survey follows the epoch of a partition, so this one only removes clusters.
+    is_new_partition = head.record.unsurveyed is not None
+    carried_ids = set(head.cluster_indexes) if is_new_partition else select_omitted_ids(head)
+    cluster_index = membership.choose_cluster(request.partition, carried_ids)
     device = encode_vote(index, VoterStatus.CONFIRMED)
     # The record may not admit a device that is outside the roster.
     is_anonymous = request.is_anonymous and not is_first_wave and index in head.roster
@@ -77,7 +81,9 @@ def apply_choices(
     carried = BitMap()
     if head.partition:
         carried |= select_labeled(record.member_table, UNKNOWN) - heard
-    successors = list_successors(head.partition, partition)
+    successors = list_successors(
+        head.partition, partition, select_carried_ids(record.clusters, record.policy)
+    )
     cluster_ids = decode_partition(partition).cluster_ids
     identified = {i: decode_vote_set(votes) for i, votes in (choices.votes.members or {}).items()}
     table = repartition_table(record.member_table, successors, heard, identified)

@@ -22,14 +22,8 @@ class DriftMonitor:
         self._outlier_floor: int | None = 0
         # The signatures in the last survey.
         self._surveyed_count: int | None = None
-        # The absent and frozen clusters, whose outliers that survey ignored.
-        self._carried_ids: set[str] = set()
-
-    def set_carried_clusters(self, cluster_ids: set[str], *, is_surveyed: bool) -> None:
-        if is_surveyed:
-            self._carried_ids = cluster_ids
-        elif not self._carried_ids <= cluster_ids:
-            self._carried_ids, self._outlier_floor = self._carried_ids & cluster_ids, 0
+        # The carried clusters, whose signatures that survey omitted.
+        self.omitted_ids: set[str] = set()
 
     def add_survey(self, survey: Survey, present_count: int, head: Epoch) -> None:
         signature_count = present_count - survey.missing_count

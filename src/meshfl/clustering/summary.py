@@ -11,11 +11,10 @@ deflated, which pays for the sample on the field links near the root.
 import hashlib
 import struct
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from meshfl.clustering import parameters
 from meshfl.clustering.coarsening import Supernodes, contract_supernodes
@@ -24,7 +23,6 @@ from meshfl.clustering.encoding import (
     SIGNATURE_BYTES,
     SUMMARY_FORMAT_VERSION,
     SUPERNODE,
-    Floats,
     check_signature,
 )
 
@@ -84,14 +82,6 @@ def decode_summary(summary: bytes) -> Summary:
     if (device_count := decoded.others.counts.sum()) > _MAX_DEVICE_COUNT:
         raise ValueError(f"summary counts {device_count:.0f} devices, over {_MAX_DEVICE_COUNT}")
     return decoded
-
-
-def filter_summary(summary: bytes, select: Callable[[Floats], NDArray[np.bool_]]) -> bytes:
-    """Keep the signatures and supernodes in the mask that `select` returns for their centroids."""
-    parts = (np.frombuffer(body, SUPERNODE) for body in _unpack_records(summary))
-    return _pack_records(
-        *(part[select(part["centroid"].astype(float))].tobytes() for part in parts)
-    )
 
 
 def _pack_records(sample: bytes, others: bytes, *, may_deflate: bool = True) -> bytes:

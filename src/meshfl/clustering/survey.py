@@ -32,7 +32,7 @@ class Surveyor:
         if request.needs_summary and not self.is_ready(request):
             return Survey(pending_count=1)
         totals = summary = None
-        if request.needs_summary and (signature := membership.enter_survey()):
+        if request.needs_summary and (signature := membership.enter_survey(head)):
             summary = summarize_signature(signature, self._device_id, len(head.roster))
         is_surveyed = summary is not None
         if is_member and request.needs_edges and self.edges.is_measuring:

@@ -44,6 +44,7 @@ class ChoiceDriver:
         self._head = runner.get_head()
         self._record = record
         self._partition = partition
+        self._carried_indexes = list_carried_clusters(self._head, record)
         self._surveyed = surveyed & record.roster
         self._on_finished = on_finished
         self._on_restart = on_restart
@@ -65,8 +66,9 @@ class ChoiceDriver:
     def _correct_identifiers(self) -> bytes | None:
         if not (self._may_correct and (moves := self._choices.move_counts)):
             return None
-        carried_indexes = list_carried_clusters(self._record)
-        return correct_identifiers(self._partition, self._head.partition, moves, carried_indexes)
+        return correct_identifiers(
+            self._partition, self._head.partition, moves, self._carried_indexes
+        )
 
     def _handle_answer(self, answer: Answer) -> None:
         assert isinstance(answer, ChoiceAnswer)
