@@ -11,3 +11,7 @@
 **Cost.** One more model in the validation of such a round.
 
 **Test.** `test_the_best_version_limits_the_loss_if_no_sampled_member_has_history` in `tests/rounds/test_comparison.py`.
+
+**Follow-up.** The further model made a cluster whose validation raises delay the others, which
+`test_an_error_on_one_model_pauses_only_its_cluster` showed. A validation that has failed on every member
+is no longer repeated.

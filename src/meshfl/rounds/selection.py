@@ -105,7 +105,8 @@ class CandidateSet:
         self.is_open = bool(self.candidates) and self.selection is None and not is_scored
         has_failed = self.selection is None and result.failed_count > result.scored_count
         is_too_small = 0 < result.scored_count < MIN_SCORED_COUNT <= self.total.update_count
-        if (has_failed or is_too_small) and self.scope == ValidationScope.SAMPLE:
+        may_pass = has_failed and result.failed_count < self.total.member_count
+        if (may_pass or is_too_small) and self.scope == ValidationScope.SAMPLE:
             # The members nearest to the root may share one faulty node, or be unrepresentative.
             self.is_open = True
         elif has_failed:
