@@ -5,9 +5,10 @@ was `--missing-channel gap`.
 
 **Cause.** No flag could declare the first file to be import.
 
-**Fix.** With `--subtract-column`, a file without that column is import, unless it is named as net load.
-The refusal explains both flags.
+**Fix.** The refusal also advises adding `Import` to the header. An attempt to infer that from
+`--subtract-column` [dropped files of net load](import-subtract-flag-drops-net-load-file.md).
 
-**Cost.** Beside `--subtract-column`, an undirected file of another period lacks a channel.
+**Cost.** The header must be edited.
 
-**Test.** `test_an_import_is_correct_or_names_the_flag` in `tests/readings/test_import_ground_truth.py`.
+**Test.** `test_the_advised_header_joins_a_file_of_import_and_one_of_export` in
+`tests/readings/test_import_ground_truth.py`.

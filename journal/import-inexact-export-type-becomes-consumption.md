@@ -9,8 +9,6 @@ had the wrong sign, without a message.
 words show a name, a tariff or a status; then a note quotes it. A title that states export above one
 undirected column is refused too.
 
-**Cost.** A type such as `Residential with PV` needs `--ignore-column`. Still open: above columns of
-meters or of times, such a title gives only a note. No flag negates those layouts, so a refusal could not
-be resolved, and "export" in a title often means the file.
+**Cost.** A type such as `Residential with PV` needs `--ignore-column`.
 
 **Test.** `test_an_import_is_correct_or_names_the_flag` in `tests/readings/test_import_ground_truth.py`.

@@ -6,9 +6,9 @@ settle rows in kW and MW, and `--subtract-column` failed on a second file.
 **Cause.** MW counted as a possible name even beside kW. Every file had to have the columns of every
 flag.
 
-**Fix.** A column with a cell such as kW holds units. A file without the columns of a flag is read
-without it, unless another column may be the missing one. Some file must have each column.
+**Fix.** A column with a cell such as kW holds units, and `Solar export` needs no flag. An attempt to omit
+a flag for files without its column [gave wrong loads](import-absent-column-flag-skips-renamed-column.md).
 
-**Cost.** A mistyped column may be reported only after all files are read.
+**Cost.** Every file must still have the columns of every flag.
 
 **Test.** `test_an_import_is_correct_or_names_the_flag` in `tests/readings/test_import_ground_truth.py`.

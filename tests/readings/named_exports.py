@@ -30,11 +30,8 @@ PAIRS = [
     ("Energy +A", "Energy -A"),
 ]
 # The second name is an outflow only beside the first.
-DEPENDENT_PAIRS = [
-    ("Consumption", "Production"),
-    ("Verbrauch", "Erzeugung"),
-    ("Energy+A", "Energy-A"),
-]
+DEPENDENT_PAIRS = [("Energy+A", "Energy-A"), ("3-phase +A", "3-phase -A")]
+GENERATION_PAIRS = [("Consumption", "Production"), ("Verbrauch", "Erzeugung")]
 AMBIGUOUS_OUTFLOWS = ["Net export", "Export limit", "Solar generation", "Received", "Roof export"]
 AMBIGUOUS_TYPES = [
     ("Kind", "Delivered", "Received"),
@@ -42,6 +39,12 @@ AMBIGUOUS_TYPES = [
     ("Import/Export", "I", "E"),
     ("Suffix", "E1", "B1"),
     ("Type", "AI", "AE"),
+    ("Fwd/Rev", "Import", "Export"),
+    ("Fwd/Rev", "Fwd", "Rev"),
+    ("Version", "Import", "Export"),
+    ("Register name", "Consumption", "Export Wirkenergie LG"),
+    ("Notes", "Consumption", "Export Wirkenergie LG"),
+    ("Import/Export", "1", "2"),
 ]
 METER_PAIRS = [("Feeder-A", "Feeder-B"), ("x10", "x11"), ("1000", "1001"), ("Exp 1", "Exp 2")]
 PARTS = [
@@ -51,22 +54,28 @@ PARTS = [
 ]
 UNIT_TITLES = [
     *("Unit: {}", "Unit of measure: {}", "Meter;7;Unit;{}", "Values in {}", "Alle Werte in {}"),
-    *("Lastgang in {}", "Load profile ({})", "Consumption ({}) 2024", "Acme 12 load report ({})"),
+    *(
+        "Lastgang in {}",
+        "Load profile ({})",
+        "Consumption ({}) 2024",
+    ),
 ]
 UNIT_LABELS = ["", "Unit", "Unit of measure", "Einheiten", "Engineering units", "Phys. Dim."]
 # These do not describe the values, which are in kW.
 IRRELEVANT_TITLES = [
-    *("Rated power;2 MW", "Contract: 6 kW", "Address;12 W Main St"),
+    *("Contract: 6 kW", "Address;12 W Main St"),
     *(
         "Price;0.30 EUR/kWh",
         "Customer;BMW",
         "Data export",
         "Feed-in: no",
         "Multiplier: 1",
-        f"Total (kWh);{FIRST.sum() / 4:.0f}",
     ),
 ]
 AMBIGUOUS_TITLES = [
+    ("Rated power;2 MW", "kW"),
+    ("Acme 12 load report (kWh)", "kWh"),
+    (f"Total (kWh);{FIRST.sum() / 4:.0f}", "kW"),
     ("Peak demand (MW)\n0.063", "kW"),
     ("Peak demand;89 MW", "MW"),
     ("Total consumption (kWh)\n4200", "kW"),
@@ -109,7 +118,7 @@ IRRELEVANT_TEXTS = [
 class Case(NamedTuple):
     files: list[str]
     expected: dict[str, np.ndarray]
-    # The flags that resolve an ambiguous case. A refusal must name the first.
+    # The flags that resolve an ambiguous case. Without them, a refusal must name the first.
     flags: tuple[str, ...] = ()
 
     def describe_files(self):
@@ -171,8 +180,7 @@ def generate_direction_cases(choose_unit):
         yield Case(files, {"a": (FIRST - SECOND) * factor})
         yield Case(files[1:], {"a": -SECOND * factor})
         text = format_table(f"Meter;Type;{unit}", ("a", inflow, FIRST), ("b", outflow, SECOND))
-        flags = ("--unit", unit) if unit == "W" else ()
-        yield Case([text], {"a": FIRST * factor, "b": -SECOND * factor}, flags)
+        yield Case([text], {"a": FIRST * factor, "b": -SECOND * factor})
     for names, layout in product(PARTS, CHANNEL_LAYOUTS):
         unit, factor = choose_unit()
         for first in (FIRST, SECOND + THIRD):
@@ -194,6 +202,9 @@ def generate_ambiguous_direction_cases(choose_unit):
             "P-",
             "Load-A",
             "Production",
+            "Three-phase A-",
+            "Lastgang Export",
+            "Meter export",
         ],
         (1, -1),
     ):
@@ -203,19 +214,39 @@ def generate_ambiguous_direction_cases(choose_unit):
     for name in AMBIGUOUS_OUTFLOWS:
         unit, factor = choose_unit()
         values = {"Grid import": FIRST, name: SECOND}
-        other_file = format_columns({"Grid import": THIRD}, "kW", "b")
         for verb, loads in (("subtract", (FIRST - SECOND) * factor), ("ignore", FIRST * factor)):
             for layout in CHANNEL_LAYOUTS:
                 yield Case([layout(values, unit)], {"a": loads}, (f"--{verb}-channel", name))
-        files = [format_columns(values, unit), other_file]
-        expected = {"a": (FIRST - SECOND) * factor, "b": THIRD}
+        files = [format_columns(values, unit)]
+        expected = {"a": (FIRST - SECOND) * factor}
         yield Case(files, expected, ("--subtract-column", f"{name} ({unit})"))
-        expected = {"a": FIRST * factor, "b": THIRD}
+        expected = {"a": FIRST * factor}
         yield Case(files, expected, ("--value-column", f"Grid import ({unit})"))
         text = format_table("Meter;Type;kW", ("a", "Consumption", FIRST), ("c", name, SECOND))
         for flag, sign in (("--ignore-column", 1), ("--channel-column", -1)):
             flags = (flag, "Type", *(("--subtract-channel", name) if sign < 0 else ()))
-            yield Case([text, other_file], {"a": FIRST, "b": THIRD, "c": sign * SECOND}, flags)
+            yield Case([text], {"a": FIRST, "c": sign * SECOND}, flags)
+    for inflow, outflow in [
+        *GENERATION_PAIRS,
+        ("3-phase A+", "3-phase A-"),
+    ]:
+        values, expected = {inflow: FIRST, outflow: SECOND}, {"a": FIRST - SECOND}
+        for layout in COLUMN_LAYOUTS:
+            name = outflow if layout is format_titled else f"{outflow} (kW)"
+            yield Case([layout(values, "kW")], expected, ("--subtract-column", name))
+        for layout in CHANNEL_LAYOUTS:
+            yield Case([layout(values, "kW")], expected, ("--subtract-channel", outflow))
+    for inflow, name, cells in [
+        ("Consumption", "PV", "6.6"),
+        ("Consumption", "PV export", "6.6"),
+        ("Verbrauch gesamt", "Verbrauch Produktion", SECOND),
+        ("Total consumption", "Production consumption", SECOND),
+    ]:
+        text = format_columns({inflow: FIRST, name: cells}, "kW")
+        yield Case([text], {"a": FIRST}, ("--value-column", f"{inflow} (kW)"))
+    for flag, sign in (("--value-column", 1), ("--subtract-column", -1)):
+        text = format_table("Meter;Import/Export", ("a", FIRST - SECOND))
+        yield Case([text], {"a": sign * (FIRST - SECOND)}, (flag, "Import/Export"))
     for header, inflow, outflow in AMBIGUOUS_TYPES:
         text = format_table(f"Meter;{header};kW", ("a", inflow, FIRST), ("b", outflow, SECOND))
         flags = "--channel-column", header, "--subtract-channel", outflow
@@ -227,9 +258,8 @@ def generate_ambiguous_direction_cases(choose_unit):
     yield Case([text], {"a": FIRST}, ("--value-column", "Load kW"))
     yield Case([text], {"a": FIRST - SECOND}, ("--subtract-column", "Export kW"))
     files = [format_table("Meter;kWh", ("a", FIRST)), format_columns({"Export": SECOND}, "kWh")]
-    yield Case(files, {"a": 4 * (FIRST - SECOND)}, ("--subtract-column", "Export (kWh)"))
     yield Case(files, {"a": 4 * FIRST}, ("--missing-channel", "gap"))
-    for title in ("Active export (kW)", "Einspeisung", "Direction;Export"):
+    for title in ("Active export (kW)", "Einspeisung", "Direction;Export", "Net export (kW)"):
         yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": -FIRST}, ("--subtract-column", "Value"))
 
 
@@ -254,6 +284,9 @@ def generate_unit_cases(choose_unit):
         yield Case([text], {"a": FIRST, "b": 1000 * SECOND})
     for title, unit in AMBIGUOUS_TITLES:
         yield Case([f"{title}\n{UNITLESS_TABLE}"], {"a": FIRST * FACTORS[unit]}, ("--unit", unit))
+    totals = f"Total import (kWh);{FIRST.sum():.1f}\nTotal export (kWh);{SECOND.sum():.1f}\n"
+    text = totals + format_table("Meter;Import;Export", ("a", FIRST, SECOND))
+    yield Case([text], {"a": 4 * (FIRST - SECOND)}, ("--unit", "kWh"))
     for suffix in MULTIPLIERS:
         text = format_table(f"Meter;Load {suffix}", ("a", FIRST))
         yield Case([text], {"a": 1000 * FIRST}, ("--unit", "MW"))

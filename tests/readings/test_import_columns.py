@@ -41,7 +41,7 @@ def build_series(header, values, minutes=60):
         ("Netzbezug (kWh);Einspeisung (Wh)", "2;500", "", 3),
         ("Teruglevering kW;Afname kW", "3;1", "", -2),
         ("1.29.0 [kWh];2.29.0 [kWh]", "2;3", "", -2),
-        ("Consumption (kW);Production (kW)", "2;3", "", -1),
+        ("Consumption (kW);Production (kW)", "2;3", "--subtract-column 'Production (kW)'", -1),
         ("Import T1 kW;Import T2 kW;Export T1 kW;Export T2 kW", "1;2;4;8", "", -9),
         ("A+;A-", "5;2", "--value-column A+ --subtract-column A-", 3),
         ("L1 (W);L2 (W)", "500;1500", "--value-column 'L1 (W)' --value-column 'L2 (W)'", 2),

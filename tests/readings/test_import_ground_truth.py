@@ -6,7 +6,7 @@ import pytest
 
 from meshfl.errors import InputError
 from tests.readings.exports import UTC, run_import
-from tests.readings.named_exports import TIMES, generate_cases
+from tests.readings.named_exports import FIRST, TIMES, format_days, generate_cases
 from tests.readings.test_import_evidence import (
     build_hours,
     build_table,
@@ -33,25 +33,41 @@ def check_import(directory, case, flags):
 
 @pytest.mark.parametrize("case", CASES.values(), ids=list(CASES))
 def test_an_import_is_correct_or_names_the_flag(tmp_path, case):
-    refusal = None
-    try:
-        check_import(tmp_path, case, ())
-    except InputError as error:
-        refusal = str(error)
-    if refusal:
-        assert case.flags, f"an unambiguous file was refused: {refusal}"
-        assert case.flags[0] in refusal
     if case.flags:
-        check_import(tmp_path, case, case.flags)
+        with pytest.raises(InputError, match=case.flags[0]):
+            check_import(tmp_path, case, ())
+    check_import(tmp_path, case, case.flags)
 
 
 @pytest.mark.parametrize(
     "flag", ["--value-column", "--subtract-column", "--ignore-column", "--channel-column"]
 )
-def test_a_flag_must_name_a_column_of_some_file(tmp_path, flag):
-    texts = [build_hours("Meter,kW", [f"{meter},1"]) for meter in "ab"]
-    with pytest.raises(InputError, match="no column 'Typo'"):
-        import_tables(tmp_path, texts, f"{flag} Typo")
+def test_a_flag_must_name_a_column_of_every_file(tmp_path, flag):
+    texts = [
+        build_hours(f"Meter,Import ({unit}),Export ({unit})", [f"{meter},3,1"])
+        for meter, unit in (("a", "kW"), ("b", "W"))
+    ]
+    with pytest.raises(InputError, match=f"no column 'Export .*{flag}"):
+        import_tables(tmp_path, texts, f"{flag} 'Export (kW)'")
+
+
+def test_a_subtracted_column_does_not_drop_a_file_of_net_load(tmp_path):
+    texts = [
+        build_table("Meter,load_kw", [(-60, "a,2")]),
+        build_hours("Meter,Delivered (kW),Received (kW)", ["a,3,1"] * 9),
+    ]
+    with pytest.raises(InputError, match="no column 'Received"):
+        import_tables(tmp_path, texts, "--subtract-column 'Received (kW)'")
+
+
+def test_the_advised_header_joins_a_file_of_import_and_one_of_export(tmp_path):
+    load, export = (
+        build_hours("Meter,kWh", ["a,3"] * 3),
+        build_hours("Meter,Export kWh", ["a,1"] * 3),
+    )
+    with pytest.raises(InputError, match="add 'Import' to the header"):
+        import_tables(tmp_path, [load, export])
+    assert import_tables(tmp_path, [load.replace("kWh", "Import kWh"), export]) == [2] * 3
 
 
 @pytest.mark.parametrize(
@@ -59,8 +75,8 @@ def test_a_flag_must_name_a_column_of_some_file(tmp_path, flag):
     [
         ("F", "b,3", "--value-column F --value-column G", "no column 'G'"),
         ("F,H", "b,3,1", "--value-column F --subtract-column G", "no column 'G'"),
-        ("F", "a,3", "--value-column F --subtract-column G", "--missing-channel"),
-        ("G", "a,3", "--value-column F --subtract-column G", "--missing-channel"),
+        ("F", "a,3", "--value-column F --subtract-column G", "no column 'G'"),
+        ("G", "a,3", "--value-column F --subtract-column G", "no column 'F'"),
         ("G", "b,3", "--value-column F", "no column 'F'"),
         ("H,G", "b,3,1", "--value-column F --subtract-column G", "no column 'F'"),
         ("H", "b,3", "--subtract-column G", "no column 'G'"),
@@ -103,7 +119,6 @@ def test_a_faulty_total_does_not_spread_between_rounded_times(tmp_path, index):
 @pytest.mark.parametrize(
     ("title", "cell", "expected"),
     [
-        ("Rated power;2 MW", "Flat", "an amount in MW was not taken as the unit"),
         ("Data export", "Flat", "'Data export' was not taken as a direction"),
         ("", "Solar", "'Solar' was not taken as a direction"),
     ],
@@ -113,17 +128,39 @@ def test_text_that_is_not_applied_is_reported(tmp_path, title, cell, expected):
     assert expected in run_import(tmp_path / "a.csv", "-o", tmp_path / "fleet", *UTC.split())
 
 
-@pytest.mark.xfail(strict=True, reason="No flag negates a table with one column per meter")
-def test_an_export_title_applies_to_columns_of_meters(tmp_path):
-    text = "Active export (kW)\n" + build_hours("F1,F2", ["2,3"])
-    assert import_loads(tmp_path, text) == [-2, -3]
+@pytest.mark.parametrize(
+    "title", ["Active export (kW)", "Energy export", "Feeder export (kW)", "Solar generation"]
+)
+def test_an_export_title_above_columns_of_meters_is_refused(tmp_path, title):
+    with pytest.raises(InputError, match="negate them"):
+        import_loads(tmp_path, f"{title}\n" + build_hours("F1,F2", ["2,3"]))
+    assert import_loads(tmp_path, "Load (kW)\n" + build_hours("F1,F2", ["-2,-3"])) == [-2, -3]
 
 
-@pytest.mark.xfail(strict=True, reason="A total that is not the values' sum gives only a finding")
-def test_a_total_of_another_period_needs_the_unit(tmp_path):
-    text = "Total (kWh);3500\n" + build_table("Value", [(0, 2), (15, 1), (30, 3)])
-    with pytest.raises(InputError, match="--unit"):
-        import_loads(tmp_path, text)
+def test_an_export_title_above_rows_of_days_is_refused(tmp_path):
+    text = "Active export (kW)\n" + format_days({"Export": FIRST}, "kW")
+    with pytest.raises(InputError, match="add a column 'Channel'"):
+        import_loads(tmp_path, text.replace("Channel;", "").replace("Export;", ""))
+    with pytest.raises(InputError, match="--subtract-channel"):
+        import_loads(tmp_path, text.replace("Export;", "Main;"))
+    with pytest.raises(InputError, match="does not apply to one row per day"):
+        import_loads(tmp_path, text, "--subtract-column Channel")
+    assert import_loads(tmp_path, text) == (-FIRST).tolist()
+
+
+def test_a_subtracted_column_is_refused_below_an_import_title(tmp_path):
+    load = "Import (kW)\n" + build_hours("Meter,Value", ["a,3"])
+    export = "Export (kW)\n" + build_hours("Meter,Value", ["b,1"])
+    for flags in ("", "--subtract-column Value"):
+        with pytest.raises(InputError, match="add 'Export'"):
+            import_tables(tmp_path, [load, export], flags)
+    assert import_tables(tmp_path, [load, export.replace("Value", "Export Value")]) == [3, -1]
+
+
+def test_a_numeric_direction_code_needs_a_channel_flag(tmp_path):
+    text = build_table("Meter,Import/Export,kW", [(0, "a,1,2"), (0, "b,2,3")])
+    with pytest.raises(InputError, match="--subtract-channel"):
+        import_loads(tmp_path, text, "--channel-column Import/Export")
 
 
 @pytest.mark.xfail(strict=True, reason="A meter's only channel is added if its name is unknown")

@@ -217,8 +217,8 @@ class Cleaner:
         if options.missing_channel is None and len(overlap := np.intersect1d(timestamps, gaps)):
             raise InputError(
                 f"meter {device_id!r} has values at {format_timestamp(overlap[0])} in two files, "
-                "one of them without import or without export; pass the export's column as "
-                "--subtract-column if the other file holds only import, or --missing-channel gap "
+                "one of them without import or without export; add 'Import' to the header "
+                "of the other file if it holds only import, or pass --missing-channel gap "
                 "to discard the incomplete rows if it holds the net load"
             )
         total_count = len(np.union1d(timestamps, gaps))

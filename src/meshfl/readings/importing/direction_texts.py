@@ -9,6 +9,7 @@ from meshfl.errors import InputError
 from meshfl.readings.cells import encode_text
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.exact_names import (
+    find_channel_direction,
     find_code_direction,
     find_exact_direction,
     find_joint_directions,
@@ -17,8 +18,9 @@ from meshfl.readings.importing.exact_names import (
     resembles_outflow_channel,
 )
 from meshfl.readings.importing.headers import Columns
+from meshfl.readings.importing.options import ImportOptions
 from meshfl.readings.importing.unit_evidence import find_remark_unit, remove_dates
-from meshfl.readings.importing.units import find_unit, names_other_quantity
+from meshfl.readings.importing.units import find_unit, names_other_quantity, states_amount
 from meshfl.readings.importing.vocabulary import (
     Direction,
     find_direction,
@@ -32,13 +34,15 @@ _FLOW_HEADER = (
     "(read(ing)?|meter|energy|flow|mpan|register|data)?typ[eo]?|flow|register(code|id)?"
     r"|\w*richtung|obis\w+|kennz(ahl|iffer)"
 )
-_EXPORT_MARK_HEADER = "imp(ort)?exp(ort)?|exp(ort)?imp(ort)?|isexport"
+_EXPORT_MARK_HEADER = "imp(ort)?exp(ort)?|exp(ort)?imp(ort)?|isexport|(fwd|forward)rev(erse)?"
 # Beside these, "export" is the file itself.
 _FILE_WORDS = "csv|excel|manual|data|file|portal|profile|readings?"
-_VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|rev(ision)?|release|build"
+_METER_EXPORT = re.compile(r"(?i)(meter|lastgang)[\W_]*export")
+_VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|revision|release|build"
+_VERSION = re.compile(r"[A-Za-z]?\d[\w.-]*")
 _TARIFF_WORDS = "tarif+a?|plan|rate|product|contract"
 _NAME_HEADER_WORDS = (
-    r"\w*name|customer|client|kunde|owner|company|supplier|retailer|ad+ress?e?|street|city|town"
+    "customer|client|kunde|owner|company|supplier|retailer|ad+ress?e?|street|city|town"
     "|site|location|building|feeder|substation|department|sector|industry|notes?|remarks?|comments?"
     "|file|origin|activity"
 )
@@ -58,9 +62,11 @@ def find_direction_columns(columns: Columns, device: int | None) -> tuple[list[i
         header = columns.names[index]
         cells = [cell for cell in columns.get_sample(index) if not names_other_quantity(cell)]
         outflows = list(filter(resembles_outflow_channel, cells))
-        if not outflows or has_word(header, _VERSION_WORDS):
+        is_version = has_word(header, _VERSION_WORDS) and all(map(_VERSION.fullmatch, outflows))
+        if not outflows or is_version:
             continue
         has_import = Direction.IMPORT in map(find_direction, cells)
+        has_exact_import = Direction.IMPORT in map(find_exact_direction, cells)
         has_inflow = has_import or any(has_word(cell, "delivered|imp") for cell in cells)
         # A text that is constant for each meter may describe it, as a department "Export" does.
         is_channel = has_import and _varies_within_meter(columns.table, device, index)
@@ -89,6 +95,7 @@ def find_direction_columns(columns: Columns, device: int | None) -> tuple[list[i
             cell
             for cell in outflows
             if is_channel
+            or (has_outflow_word(cell) and has_exact_import)
             or _may_be_direction(cell, header, is_flow or has_inflow)
             or _has_import_counterpart(cell, cells)
         ]:
@@ -108,10 +115,33 @@ def find_direction_columns(columns: Columns, device: int | None) -> tuple[list[i
 
 
 def _build_direction_error(columns: Columns, index: int, examples: str) -> InputError:
+    has_numbers = any(re.fullmatch(r"[-+]?[\d.,]+", cell) for cell in columns.get_sample(index))
+    is_mark = index in columns.find_by_name(_EXPORT_MARK_HEADER)
+    alternative = (
+        "if it is the load, as --value-column where import is positive, or as --subtract-column "
+        "where export is positive"
+        if has_numbers and is_mark
+        else "if it does not, as --ignore-column"
+    )
     return InputError(
         f"{columns.table.display_name}: column {columns.names[index]!r} says {examples}; "
-        "pass it as --channel-column (with --subtract-channel for an export) or --ignore-column"
+        "if it states the direction, pass it as --channel-column, with --subtract-channel for "
+        f"each export; {alternative}"
     )
+
+
+def refuse_direction_codes(columns: Columns, channel: int, options: ImportOptions) -> None:
+    """Refuse an unknown code, such as 2, in a `channel` column named like "Import/Export"."""
+    header = columns.table.names[channel]
+    if options.subtract_channels or not re.fullmatch(_EXPORT_MARK_HEADER, fold_name(header)):
+        return
+    listed = *options.add_channels, *options.ignore_channels
+    for cell in columns.get_sample(channel):
+        if cell not in listed and not find_channel_direction(cell):
+            raise InputError(
+                f"{columns.table.display_name}: column {header!r} has the code {cell!r} of "
+                "unknown direction; pass each code as --add-channel or --subtract-channel"
+            )
 
 
 def _has_import_counterpart(cell: str, cells: list[str]) -> bool:
@@ -162,13 +192,34 @@ def _varies_within_meter(table: TableFile, device: int | None, column: int) -> b
 
 def states_export(line: str) -> bool:
     """Return whether a title `line` is like "Export (kWh)", and not like "Meter export"."""
-    text = line if has_word(line, "obis") else remove_dates(line)
     is_channel = has_word(line, *vocabulary.CHANNEL_NAMES)
-    return not has_word(line, _TARIFF_WORDS) and any(
-        find_exact_direction(field) == Direction.EXPORT
-        and (is_channel or find_unit(field) or not has_word(field, r"export\w*"))
+    return any(
+        has_outflow_word(field)
+        and (
+            (find_unit(field) and not states_amount(field))
+            or (
+                names_only_flow(field)
+                and (is_channel or find_unit(field) or not _METER_EXPORT.search(field))
+            )
+        )
         and not re.search(f"({_FILE_WORDS})export", fold_name(field))
-        # "Feed-in: no" and "Total export (kWh);120" do not describe the values.
-        and not re.match(r"(?i)\W*(\d|(no|yes|nein|ja)\b)", following)
-        for field, following in pairwise([*re.split(r"[:=;,|\t]", text), ""])
+        for field in _list_title_fields(line)
     )
+
+
+def states_import(line: str) -> bool:
+    """Return whether a title `line` is like "Import (kWh)"."""
+    return Direction.IMPORT in map(find_direction, _list_title_fields(line))
+
+
+def _list_title_fields(line: str) -> list[str]:
+    """Return the fields of a title `line` that may describe the values."""
+    if has_word(line, _TARIFF_WORDS):
+        return []
+    text = line if has_word(line, "obis") else remove_dates(line)
+    return [
+        field
+        for field, following in pairwise([*re.split(r"[:=;,|\t]", text), ""])
+        # "Feed-in: no" and "Total export (kWh);120" do not describe the values.
+        if not re.match(r"(?i)\W*(\d|(no|yes|nein|ja)\b)", following)
+    ]

@@ -64,8 +64,9 @@ def resembles_outflow(name: str) -> bool:
 def has_outflow_word(name: str) -> bool:
     """Return whether a word of `name`, other than a channel code, suggests export or generation."""
     name = _CHANNEL_CODE.sub("", name)
-    # For `find_direction`, the word "net" cancels the others.
-    parts = re.sub("(?i)net", "", name), *split_words(name)
+    # For `find_direction`, the word "net" cancels the others, and "phase" cancels "A-".
+    without_phase = re.sub(r"(?i)(ph|f)ase([_-]*(?=A-)|(?=\s))", " ", name)
+    parts = re.sub("(?i)net", "", name), without_phase, *split_words(name)
     return any(find_direction(part) in (Direction.EXPORT, Direction.GENERATION) for part in parts)
 
 
@@ -125,18 +126,7 @@ def find_joint_directions(
         return {name: find_code_direction(name) for name in names}
     directions = {name: find_single(name) for name in names}
     imports = [name for name in names if directions[name] == Direction.IMPORT]
-    # Unlike an import from the grid, plain consumption does not already exclude the generation.
-    is_gross = len(directions) == 2 and any(
-        names_only_load(name)
-        and not re.search("grid|net|meter", vocabulary.fold_name(name))
-        and any(map(find_direction, split_words(name)))
-        for name in imports
-    )
-    for name in (name for name in names if not directions[name]):
-        is_generation = find_direction(name) == Direction.GENERATION and names_only_load(
-            name, vocabulary.GENERATION_WORDS
-        )
-        is_duration = has_word(name, vocabulary.TIME_WORDS) and not find_unit(name)
-        if (is_gross and is_generation and not is_duration) or name.replace("-A", "+A") in imports:
+    for name in names:
+        if not directions[name] and name.replace("-A", "+A") in imports:
             directions[name] = Direction.EXPORT
     return directions

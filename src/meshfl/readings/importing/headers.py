@@ -29,13 +29,23 @@ class Columns:
         self.table = table
         self.names = dict(enumerate(table.names))
         self._samples = _sample_columns(table)
-        for name in (
-            *(options.device_column, options.timestamp_column, options.time_column),
-            *(*options.value_columns, *options.subtract_columns),
-            *(options.channel_column, *options.ignore_columns),
-        ):
-            if name is not None:
-                self.names.pop(self.get_index(name), None)
+        names_by_flag = {
+            "--device-column": (options.device_column,),
+            "--timestamp-column": (options.timestamp_column,),
+            "--time-column": (options.time_column,),
+            "--value-column": options.value_columns,
+            "--subtract-column": options.subtract_columns,
+            "--channel-column": (options.channel_column,),
+            "--ignore-column": options.ignore_columns,
+        }
+        for flag, names in names_by_flag.items():
+            for name in (name for name in names if name is not None):
+                if (index := _find_named_column(table, name)) is None:
+                    raise InputError(
+                        f"{table.display_name}: no column {name!r} among {table.names[:12]}; "
+                        f"{flag} applies to every file, so each needs a column of that name"
+                    )
+                self.names.pop(index, None)
 
     def get_index(self, name: str) -> int:
         """Return the column that an option names."""
@@ -86,32 +96,6 @@ def _find_named_column(table: TableFile, name: str) -> int | None:
     extended = [i for i, other in enumerate(table.names) if other.startswith(f"{name} (")]
     index = table.find_column(name)
     return extended[0] if index is None and len(extended) == 1 else index
-
-
-def remove_absent_columns(
-    table: TableFile, options: ImportOptions
-) -> tuple[ImportOptions, list[str]]:
-    """Return `options` without the flags that name no column of `table`, and the removed names.
-
-    A sum of columns stays whole, so a table with only some of its terms is refused.
-    """
-    absent: list[str] = []
-
-    def select_present(*names: str) -> tuple[str, ...]:
-        if any(_find_named_column(table, name) is not None for name in names):
-            return names
-        absent.extend(names)
-        return ()
-
-    channel = options.channel_column
-    present = replace(
-        options,
-        value_columns=select_present(*options.value_columns),
-        subtract_columns=select_present(*options.subtract_columns),
-        ignore_columns=tuple(filter(select_present, options.ignore_columns)),
-        channel_column=channel if channel and select_present(channel) else None,
-    )
-    return present, absent
 
 
 def open_export(export: Export, options: ImportOptions) -> tuple[TableFile, list[str]]:

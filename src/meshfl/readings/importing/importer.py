@@ -51,7 +51,6 @@ def import_fleet(
         for number, path in enumerate(files, 1):
             report_progress(f"Reading file {number} of {len(files)}")
             _read_file(path, options, readings)
-        readings.check_absent_columns()
         report_progress("Converting times and units")
         meters = cleaner.build_meters()
         if not any(len(meter.loads) for meter in meters.values()):

@@ -7,9 +7,14 @@ from meshfl.errors import InputError
 from meshfl.readings.cells import parse_text
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
-from meshfl.readings.importing.direction_texts import find_direction_columns, states_export
-from meshfl.readings.importing.exact_names import has_outflow_word, names_only_load
-from meshfl.readings.importing.headers import Columns, open_export, remove_absent_columns
+from meshfl.readings.importing.direction_texts import (
+    find_direction_columns,
+    refuse_direction_codes,
+    states_export,
+    states_import,
+)
+from meshfl.readings.importing.exact_names import has_outflow_word
+from meshfl.readings.importing.headers import Columns, open_export
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
@@ -17,7 +22,7 @@ from meshfl.readings.importing.time_columns import (
     take_timestamp_column,
 )
 from meshfl.readings.importing.timestamps import is_date_like
-from meshfl.readings.importing.titles import TitleAmount, parse_titles, states_scale
+from meshfl.readings.importing.titles import parse_titles, states_scale
 from meshfl.readings.importing.unit_evidence import UnitMention, find_remark_unit, holds_only_units
 from meshfl.readings.importing.units import (
     find_declared_unit,
@@ -43,12 +48,9 @@ class Layout:
     has_only_units: bool
     # What the title lines or a column of remarks say about all rows.
     title_units: list[UnitMention]
-    title_amounts: list[TitleAmount]
     zone_remark: str | None
     # Cells and title lines that resemble export or generation, but change no sign.
     outflow_remarks: list[str]
-    # The columns that the options name, but that only other tables may have.
-    absent_columns: list[str]
     # The columns with numbers that no role and no option names.
     unused_numeric_columns: list[int]
 
@@ -71,38 +73,6 @@ class Layout:
 
 def detect_layout(export: Export, options: ImportOptions) -> Layout:
     table, title_lines = open_export(export, options)
-    present, absent = remove_absent_columns(table, options)
-    try:
-        layout = _assign_roles(table, title_lines, present, absent)
-    except InputError as error:
-        if not absent:
-            raise
-        raise InputError(f"{error}; it has no column {absent[0]!r}") from error
-    if absent and _may_replace_absent_column(layout, present):
-        for name in (name for name in absent if name not in options.ignore_columns):
-            table.require_column(name)
-    return layout
-
-
-def _may_replace_absent_column(layout: Layout, options: ImportOptions) -> bool:
-    """Return whether a column that `options` do not name is unused or has no exact name."""
-    names, values = layout.table.names, layout.values
-    if not all(names_other_quantity(names[index]) for index in layout.unused_numeric_columns):
-        return True
-    if options.value_columns or layout.times.offsets:
-        return False
-    detected = set(values.indexes).difference(values.subtracted)
-    is_detected_export = not (detected or options.subtract_columns)
-    return (
-        values.are_meters
-        or is_detected_export
-        or not all(names_only_load(names[index], vocabulary.IMPORT_WORDS) for index in detected)
-    )
-
-
-def _assign_roles(
-    table: TableFile, title_lines: list[str], options: ImportOptions, absent_columns: list[str]
-) -> Layout:
     columns = Columns(table, options)
     timestamp = take_timestamp_column(columns, options)
     device = None
@@ -115,6 +85,8 @@ def _assign_roles(
     if channel is None:
         candidates, outflow_remarks = find_direction_columns(columns, device)
         channel = columns.take_single(candidates, "--channel-column")
+    else:
+        refuse_direction_codes(columns, channel, options)
     unit = columns.take_column(None, vocabulary.UNIT_NAMES, "--ignore-column")
     if unit is None:
         unit = columns.take_single(_find_unit_columns(columns), "--ignore-column")
@@ -135,20 +107,29 @@ def _assign_roles(
             f"{table.display_name} says {scale_remark[:80]!r}, so the unit may have a multiplier; "
             "pass --unit, after converting the values if no unit fits"
         )
+    if times.offsets and options.subtract_columns:
+        raise InputError(
+            f"{table.display_name}: --subtract-column does not apply to one row per day; "
+            "pass --channel-column and --subtract-channel"
+        )
     if times.offsets:
         values = ValueColumns(list(times.offsets))
     else:
         values = take_value_columns(columns, device is not None, options)
+    has_directed_channel = channel is not None and (
+        options.add_channels
+        or options.subtract_channels
+        or any(map(find_direction, columns.get_sample(channel)))
+    )
+    if not has_directed_channel:
+        _check_title_direction(table, title_lines, times, values, channel, options)
     if channel is None and not (values.subtracted or options.value_columns):
-        value_name = table.names[values.indexes[0]]
-        if len(values.indexes) == 1 and not find_direction(value_name):
-            _refuse_export_title(table, title_lines, value_name)
         outflow_remarks += filter(has_outflow_word, title_lines)
     cells = [
         (name, cell) for i, name in columns.names.items() for cell in columns.get_sample(i)[:1]
     ]
     remarks = [cell for _, cell in cells]
-    title_units, title_amounts = parse_titles(
+    title_units = parse_titles(
         [*title_lines, *(f"{name};{cell}" for name, cell in cells if states_amount(cell))]
     )
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
@@ -164,10 +145,8 @@ def _assign_roles(
         unit,
         has_only_units,
         title_units,
-        title_amounts,
         zone_remark,
         outflow_remarks,
-        absent_columns,
         unused,
     )
 
@@ -192,12 +171,46 @@ def _refuse_row_numbers(columns: Columns, device: int, times: TimeColumns) -> No
     )
 
 
-def _refuse_export_title(table: TableFile, title_lines: list[str], value_name: str) -> None:
-    for line in filter(states_export, title_lines):
-        raise InputError(
-            f"{table.display_name} says {line[:80]!r}; pass column {value_name!r} as "
-            "--subtract-column to import it as negative load, or as --value-column to keep its sign"
+def _check_title_direction(
+    table: TableFile,
+    title_lines: list[str],
+    times: TimeColumns,
+    values: ValueColumns,
+    channel: int | None,
+    options: ImportOptions,
+) -> None:
+    """Refuse a title that contradicts the sign with which all `values` would be imported."""
+    name = table.names[values.indexes[0]]
+    is_undirected = len(values.indexes) == 1 and not find_direction(name)
+    line = next(filter(states_export, title_lines), None)
+    if channel is not None and not values.subtracted:
+        advice = "pass each channel as --subtract-channel if it is export, or else as --add-channel"
+    elif times.offsets or values.are_meters:
+        remedy = (
+            "add a column 'Channel' with 'Export' in every row (--channel-column)"
+            if times.offsets
+            else "negate them (no flag negates --meter-columns), so that they are load"
         )
+        advice = (
+            f"if the values are export, {remedy}; if they are load, replace the direction in "
+            "that line with 'Load', and keep its unit"
+        )
+    elif is_undirected and values.subtracted and not line:
+        line = next(filter(states_import, title_lines), None)
+        advice = (
+            f"--subtract-column would negate its column {name!r}; omit the flag and add "
+            "'Export' to that header in the files of export"
+        )
+    elif is_undirected and not (values.subtracted or options.value_columns):
+        advice = (
+            f"if column {name!r} is export, add 'Export' to its header; pass it as "
+            "--subtract-column only if it is export in every file, or as --value-column only "
+            "if it is load in every file"
+        )
+    else:
+        return
+    if line:
+        raise InputError(f"{table.display_name} says {line[:80]!r}; {advice}")
 
 
 def _find_unit_columns(columns: Columns) -> list[int]:

@@ -13,7 +13,6 @@ from numpy.typing import ArrayLike, NDArray
 from meshfl.readings.importing.options import IntervalLabel, Unit
 from meshfl.readings.importing.second_fractions import average_rounded_rows, interpolate_totals
 from meshfl.readings.importing.units import MissingUnit
-from meshfl.readings.tables import TableFile
 
 EMPTY_VALUES = "empty or infinite values, left as gaps"
 
@@ -92,8 +91,6 @@ class RawReadings:
         # Evidence of the time zone.
         self.declared_zones: set[str] = set()
         self.offset_samples: list[datetime] = []
-        # The first table, and the columns of the options that no table so far has.
-        self._absent_columns: tuple[TableFile, list[str]] | None = None
         self._codes: dict[SeriesKey, int] = {}
         self._chunks: list[tuple[NDArray[np.generic], ...]] = []
 
@@ -104,17 +101,6 @@ class RawReadings:
     def add_finding(self, finding: str) -> None:
         if finding not in self.findings:
             self.findings.append(finding)
-
-    def record_absent_columns(self, table: TableFile, names: list[str]) -> None:
-        first_table, absent = self._absent_columns or (table, names)
-        self._absent_columns = first_table, [name for name in absent if name in names]
-
-    def check_absent_columns(self) -> None:
-        """After the last table, refuse an option that names a column of none."""
-        if self._absent_columns:
-            table, names = self._absent_columns
-            for name in names:
-                table.require_column(name)
 
     def add_chunk(
         self,

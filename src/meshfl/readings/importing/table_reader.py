@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.compute as compute
 from numpy.typing import NDArray
 
-from meshfl.errors import InputError
 from meshfl.readings.cells import (
     NO_TIMESTAMP,
     check_present,
@@ -73,7 +72,6 @@ class TableReader:
         self._interval = layout.times.numbered_seconds or measure_interval(self._offsets)
         self._header_units = self._find_header_units()
         self._keys: dict[tuple[str, str, str], list[SeriesKey]] = {}
-        self._value_sum = 0.0
 
     @property
     def has_meter_identifiers(self) -> bool:
@@ -82,7 +80,6 @@ class TableReader:
     def read_rows(self) -> None:
         layout = self._layout
         self._readings.add_note(layout.describe_roles())
-        self._readings.record_absent_columns(self._table, layout.absent_columns)
         if layout.outflow_remarks:
             self._readings.add_note(
                 f"Text such as {layout.outflow_remarks[0][:80]!r} was not taken as a direction "
@@ -105,22 +102,6 @@ class TableReader:
             if len(arrays[0]):
                 self._read_chunk(chunk)
         self._times.check_label()
-        self._check_title_amounts()
-
-    def _check_title_amounts(self) -> None:
-        """Before kW is assumed, refuse values that add up to a total of energy. Report the rest."""
-        units = {key.unit for keys in self._keys.values() for key in keys}
-        if self._options.unit or MissingUnit.UNSTATED not in units:
-            return
-        for amount in self._layout.title_amounts:
-            if amount.is_sum(self._value_sum):
-                raise InputError(
-                    f"{self._table.display_name}: the values add up to {amount.line[:80]!r}, "
-                    "so they may be energy; pass --unit"
-                )
-            self._readings.add_finding(
-                f"an amount in {amount.unit} was not taken as the unit of the values (--unit)"
-            )
 
     def _read_chunk(self, chunk: Chunk) -> None:
         layout = self._layout
@@ -133,8 +114,6 @@ class TableReader:
                 {index: cells.take(rows) for index, cells in chunk.items()},
                 values[rows],
             )
-        if layout.title_amounts:
-            self._value_sum += float(values.sum(where=np.isfinite(values)))
         seconds, clocks = self._times.parse_chunk(chunk)
         is_blank = seconds == NO_TIMESTAMP
         check_present(self._table, is_blank[:, None], values, "timestamp")
@@ -240,11 +219,6 @@ class TableReader:
             if values.are_meters and mention and (mention.is_explicit or mention.unit == unit):
                 meter = strip_unit_suffix(meter)
             is_named_net = has_word(quantity, r"net|netto\w*")
-            # With --subtract-column, a table without that column lacks the export.
-            lacks_export = bool(self._options.subtract_columns) and not (
-                values.subtracted or channel_cell
-            )
-            is_import = lacks_export or find_direction(quantity) == Direction.IMPORT
             key = SeriesKey(
                 source=self._table.display_name,
                 device_id=meter or normalize_identifier(self._export.default_device_id),
@@ -256,7 +230,7 @@ class TableReader:
                 is_named_register=has_word(quantity, REGISTER_WORDS),
                 has_numbered_intervals=times.has_numbered_columns or bool(times.numbered_seconds),
                 shares_rows=values.are_meters and len(indexes) > 1,
-                is_named_import=is_import and not is_named_net,
+                is_named_import=find_direction(quantity) == Direction.IMPORT and not is_named_net,
                 unit_seconds=unit_seconds,
             )
             keys.append(key)

@@ -1,9 +1,7 @@
 """Tells a title line that states the unit of the values from one that states an amount."""
 
-import math
 import re
 from itertools import pairwise
-from typing import NamedTuple
 
 from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.exact_names import names_only_flow
@@ -42,24 +40,6 @@ _SCALE = re.compile(
     rf"|\b({vocabulary.UNIT_NAMES[0]}|measure(ment)?)\W*[:=;,|\t]\W*"
     r"(1[0.,' ]*0|0[.,]0*1) ?[km]?wh?\b"
 )
-# A stated total is rounded, and may omit or include a few rows.
-_TOTAL_TOLERANCE = 0.02
-
-
-class TitleAmount(NamedTuple):
-    """A rating of power, or a total of energy."""
-
-    line: str
-    unit: Unit
-    # The number without its decimal mark and digit grouping.
-    digits: float
-
-    def is_sum(self, value_sum: float) -> bool:
-        """Return whether this is a total that equals `value_sum` times a power of ten."""
-        ratio = abs(value_sum) / self.digits if self.digits else 0
-        if self.unit not in ENERGY_UNITS or not 0 < ratio < math.inf:
-            return False
-        return abs(math.remainder(math.log10(ratio), 1)) < math.log10(1 + _TOTAL_TOLERANCE)
 
 
 def states_scale(line: str) -> bool:
@@ -67,21 +47,22 @@ def states_scale(line: str) -> bool:
     return _SCALE.search(line) is not None and not has_word(line, "price|costs?")
 
 
-def parse_titles(lines: list[str]) -> tuple[list[UnitMention], list[TitleAmount]]:
-    """Return the symbols in `lines` that may be the unit of the values, and the other amounts."""
-    mentions, amounts = [], []
+def parse_titles(lines: list[str]) -> list[UnitMention]:
+    """Return the symbols in `lines` that may be the unit of the values."""
+    mentions = []
     for line, following in pairwise([*filter(fold_name, lines), ""]):
-        if amount := _find_amount(line):
-            amounts.append(amount)
+        if unit := _find_amount_unit(line):
+            mentions.append(UnitMention(unit, False, line))
             continue
         is_label = _has_amount_below(line, following)
         for mention in _find_title_units(line):
             mentions.append(mention._replace(is_explicit=False) if is_label else mention)
-    return mentions, amounts
+    return mentions
 
 
-def _find_amount(line: str) -> TitleAmount | None:
-    if not ((unit := find_unit(line)) and (match := _LABELED_AMOUNT.fullmatch(line))):
+def _find_amount_unit(line: str) -> Unit | None:
+    """Return the unit of a rating of power or a total of energy, whose number may be a date."""
+    if not ((unit := find_unit(line)) and _LABELED_AMOUNT.fullmatch(line)):
         return None
     label = vocabulary.TOTAL_WORDS if unit in ENERGY_UNITS else vocabulary.RATING_WORDS
     # Another field, as in "Values in MW;Rated power;2 MW", may state the unit of the values.
@@ -92,7 +73,7 @@ def _find_amount(line: str) -> TitleAmount | None:
         return None
     if len(texts) != 1 or not has_word(line, label) or re.search(r"\bin \d", line):
         return None
-    return TitleAmount(line, unit, float(re.sub(r"\D", "", match[1] or match[2])))
+    return unit
 
 
 def _has_amount_below(line: str, following: str) -> bool:
@@ -123,8 +104,16 @@ def _find_title_units(line: str) -> list[UnitMention]:
         return mentions
     parts = [line, *fields, *re.findall(r"\w{2,}", line)]
     units = {mention.unit for mention in map(find_remark_unit, parts) if mention}
-    is_explicit = len(units) == 1 and Unit.W not in units and _states_quantity(line)
-    return [UnitMention(unit, is_explicit, line) for unit in sorted(units)]
+    names_quantity = len(units) == 1 and Unit.W not in units and _states_quantity(line)
+    # An unknown word, as in "Transformer power (MW)", may name another quantity than the values.
+    is_explicit = names_quantity and all(
+        names_only_flow(field, _VALUES_WORDS, *vocabulary.UNIT_NAMES, "alle?|are")
+        for field in filter(find_unit, fields)
+    )
+    return [
+        UnitMention(unit, is_explicit, line, names_quantity=names_quantity)
+        for unit in sorted(units)
+    ]
 
 
 def _find_labeled_units(line: str) -> list[UnitMention]:

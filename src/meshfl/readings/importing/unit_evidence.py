@@ -54,6 +54,8 @@ class UnitMention(NamedTuple):
     text: str
     # A number in `text` is part of a meter's name, as in "x10 (kW)" beside "x11 (kW)".
     is_numbered_meter: bool = False
+    # A title such as "Acme load in MW" conflicts with an explicit title of another unit.
+    names_quantity: bool = False
 
 
 def remove_dates(text: str) -> str:
@@ -188,16 +190,17 @@ def choose_unit(
 
     Unless `given` settles it, refuse evidence that conflicts or that may be part of a name.
     """
-    explicit_titles = [title for title in titles if title.is_explicit]
+    if any(title.is_explicit for title in titles):
+        titles = [title for title in titles if title.is_explicit or title.names_quantity]
     candidates = [mention for mention in mentions if mention.is_explicit] or mentions
     if all(_may_be_name(mention) or not mention.is_explicit for mention in candidates):
-        candidates = [*candidates, *(explicit_titles or titles)]
+        candidates = [*candidates, *titles]
     units = {mention.unit for mention in candidates}
     if not any(mention.is_explicit for mention in candidates):
         units.add(Unit.KW)
     for mention in candidates:
         if not (given or mention.is_numbered_meter) and _has_multiplier(
-            mention.text, mention.is_explicit
+            mention.text, mention.is_explicit or mention.names_quantity
         ):
             raise InputError(
                 f"{source}: the unit in {mention.text[:80]!r} may have a multiplier; pass --unit, "

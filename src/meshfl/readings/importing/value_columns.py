@@ -22,6 +22,7 @@ from meshfl.readings.importing.units import (
     find_unit,
     has_unknown_divisor,
     names_other_quantity,
+    remove_unit,
     strip_unit_suffix,
 )
 from meshfl.readings.importing.vocabulary import (
@@ -107,12 +108,15 @@ def _resembles_outflow_column(name: str) -> bool:
 
 
 def _may_hold_attribute(columns: Columns, index: int, loads: dict[int, str]) -> bool:
-    """Return whether a column without a unit, such as "PV", may be a flag or a capacity."""
+    """Return whether a constant column, such as "PV export", may be a flag or a capacity."""
     cells = columns.get_sample(index)
     is_constant = len([cell for cell in cells if re.search("[1-9]", cell)]) == 1
     has_varying_load = any(len(columns.get_sample(i)) >= _MIN_VARYING_CELLS for i in loads)
-    is_plain_export = len(split_words(loads[index])) == 1 and find_exact_direction(loads[index])
-    return is_constant and has_varying_load and not (find_unit(loads[index]) or is_plain_export)
+    is_plain_export = len(split_words(remove_unit(loads[index]))) == 1 and find_exact_direction(
+        loads[index]
+    )
+    is_measured = find_unit(loads[index]) and len(cells) > 1
+    return is_constant and has_varying_load and not (is_measured or is_plain_export)
 
 
 def _are_exact_loads(columns: Columns, named: dict[int, str], loads: dict[int, str]) -> bool:
@@ -128,7 +132,11 @@ def _choose_sign(columns: Columns, index: int) -> ValueColumns:
     """Return the table's only value column, which is negative load if it measures export."""
     name = columns.names[index]
     is_export = find_exact_direction(name) == Direction.EXPORT and not _list_parts([name])
-    if _resembles_outflow_column(name) and not is_export:
+    # In "Meter export", the export may be the file itself.
+    may_name_file = re.search(
+        r"(meter|site|lastgang|profil)\w*export(?!ed)|exportlastgang", fold_name(name)
+    )
+    if _resembles_outflow_column(name) and (may_name_file or not is_export):
         raise InputError(
             f"{columns.table.display_name}: column {name!r} may measure export; pass it as "
             "--subtract-column to import it as negative load, or as --value-column to keep its sign"
