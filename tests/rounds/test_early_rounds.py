@@ -4,6 +4,7 @@ import pytest
 
 from meshfl.device.validation import ValidationDriver
 from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts
+from meshfl.protocol.history import WaveEnd
 from meshfl.simulator.light_fleet import LightFleet
 from tests.rounds.support import restart_node, run_to_round, run_until_ready
 from tests.support.simulated_fleet import (
@@ -80,6 +81,46 @@ def test_a_paused_cluster_resumes_soon_after_a_full_disk_is_freed(
         set_disk_full(simulation, node, False)
         assert simulation.run_until(lambda: not list_reasons(simulation), timeout_seconds)
         assert len(collect_entries(simulation, 600)) == 0
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize(("profile", "timeout_seconds"), [("lan", 10), ("wisun-150", 100)])
+@pytest.mark.parametrize("device_count", [5, 100])
+def test_freed_disks_restore_the_quorum_soon(profile, timeout_seconds, device_count):
+    fleet = LightFleet(device_count, 5, 1, mean_degree=4, round_interval_seconds=900)
+    with start_simulation(fleet, profile) as simulation:
+        simulation.run_for(890)
+        nodes = [n for n, host in simulation.get_hosts().items() if not host.get_proposers()]
+        for node in nodes:
+            set_disk_full(simulation, node, True)
+        assert collect_entries(simulation, 2000) == []
+        # Two of five nodes are no quorum, and their requests must not end the root's backoff.
+        set_disk_full(simulation, nodes[0], False)
+        assert len(collect_entries(simulation, 900, WaveEnd)) < 30
+        while not collect_entries(simulation, 5, WaveEnd):
+            assert simulation.time < 6000
+        set_disk_full(simulation, nodes[1], False)
+        assert collect_entries(simulation, timeout_seconds)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("has_failed_probe", [False, True])
+def test_an_idle_node_notices_that_its_slow_disk_has_recovered(has_failed_probe):
+    fleet = LightFleet(25, 5, 1, mean_degree=8, round_interval_seconds=900)
+    with start_simulation(fleet) as simulation:
+        simulation.run_for(890)
+        node = next(n for n, host in simulation.get_hosts().items() if not host.get_proposers())
+        simulation.apply_action(SetConditions(node, NodeConditions(write_delay_seconds=80)))
+        simulation.run_for(400)
+        host = simulation.get_hosts()[node]
+        assert not simulation.run_until(lambda: "slow" not in (host.disk_problem or ""), 200)
+        if has_failed_probe:
+            set_disk_full(simulation, node, True)
+            assert simulation.run_until(lambda: "full" in (host.disk_problem or ""), 90)
+        set_disk_full(simulation, node, False)
+        assert simulation.run_until(lambda: not list_reasons(simulation), 90)
+        restart_node(simulation, node)
+        run_until_ready(simulation, node, timeout_seconds=10)
     check_promises(simulation)
 
 

@@ -7,6 +7,8 @@ from meshfl.protocol.votes import INITIAL_WRITE_TIMEOUT_MILLISECONDS
 
 # Slowness is reported in the status only after this long, so that one slow fsync raises no alert.
 REPORT_DELAY_SECONDS = 2.0
+# A failing disk is probed after this long without a write, since only a write shows its recovery.
+PROBE_DELAY_SECONDS = 2.0
 
 
 class DiskHealth:
@@ -25,6 +27,7 @@ class DiskHealth:
         self._has_write_failed = False
         # Of the write in flight.
         self._start_time = math.inf
+        self._last_end_time = 0.0
         # Of the last two writes. If both were slow, no wave waits for the next one.
         self._durations = (0.0, 0.0)
 
@@ -34,6 +37,12 @@ class DiskHealth:
     def finish_write(self, succeeded: bool, now: float) -> None:
         self._durations = (self._durations[1], now - self._start_time)
         self._has_write_failed, self._start_time = not succeeded, math.inf
+        self._last_end_time = now
+
+    def get_probe_time(self) -> float:
+        """Return the time from which a write is due even if no state has changed."""
+        needs_probe = self.is_failing and self._start_time == math.inf
+        return self._last_end_time + PROBE_DELAY_SECONDS if needs_probe else math.inf
 
     def get_deadline(self) -> float:
         """Return the time by which check_failure must be called."""

@@ -62,6 +62,9 @@ class EarlyRounds:
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
         self._has_asked = False
         self.add_devices(self._devices, now, has_recovered_disk=True)
+        # A round request has no effect on a root whose round is due and lacks a quorum.
+        for device in self._devices.values():
+            device.waves.report_disk_recovery()
 
     def send_requests(self, now: float) -> None:
         """A repeated request costs no message until the device has a new wave or parent."""

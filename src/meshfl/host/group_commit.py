@@ -4,6 +4,7 @@ Most devices write equal states, so a batch holds each distinct state once, with
 devices. Batches append to a log, which a full snapshot replaces every SNAPSHOT_INTERVAL batches.
 """
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -55,6 +56,7 @@ class GroupCommit:
         self.health = DiskHealth()
         self.stored_seal = archive.read_seal(store)
         self.unwritten_seal: Seal | None = None
+        self._is_sealing = False
         heads = {state.head for state in self._durable.values()}
         self.newest_epoch = max(heads, key=lambda head: head.number, default=NO_EPOCH)
 
@@ -92,13 +94,21 @@ class GroupCommit:
 
     def queue_seal(self, seal: Seal) -> None:
         """Write `seal` together with all queued states."""
-        self.unwritten_seal = seal
+        self.unwritten_seal, self._is_sealing = seal, True
+
+    def get_write_time(self) -> float:
+        """Return the time of the next retry or probe, or infinity if there is none."""
+        if self.retry_time is not None:
+            return self.retry_time
+        # A probe is a batch without states. A blank or sealed disk gets none.
+        return self.health.get_probe_time() if self._durable and not self._is_sealing else math.inf
 
     def take_batch(self, now: float) -> WriteBatch | None:
         is_waiting = self.retry_time is not None and now < self.retry_time
         has_new_index = self.archive.has_unwritten_index() and self._durable
         has_rows = self._queued or self.unwritten_seal or has_new_index
-        if not has_rows or self._in_flight is not None or is_waiting:
+        is_due = has_rows or now >= self.get_write_time()
+        if not is_due or self._in_flight is not None or is_waiting:
             return None
         states, self._queued = self._queued, {}
         groups = group_devices(states)
