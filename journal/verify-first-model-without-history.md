@@ -11,4 +11,6 @@ majority of the others.
 
 **Cost.** The checker trusts that count. Earlier histories lack it, and are judged as before.
 
+**Later.** [The members' own events](verify-omits-note-for-excused-stall.md) replaced that count.
+
 **Test.** `test_members_without_history_excuse_only_a_missing_first_model`.

@@ -147,17 +147,25 @@ def add_collect_events(entries, voters):
 
 
 @pytest.mark.parametrize(
-    ("model_hash", "ineligible_count", "expected"),
-    [("", 3, set()), ("", 2, {"stalled_cluster"}), ("m", 3, {"stalled_cluster"})],
+    ("model_hash", "ineligible_count", "epochs", "expected"),
+    [
+        ("", 3, range(1, 12), set()),
+        ("", 2, range(1, 12), {"stalled_cluster"}),
+        ("m", 3, range(1, 12), {"stalled_cluster"}),
+        ("", 3, range(1, 8), {"stalled_cluster"}),
+        ("", 3, range(1, 12, 2), {"stalled_cluster"}),
+    ],
 )
 def test_members_without_history_excuse_only_a_missing_first_model(
-    model_hash, ineligible_count, expected
+    model_hash, ineligible_count, epochs, expected
 ):
-    entries = add_collect_events(build_versionless_epochs(6, DEVICES), DEVICES)
-    entries = change_events(entries, events.Collect, ineligible_counts=(("c1", ineligible_count),))
+    entries = add_collect_events(build_versionless_epochs(9, DEVICES), DEVICES)
+    for epoch in epochs:
+        entries += build_entries(events.SkipUpdate(epoch), range(ineligible_count), 12.0)
     heads = (events.HeadSummary("c1", 5, 0, 0, "", "", model_hash),)
-    entries = change_events(entries, events.Propose, heads=heads)
-    assert get_rules(verify_entries(entries)) & {"stalled_cluster"} == expected
+    verdict = verify_entries(change_events(entries, events.Propose, heads=heads))
+    assert get_rules(verdict) & {"stalled_cluster"} == expected
+    assert expected or any("too few members had readings" in note for note in verdict.notes)
 
 
 @pytest.mark.parametrize(

@@ -56,10 +56,10 @@ class Evidence:
         self.recovered_hashes: set[str] = set()
         # By epoch hash, the confirmed voters of the collect wave from which the record was built.
         self.collected: dict[str, AbstractBitMap] = {}
-        # By epoch hash, Collect.ineligible_counts.
-        self.ineligible_counts: dict[str, dict[str, int]] = {}
         # For histories without those: the records whose tree changed its size before the proposal.
         self.unstable_hashes: set[str] = set()
+        # By epoch number, the devices that recorded too few readings for an update under it.
+        self.ineligible: dict[int, BitMap] = defaultdict(BitMap)
         # By partition hash, the devices that chose a cluster in it.
         self.choosers: dict[str, AbstractBitMap] = {}
         self.decisions: EventIndex[Decide] = EventIndex()

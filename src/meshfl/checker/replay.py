@@ -73,6 +73,7 @@ class NodeReplay:
                 BitMap(entry.devices), entry, event.epoch
             ),
             history.Train: self._apply_train,
+            history.SkipUpdate: self._apply_skip_update,
             history.Serve: self._apply_serve,
             history.Save: self._apply_save,
             history.Halt: self._apply_halt,
@@ -203,7 +204,6 @@ class NodeReplay:
 
     def _apply_collect(self, entry: Entry, event: history.Collect) -> None:
         self._evidence.collected[event.epoch_hash] = decode_devices(entry, event.voters)
-        self._evidence.ineligible_counts[event.epoch_hash] = dict(event.ineligible_counts)
 
     def _apply_choose(self, entry: Entry, event: history.Choose) -> None:
         self._evidence.choosers[event.partition_hash] = decode_devices(entry, event.choosers)
@@ -272,6 +272,9 @@ class NodeReplay:
             message = f"trained a second round under epoch {event.epoch} instead of pausing"
             self._report("P4", "repeated_training", repeated.min(), message, entry)
         self._trained[event.epoch] |= devices
+
+    def _apply_skip_update(self, entry: Entry, event: history.SkipUpdate) -> None:
+        self._evidence.ineligible[event.epoch].update(entry.devices)
 
     def _apply_serve(self, entry: Entry, event: history.Serve) -> None:
         serves = self._evidence.serves

@@ -30,6 +30,8 @@ class SkippedEpoch(NamedTuple):
     is_unstable: bool
     # They are no majority of a count with a surplus that no proposer could rule out.
     has_surplus: bool
+    # The cluster has no model to commit again, and too few of them have readings for a first one.
+    lacks_readings: bool
 
 
 def check_cluster_stalls(evidence: Evidence, log: EpochLog, findings: Findings) -> None:
@@ -46,6 +48,7 @@ def check_cluster_stalls(evidence: Evidence, log: EpochLog, findings: Findings) 
         for cluster_id, skips in skipped.items():
             skips.append(newest[cluster_id])
             recent = list(takewhile(lambda skip: not skip.has_surplus, reversed(skips)))[::-1]
+            recent = [skip for skip in recent if not skip.lacks_readings]
             stable_count = sum(not skip.is_unstable for skip in recent)
             is_stalled = stable_count > MAX_LAG_ROUNDS or len(recent) > MAX_UNSTABLE_EPOCH_COUNT
             if is_stalled and _is_long(recent, evidence):
@@ -71,6 +74,9 @@ def _describe_excused_stall(cluster_id: str, skips: list[SkippedEpoch]) -> str:
     excuse = "its majority missed the collect waves"
     if any(skip.has_surplus for skip in skips):
         excuse = "the member table did not yet name the silent devices"
+    if epoch_count := sum(skip.lacks_readings for skip in skips):
+        cause = f"too few members had readings for a first model in {epoch_count:,} of those epochs"
+        excuse = f"{excuse}, and {cause}" if len(skips) - epoch_count > MAX_LAG_ROUNDS else cause
     return f"{_describe_stall(cluster_id, skips)}; excused because {excuse}"
 
 
@@ -78,8 +84,13 @@ def iterate_skipped_clusters(
     evidence: Evidence, log: EpochLog
 ) -> Iterator[dict[str, SkippedEpoch]]:
     """Yield, for each record, the clusters that it skips although their majority voted for it."""
+    ineligible = BitMap()
     for record, recounts, _ in recount_members(evidence, log):
         skips, epoch_hash = {}, record.epoch_hash
+        collected = evidence.collected.get(epoch_hash)
+        # A member that missed the collect wave may not have trained, so its last result holds.
+        ineligible = BitMap() if collected is None else ineligible - collected
+        ineligible |= evidence.ineligible[record.epoch - record.gap_length - 1]
         for head, voters, member_count, surplus, silent_count, _ in recounts:
             has_counted_majority = _is_majority(len(voters), head.member_count)
             frozen_ids = record.frozen_ids
@@ -89,17 +100,8 @@ def iterate_skipped_clusters(
             has_majority = has_counted_majority or _is_majority(len(voters), member_count)
             if head.version == record.epoch or is_frozen or not has_majority:
                 continue
-            # Without a model to commit again, a version needs a majority of those that can train.
-            ineligible_count = evidence.ineligible_counts.get(epoch_hash, {}).get(
-                head.cluster_id, 0
-            )
-            eligible_count = min(head.member_count, member_count) - ineligible_count
-            if not (
-                head.model_hash or _is_majority(len(voters) - ineligible_count, eligible_count)
-            ):
-                continue
             excused_count = min(head.member_count, member_count + min(surplus, silent_count))
-            if (collected := evidence.collected.get(epoch_hash)) is not None:
+            if collected is not None:
                 is_unstable = not _is_majority(len(voters & collected), excused_count)
             else:
                 is_unstable = has_counted_majority and (
@@ -111,7 +113,14 @@ def iterate_skipped_clusters(
                 f"the record counts {head.member_count:,} members"
             )
             has_surplus = not _is_majority(len(voters), excused_count)
-            skips[head.cluster_id] = SkippedEpoch(record, description, is_unstable, has_surplus)
+            # Absent members are presumed to have enough readings.
+            eligible_count = min(head.member_count, member_count) - len(voters & ineligible)
+            lacks_readings = not (
+                head.model_hash or _is_majority(len(voters - ineligible), eligible_count)
+            )
+            skips[head.cluster_id] = SkippedEpoch(
+                record, description, is_unstable, has_surplus, lacks_readings
+            )
         yield skips
 
 

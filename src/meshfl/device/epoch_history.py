@@ -1,7 +1,5 @@
 """History events that describe epoch records."""
 
-from collections.abc import Mapping
-
 import numpy as np
 from pyroaring import AbstractBitMap
 
@@ -13,16 +11,8 @@ from meshfl.protocol.records import Ballot, Epoch, decode_indexes, encode_indexe
 from meshfl.protocol.settings import FleetSettings
 
 
-def describe_collect(
-    epoch: Epoch, previous: Epoch, voters: AbstractBitMap, ineligible_counts: Mapping[int, int]
-) -> Collect:
-    """`ineligible_counts` is keyed by the cluster indexes of `previous`."""
-    counts = tuple(
-        (cluster_id, count)
-        for cluster_id, index in previous.cluster_indexes.items()
-        if (count := ineligible_counts.get(index))
-    )
-    return Collect(epoch.hex_hash, encode_indexes(voters), counts)
+def describe_collect(epoch: Epoch, voters: AbstractBitMap) -> Collect:
+    return Collect(epoch.hex_hash, encode_indexes(voters))
 
 
 def describe_proposal(epoch: Epoch, previous: Epoch, settings: FleetSettings) -> Propose:

@@ -94,8 +94,6 @@ class Collect(BaseEvent, frozen=True, tag="collect"):
     epoch_hash: str
     # From encode_indexes: the confirmed voters of the collect wave from which it was built.
     voters: bytes
-    # By cluster identifier, how many of them reported too little history to train.
-    ineligible_counts: tuple[tuple[str, int], ...] = ()
 
 
 class ClusterChoice(BaseEvent, frozen=True, tag="cluster_choice"):
@@ -179,6 +177,15 @@ class Train(BaseEvent, frozen=True, tag="train"):
     cluster_id: str
 
 
+class SkipUpdate(BaseEvent, frozen=True, tag="skip_update"):
+    """The devices had too few readings for an update under the epoch.
+
+    Releases up to 0.3.0 did not record this.
+    """
+
+    epoch: int
+
+
 class Candidate(BaseEvent, frozen=True, tag="candidate"):
     """The device, as proposer, chose the model that it will propose for a cluster's `round`."""
 
@@ -247,6 +254,7 @@ Event = (
     | Confirm
     | Serve
     | Train
+    | SkipUpdate
     | Candidate
     | Save
     | WaveEnd

@@ -43,7 +43,14 @@ from meshfl.simulator.store import MemoryStore
 
 # On radio each device reports these at its own time. One entry per window, stamped up to one hop
 # latency late, keeps the controller's serial work small.
-GROUPED_EVENT_TYPES = history.Persist, history.Vote, history.Commit, history.Serve, history.Train
+GROUPED_EVENT_TYPES = (
+    history.Persist,
+    history.Vote,
+    history.Commit,
+    history.Serve,
+    history.Train,
+    history.SkipUpdate,
+)
 
 
 class NodeOutcome(Struct, frozen=True):
