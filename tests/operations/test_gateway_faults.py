@@ -34,8 +34,11 @@ def test_an_expiry_warning_turns_no_freeze_into_a_fault(create_fleet, tmp_path):
     assert groups and not any(group["is_fault"] for group in groups)
 
 
-def test_a_cut_that_only_the_search_reveals_is_a_gap(create_fleet, monkeypatch):
-    def reveal_cut(client, *_):
+@pytest.mark.parametrize("selected_id", [None, "c1"])
+def test_a_cut_that_only_the_search_reveals_is_a_gap(create_fleet, monkeypatch, selected_id):
+    def reveal_cut(client, limit, cluster_id=None, *_):
+        if cluster_id is not None:
+            return client.list_versions(cluster_id=cluster_id)
         summary = client.get_summary()
         groups = [replace(group, state="paused", reason="no quorum") for group in summary.groups]
         monkeypatch.setattr(
@@ -47,8 +50,33 @@ def test_a_cut_that_only_the_search_reveals_is_a_gap(create_fleet, monkeypatch):
     fleet.start_all()
     monkeypatch.setattr(NodeClient, "list_fleet_versions", reveal_cut)
     catalog = VersionCatalog(FleetClient([fleet.get_client(0)]))
-    gaps = catalog.find_versions(VersionSelection(newest_only=True)).gaps
+    gaps = catalog.find_versions(VersionSelection(selected_id, newest_only=True)).gaps
     assert any("no responding node takes part" in gap for gap in gaps)
+
+
+@pytest.mark.parametrize("newest_only", [False, True])
+def test_a_failed_search_for_all_clusters_is_repeated_per_cluster(
+    running_fleet, monkeypatch, newest_only
+):
+    list_fleet_versions, failing_ids = NodeClient.list_fleet_versions, {None}
+
+    def fail_search(client, limit, cluster_id=None, *arguments):
+        if cluster_id in failing_ids:
+            raise NodeError(client.url, "a holder did not reply")
+        return list_fleet_versions(client, limit, cluster_id, *arguments)
+
+    client, selection = running_fleet.get_client(0), VersionSelection(newest_only=newest_only)
+    wait_until(lambda: all(head.round > 1 for head in client.get_fleet().clusters))
+    cluster_ids = {head.cluster_id for head in client.get_fleet().clusters}
+    # The gateway is no witness.
+    monkeypatch.setattr(NodeClient, "list_versions", lambda *_, **__: [])
+    monkeypatch.setattr(NodeClient, "list_fleet_versions", fail_search)
+    catalog = VersionCatalog(FleetClient([client]))
+    listing = catalog.find_versions(selection)
+    assert not listing.gaps
+    assert {saved.cluster_id for saved in listing.versions} == cluster_ids
+    failing_ids.add(max(cluster_ids))
+    assert any(max(cluster_ids) in gap for gap in catalog.find_versions(selection).gaps)
 
 
 def test_a_change_through_a_full_disk_is_not_called_undelivered(create_fleet):

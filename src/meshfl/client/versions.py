@@ -107,7 +107,9 @@ class VersionCatalog:
                 found += self._query_mesh(selection)
             except NodeError as error:
                 warnings.append(f"the search over the mesh failed; {error}")
-                self._refresh_groups()
+                if selection.version is None:
+                    found += self._query_present_clusters(selection, found)
+            self._refresh_groups()
         gaps = self._describe_gaps(selection, found)
         if selection.version is None and not is_whole_fleet:
             if not self._has_current_device():
@@ -119,7 +121,8 @@ class VersionCatalog:
             names = format_names(former_ids) or "former clusters"
             problem = f"nodes that failed or were not queried may have newer versions of {names}"
             if selection.newest_only and selection.cluster_id is None:
-                warnings += [f"former clusters are omitted: {problem}"] if former_ids else []
+                if former_ids or self._fleet.has_former_clusters:
+                    warnings.append(f"former clusters are omitted: {problem}")
                 found = [saved for saved in found if saved.cluster_id not in former_ids]
             elif former_ids or (selection.cluster_id is None and self._fleet.has_former_clusters):
                 gaps.append(f"{problem}, so query all nodes or select a present --cluster")
@@ -190,12 +193,22 @@ class VersionCatalog:
                 self._holders.update((saved.model_hash, node) for saved in result)
         return found
 
-    def _query_mesh(self, selection: VersionSelection) -> Iterator[SavedVersion]:
+    def _query_mesh(
+        self, selection: VersionSelection, searched_id: str | None = None
+    ) -> Iterator[SavedVersion]:
+        """The first search is for the cluster `searched_id`, or else for all.
+
+        One for a single cluster trusts the gateway's head, so it can end before a cut shows.
+        """
         gateway = self._create_gateway()
         if selection.version is not None:
             yield from gateway.list_fleet_versions(1, selection.cluster_id, selection.version)
             return
-        first_pages = gateway.list_fleet_versions(NEWEST_PAGE_SIZE, selection.cluster_id)
+        first_pages = [
+            saved
+            for saved in gateway.list_fleet_versions(NEWEST_PAGE_SIZE, searched_id)
+            if selection.cluster_id in (None, saved.cluster_id)
+        ]
         for cluster_id in sorted({saved.cluster_id for saved in first_pages}):
             page = [saved for saved in first_pages if saved.cluster_id == cluster_id]
             while page:
@@ -205,6 +218,21 @@ class VersionCatalog:
                 page = gateway.list_fleet_versions(
                     MAX_LISTED_COUNT, cluster_id, page[0].version - 1
                 )
+
+    def _query_present_clusters(
+        self, selection: VersionSelection, found: list[SavedVersion]
+    ) -> list[SavedVersion]:
+        """Search for each cluster with a gap in `found`, until a search fails.
+
+        A search for all clusters needs every holder's reply. One for a single cluster does not,
+        since consecutive rounds up to its head prove the result complete.
+        """
+        versions: list[SavedVersion] = []
+        with suppress(NodeError):
+            for head in self._fleet.clusters:
+                if selection.describe_gaps(found, [head]):
+                    versions += self._query_mesh(selection, head.cluster_id)
+        return versions
 
     def _refresh_groups(self) -> None:
         """An idle field link is silent, so only a search may have shown a node its cut."""
