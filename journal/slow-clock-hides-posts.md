@@ -10,6 +10,6 @@ hours, with `stale: false`.
 
 **Fix.** It stays usable for logged readings under any clock that the device has not corrected.
 
-**Cost.** None.
+**Cost.** It also [kept posts in use after a file was corrected](corrected-file-keeps-future-posts.md).
 
 **Test.** `test_a_slow_clock_keeps_using_the_posts_that_it_accepted`.

@@ -429,6 +429,56 @@ async def test_a_slow_clock_keeps_using_the_posts_that_it_accepted(tmp_path, mon
         assert get_newest_timestamp(node, 0) == end
 
 
+async def correct_future_file(directory, monkeypatch, future_timestamps, skew_seconds=0):
+    """Post under a file that ends in 2 days, correct it, and expect a current origin."""
+    now = FIRST_TIMESTAMP
+    monkeypatch.setattr("time.time", lambda: now)
+    future_history = Series(FIRST_TIMESTAMP // 900 - 768, HISTORIES[0].values)
+    async with ReadingNode(directory / "store") as node:
+        node.buffer.load_histories([0])
+        node.buffer.replace_histories({"0": future_history})
+        await node.post_readings(0, future_timestamps, np.ones(len(future_timestamps)))
+        assert get_newest_timestamp(node, 0) == future_timestamps[-1]
+        node.buffer.replace_histories({"0": HISTORIES[0]})
+        await node.post_readings(0, [now + skew_seconds], [2])
+        assert get_newest_timestamp(node, 0) == now
+    async with ReadingNode(directory / "store") as node:
+        assert get_newest_timestamp(node, 0) == now
+        assert node.buffer.outlying_posts == {0: future_timestamps[-1]}
+
+
+@pytest.mark.parametrize("skew_seconds", [0, 30])
+@run_async
+async def test_a_corrected_history_file_sets_future_posts_aside(
+    tmp_path, monkeypatch, skew_seconds
+):
+    timestamps = range(FIRST_TIMESTAMP + 2 * DAY, FIRST_TIMESTAMP + 3 * DAY, 900)
+    await correct_future_file(tmp_path, monkeypatch, timestamps, skew_seconds)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow clock stores the same")
+@run_async
+async def test_future_posts_without_a_gap_are_set_aside(tmp_path, monkeypatch):
+    timestamps = range(FIRST_TIMESTAMP, FIRST_TIMESTAMP + 3 * DAY, 900)
+    await correct_future_file(tmp_path, monkeypatch, timestamps)
+
+
+@pytest.mark.parametrize(("gap_seconds", "has_backfill"), [(6 * 3600, False), (0, True)])
+@run_async
+async def test_a_slow_clock_is_not_taken_for_a_corrected_file(
+    tmp_path, monkeypatch, gap_seconds, has_backfill
+):
+    now = FIRST_TIMESTAMP - DAY
+    monkeypatch.setattr("time.time", lambda: now)
+    timestamps = range(FIRST_TIMESTAMP + gap_seconds, FIRST_TIMESTAMP + DAY, 900)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(0, timestamps, np.ones(len(timestamps)))
+        now = FIRST_TIMESTAMP + 3600
+        if has_backfill:
+            await node.post_readings(1, [FIRST_TIMESTAMP - DAY], [1])
+        assert get_newest_timestamp(node, 0) == timestamps[-1]
+
+
 @pytest.mark.parametrize("row", [struct.pack(">QQ", 7, 5), struct.pack(">QQQ", 7, 5, 6)])
 def test_a_clock_correction_of_either_format_applies(row):
     log = ReadingLog()

@@ -1,9 +1,10 @@
 """Decides which posted readings a window may use, given that the node's clock can be wrong.
 
-A logged reading lies in the future only after the clock was set back. Either the clock was ahead
-and has been corrected, or it is wrong now. Two facts each show a correction: the device has posted
-a new, current load since, or its readings jump from the past to the future. Each device decides by
-its own readings, so that no post hides those of another.
+A logged reading lies in the future if the clock was set back, or if a history file that ended in
+the future admitted it. Either that clock or file has been corrected, or the clock is wrong now. Two
+facts each show a correction: the device has posted a new, current load since the clock was set
+back, or its readings jump from the past to the future. Each device decides by its own readings, so
+that no post hides those of another.
 """
 
 import numpy as np
@@ -45,21 +46,29 @@ def find_logged_range(
         is_set_back = correction.newest_us >= usable.stop
         # The tolerance for a sender's clock would admit readings from before the correction.
         accepted = range(usable.start, max(now_us, correction.newest_us) + 1)
+        if not is_set_back:
+            return accepted
     else:
         is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
         # A clock before the history's end accepts later readings than one just after it.
         times = 0, log.clock_bound if is_set_back else now
         stop = max(compute_usable_range(history_end, time).stop for time in times)
         accepted = range(usable.start, stop)
-    if not is_set_back:
-        return accepted
 
     def has_reading(start_us: int, stop_us: int) -> bool:
         return next(log.read_backward(device, start_us, stop_us), None) is not None
 
+    gap_start_us = now_us
+    if not is_set_back:
+        last_post_time = log.clock_bound - CLOCK_BOUND_SECONDS
+        was_file_ahead = history_end > last_post_time + MAX_CLOCK_SKEW_SECONDS
+        if was_file_ahead or accepted == usable or not has_reading(usable.stop, accepted.stop):
+            return accepted
+        # A former file may have admitted those readings. Earlier ones show only a sender's skew.
+        gap_start_us = usable.stop - 1
     gap_us = (MAX_CLOCK_SKEW_SECONDS + step_seconds) * MICROSECONDS_PER_SECOND
     has_past = MIN_PLAUSIBLE_TIMESTAMP <= history_end <= now or has_reading(usable.start, now_us)
-    if has_past and not has_reading(now_us + 1, now_us + gap_us):
+    if has_past and not has_reading(gap_start_us + 1, gap_start_us + gap_us):
         return usable
     return accepted
 

@@ -1,0 +1,19 @@
+# Future posts stayed in use after their history file was corrected
+
+**Found by** a review of [the fix for a slow clock](slow-clock-hides-posts.md). It has no script.
+
+**Symptom.** A file ended 2 days ahead, and admitted posts after its end. Once it was corrected, the forecast origin stayed
+at those posts, in spite of current ones.
+
+**Cause.** Posts in the week after the file's end were usable under any clock.
+
+**Fix.** They are set aside if a gap separates them from the present, unless the present file ended in the future at the node's last post.
+
+**Cost.** One more read of the log per lookup of the usable range, for a device whose file ended within a week.
+
+**Still open.** Posts that run without a gap through the present, or that the clock has come within about 2 hours of, are used, and
+forecasts are stale. A slow clock that has passed the file's end and then stored a late post has the same file, log and clock. Setting them aside hid acknowledged
+readings with `stale: false`, which is worse. For the same reason, a slow clock with both a late post and such a gap is taken for a corrected file, until it nears the readings.
+
+**Tests.** `test_a_corrected_history_file_sets_future_posts_aside`, `test_a_slow_clock_is_not_taken_for_a_corrected_file`.
+`test_future_posts_without_a_gap_are_set_aside` is an expected failure.
