@@ -7,10 +7,10 @@
 **Cause.** One run that filled most of the history counted as a daily habit. A fit from before its end had also
 taken it for a step.
 
-**Fix.** A habit of one exact value needs two runs. A highest value that has lasted a day is screened before it ends.
+**Fix.** A habit of one exact value needs two runs.
 
-**Cost.** A real load that steps up to one exact value is followed as a shift, but not learned while a day of
-earlier readings remains. Of the generated placeholders, two still gave an error of 60 to 80 kW.
+**Undone.** Screening a highest value that has lasted a day [broke real constant loads](constant-full-load-is-never-learned.md).
+So a fit from before the end still takes the run for a step. One hourly case has an error of 77%, and stays open.
 
-**Test.** The cases of 130 hours of `test_a_fault_that_has_ended_does_not_recur_wherever_it_lies` in
-`tests/learning/test_forecast_faults.py`.
+**Test.** `test_a_placeholder_in_most_of_the_history_does_not_recur` and the case of 130 hours of
+`test_a_fault_that_has_ended_does_not_recur_wherever_it_lies`, in `tests/learning/test_forecast_faults.py`.

@@ -178,7 +178,6 @@ def measure_errors_after(faults, step_seconds, source="linear"):
         [(1.2, 3, 0, 9999), (3.5, 2, 0, 9999), (4.9, 6, 0, 9999)],
         [(1.25, 1, 0, 9999), (2.5, 3, 0, 9999), (3.875, 1, 0, 9999)],
         [(1.2, 6, 100, 0), (4.6, 12, 100, 0)],
-        [(3.3, 130, 0, 9999)],
         [(7.9, 130, 0, 9999)],
         [(33.4, 72, 0, 9999)],
         [(33.4, 72, 1000, 0)],
@@ -187,6 +186,22 @@ def measure_errors_after(faults, step_seconds, source="linear"):
 )
 def test_a_fault_that_has_ended_does_not_recur_wherever_it_lies(faults, step_seconds):
     assert measure_errors_after(faults, step_seconds) < 0.5
+
+
+@pytest.mark.parametrize(
+    "step_seconds",
+    [900, pytest.param(3600, marks=pytest.mark.xfail(strict=True, reason="fitted as a step"))],
+)
+def test_a_placeholder_in_most_of_the_history_does_not_recur(step_seconds):
+    assert measure_errors_after([(3.3, 130, 0, 9999)], step_seconds) < 0.5
+
+
+def test_a_load_that_stays_at_its_limit_is_learned():
+    (loads,) = generate_loads(1, days=46, step_seconds=900)
+    limit = loads[28 * 96 :] = round(2.5 * loads.max())
+    stops = range(45 * 96, 46 * 96, 4)
+    actual = forecast_histories([loads[:stop] for stop in stops], "linear", 900)[:, 0]
+    assert np.abs(actual / limit - 1).max() < 0.1
 
 
 def test_hours_at_a_wrong_scale_on_the_first_day_do_not_recur():

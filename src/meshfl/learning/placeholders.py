@@ -14,7 +14,6 @@ from meshfl.learning.shifts import MIN_STEP_RATIO
 
 # An error code, and under a day of readings at a wrong scale, exceed the others by this factor.
 _MIN_FAULT_RATIO = 3.0
-_MIN_STUCK_STEPS = 24
 _WEEK_DAYS = 7
 
 _Mask = NDArray[np.bool_]
@@ -25,15 +24,11 @@ def remove_placeholders(
 ) -> Floats:
     """Return one device's rounded `values`, [step], with NaN for each fault that has ended.
 
-    With `is_working_day`, [step], under a day at a wrong scale can be a fault too, and so can a
-    highest value that the sensor has repeated for the last day.
+    Without `is_working_day`, [step], under a day at a wrong scale is no fault.
     """
     (steps,) = (values == values).nonzero()
     stop = np.flatnonzero(values[steps] != values[steps[-1]]).max(initial=-1) + 1
-    is_stuck = is_working_day is not None and len(steps) - stop >= max(slot_count, _MIN_STUCK_STEPS)
-    if not (is_stuck and abs(values[steps[-1]]) == np.abs(values[steps]).max()):
-        steps = steps[:stop]
-    values = values.copy()
+    steps, values = steps[:stop], values.copy()
     if is_working_day is None:
         is_working_day = np.zeros(len(values), np.bool_)
     while (is_fault := _find_fault(values, steps, slot_count, is_working_day)) is not None:
@@ -62,7 +57,7 @@ def find_dropouts(values: Floats) -> _Mask:
 def _find_fault(
     values: Floats, steps: NDArray[np.intp], slot_count: int, is_working_day: _Mask
 ) -> _Mask | None:
-    """Return a mask of `steps`, which usually omit the final run of equal `values`."""
+    """Return a mask of `steps`, which precede the final run of equal `values`."""
     magnitudes, is_reading = np.abs(values[steps]), values == values
     for is_suspect in _iterate_suspects(magnitudes, slot_count):
         suspects = magnitudes[is_suspect]
@@ -77,7 +72,7 @@ def _find_fault(
         # Between two constant levels, nothing shows which one is the fault.
         if lasting.min() == lasting.max() or not is_beyond[is_suspect].all():
             continue
-        # An omitted final run still shows that its value recurs.
+        # The final run is never removed, but it shows that its value recurs.
         is_event = np.abs(values) >= suspects.min() / MIN_STEP_RATIO
         is_event &= np.abs(values) <= suspects.max() * MIN_STEP_RATIO
         min_count = count_required_runs(is_error_code(suspects, lasting))
