@@ -121,6 +121,31 @@ def test_a_lag_before_the_limit_uses_up_no_grace_period(monkeypatch):
     assert asyncio.run(read_status_line()) == b"HTTP/1.1 200"
 
 
+def test_an_expired_request_is_replaced_without_a_further_grace_period(monkeypatch):
+    clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
+    monkeypatch.setattr(connections, "time", clock)
+    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 1)
+
+    async def read_status_line():
+        is_blocked = asyncio.Event()
+
+        async def block_first_request(_):
+            if not is_blocked.is_set():
+                is_blocked.set()
+                await asyncio.Future()
+            return web.Response()
+
+        async with serve_handler(monkeypatch, block_first_request) as open_connection:
+            open_connection().sendall(REQUEST)
+            await is_blocked.wait()
+            clock.seconds += connections.REQUEST_GRACE_SECONDS + 1
+            (client := open_connection()).sendall(REQUEST)
+            client.settimeout(30)
+            return await asyncio.to_thread(client.recv, 12)
+
+    assert asyncio.run(read_status_line()) == b"HTTP/1.1 200"
+
+
 def test_replaced_connections_close_before_many_more_are_accepted(monkeypatch):
     monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 16)
     monkeypatch.setattr(connections, "IDLE_GRACE_SECONDS", 0)

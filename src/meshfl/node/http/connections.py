@@ -56,6 +56,12 @@ class ApiConnection:
     # No byte of the next request has arrived.
     is_idle: bool = True
     closed: asyncio.Event = field(default_factory=asyncio.Event)
+    # When the grace period began, by the monotonic clock.
+    start_time: float = field(default_factory=lambda: time.monotonic())
+
+    def get_grace_end_time(self, now: float) -> float:
+        """The longest grace period also runs out while no connection waits."""
+        return -math.inf if now - self.start_time > REQUEST_GRACE_SECONDS else self.grace_end_time
 
 
 def has_unread_input(accepted: socket.socket) -> bool:
@@ -197,21 +203,22 @@ class ConnectionLimiter:
             # Among equal grace periods, the connection that was active last is replaced last.
             self._connections[handler] = connection
             connection.grace_end_time = self._grace_time + grace_seconds
+            connection.start_time = time.monotonic()
             connection.is_idle = grace_seconds == IDLE_GRACE_SECONDS
 
     async def _wait_for_capacity(self) -> None:
-        connections = self._connections
+        connections, now = self._connections, time.monotonic()
         while len(connections) >= self._max_count:
             self._log_warning(
                 f"the API has reached its limit of {self._max_count} connections, "
                 "and closes idle ones for new ones"
             )
-            handler = min(connections, key=lambda handler: connections[handler].grace_end_time)
+            handler = min(connections, key=lambda key: connections[key].get_grace_end_time(now))
             connection, can_close = (
                 connections[handler],
                 len(self._closing_tasks) < CLOSING_SHARE * self._max_count,
             )
-            if connection.grace_end_time > self._grace_time or not can_close:
+            if connection.get_grace_end_time(now) > self._grace_time or not can_close:
                 start_time = time.monotonic()
                 await asyncio.sleep(RETRY_SECONDS)
                 self._grace_time += min(time.monotonic() - start_time, MAX_ITERATION_SECONDS)
