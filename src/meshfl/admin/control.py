@@ -122,7 +122,7 @@ def roll_back_cluster(
 
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     rollback = _find_cluster(fleet, cluster_id).rollback if fleet else None
-    if rollback and rollback.state == "failed":
+    if rollback and rollback.state == "failed" and rollback.version == version:
         raise MeshflError(
             f"no reachable device has saved version {version} of {cluster_id}, so its model is "
             "unchanged; check the number with `meshfl export`, or reconnect its witnesses and "

@@ -27,8 +27,9 @@ def _list_sources(
 ) -> Iterator[Source | None]:
     """Yield the candidates in descending preference."""
     rollback = policy.get_rollback(head.cluster_id)
-    if rollback and rollback.state == "pending":
-        yield _find_version(survivors, head.cluster_id, rollback.version)
+    for item in reversed(policy.rollbacks):
+        if item.cluster_id == head.cluster_id and item.state == "pending":
+            yield _find_version(survivors, head.cluster_id, item.version)
     if head.round == 0:
         yield _find_origin(head, policy, survivors, generations)
     yield _find_head(survivors, head)
