@@ -89,3 +89,11 @@ def test_an_hour_of_the_first_weekend_does_not_recur(day, factor):
     loads[day * 96 + 72 :][:4] *= factor
     actual = forecast_histories([loads[:stop]], "local")[0, :2, 0]
     np.testing.assert_allclose(actual, loads[stop], rtol=0.25)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="weekend days share a day type")
+def test_a_six_day_load_is_absent_on_the_second_sunday():
+    steps = np.arange(13 * 96 + 20)
+    is_running = (steps // 96 % 7 < 6) & (steps % 96 >= 20) & (steps % 96 < 28)
+    loads = np.where(is_running, 100, 10) + np.random.default_rng(0).normal(0, 1, len(steps))
+    assert forecast_histories([loads], "local")[0, 0].max() < 30
