@@ -87,7 +87,9 @@ class EarlyRounds:
         head, is_confirmed = device.get_head(), device.replica.is_confirmed
         request.head_count += head.number != request.head_number
         request.head_number = head.number
-        if request.head_count > MAX_HEAD_COUNT or (is_confirmed and not request.has_recovered_disk):
+        # A copy of the node may have displaced the boot between its confirmation and this poll.
+        has_joined = is_confirmed or device.replica.member_state is not None
+        if request.head_count > MAX_HEAD_COUNT or (has_joined and not request.has_recovered_disk):
             return False
         may_take_part = head.partition and not device.port.is_storage_failing()
         if may_take_part and (not is_confirmed or _is_cluster_paused(device)):
