@@ -157,14 +157,33 @@ def test_a_subtracted_column_is_refused_below_an_import_title(tmp_path):
     assert import_tables(tmp_path, [load, export.replace("Value", "Export Value")]) == [3, -1]
 
 
+@pytest.mark.parametrize("number", ["2025", "10457", "12345678"])
+def test_an_export_title_before_a_number_needs_a_flag(tmp_path, number):
+    table = build_hours("Meter,kW", ["a,3"])
+    text = f"Export (kW),{number}\n{table}"
+    with pytest.raises(InputError, match="--subtract-column"):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, "--subtract-column kW") == [-3]
+    for label in ("Total export (kWh)", "Export limit (kW)", "Export"):
+        assert import_loads(tmp_path, f"{label},120\n{table}") == [3]
+
+
 def test_a_numeric_direction_code_needs_a_channel_flag(tmp_path):
     text = build_table("Meter,Import/Export,kW", [(0, "a,1,2"), (0, "b,2,3")])
     with pytest.raises(InputError, match="--subtract-channel"):
         import_loads(tmp_path, text, "--channel-column Import/Export")
 
 
-@pytest.mark.xfail(strict=True, reason="A meter's only channel is added if its name is unknown")
-def test_an_unknown_direction_code_needs_a_flag(tmp_path):
-    text = build_table("Meter,Direction,kW", [(0, "a,I,2"), (0, "b,E,3")])
+@pytest.mark.parametrize("import_code", ["I", "Import"])
+def test_an_unknown_direction_code_needs_a_flag(tmp_path, import_code):
+    text = build_table("Meter,Direction,kW", [(0, f"a,{import_code},2"), (0, "b,E,3")])
     with pytest.raises(InputError, match="--subtract-channel"):
         import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, "--subtract-channel E") == [2, -3]
+    assert import_loads(tmp_path, text, f"--add-channel E --add-channel {import_code}") == [2, 3]
+
+
+@pytest.mark.parametrize("codes", [("Import", "Export"), ("+A", "-A"), ("E1", "B1")])
+def test_known_direction_codes_and_other_quantities_need_no_flag(tmp_path, codes):
+    rows = [(0, f"a,{codes[0]},kW,5"), (0, f"a,{codes[1]},kW,3"), (0, "a,Lag,kvar,9")]
+    assert import_loads(tmp_path, build_table("Meter,Direction,Unit,Value", rows)) == [2]

@@ -35,6 +35,7 @@ _FLOW_HEADER = (
     r"|\w*richtung|obis\w+|kennz(ahl|iffer)"
 )
 _EXPORT_MARK_HEADER = "imp(ort)?exp(ort)?|exp(ort)?imp(ort)?|isexport|(fwd|forward)rev(erse)?"
+_DIRECTION_HEADER = rf"{_EXPORT_MARK_HEADER}|\w*(direction|richtung)"
 # Beside these, "export" is the file itself.
 _FILE_WORDS = "csv|excel|manual|data|file|portal|profile|readings?"
 _METER_EXPORT = re.compile(r"(?i)(meter|lastgang)[\W_]*export")
@@ -130,18 +131,17 @@ def _build_direction_error(columns: Columns, index: int, examples: str) -> Input
     )
 
 
-def refuse_direction_codes(columns: Columns, channel: int, options: ImportOptions) -> None:
-    """Refuse an unknown code, such as 2, in a `channel` column named like "Import/Export"."""
-    header = columns.table.names[channel]
-    if options.subtract_channels or not re.fullmatch(_EXPORT_MARK_HEADER, fold_name(header)):
+def refuse_direction_code(table: TableFile, column: int, code: str, options: ImportOptions) -> None:
+    """Refuse an unknown `code`, such as 2, in a `column` named like "Direction"."""
+    header = table.names[column]
+    if options.subtract_channels or not re.fullmatch(_DIRECTION_HEADER, fold_name(header)):
         return
-    listed = *options.add_channels, *options.ignore_channels
-    for cell in columns.get_sample(channel):
-        if cell not in listed and not find_channel_direction(cell):
-            raise InputError(
-                f"{columns.table.display_name}: column {header!r} has the code {cell!r} of "
-                "unknown direction; pass each code as --add-channel or --subtract-channel"
-            )
+    is_listed = code in ("", *options.add_channels, *options.ignore_channels)
+    if not (is_listed or find_channel_direction(code) or resembles_outflow_channel(code)):
+        raise InputError(
+            f"{table.display_name}: column {header!r} has the code {code!r} of "
+            "unknown direction; pass each code as --add-channel or --subtract-channel"
+        )
 
 
 def _has_import_counterpart(cell: str, cells: list[str]) -> bool:
@@ -220,6 +220,14 @@ def _list_title_fields(line: str) -> list[str]:
     return [
         field
         for field, following in pairwise([*re.split(r"[:=;,|\t]", text), ""])
-        # "Feed-in: no" and "Total export (kWh);120" do not describe the values.
-        if not re.match(r"(?i)\W*(\d|(no|yes|nein|ja)\b)", following)
+        if not _labels_next_field(field, following)
     ]
+
+
+def _labels_next_field(field: str, following: str) -> bool:
+    """Return whether the two are like "Feed-in: no" or "Total export (kWh);120"."""
+    if re.match(r"\W*\d", following):
+        # After "Export (kWh)", a number may also be a year or a meter's identifier.
+        is_quantity = find_exact_direction(field) == Direction.EXPORT and find_unit(field)
+        return not is_quantity or has_word(field, vocabulary.TOTAL_WORDS)
+    return re.match(r"(?i)\W*(no|yes|nein|ja)\b", following) is not None

@@ -9,7 +9,6 @@ from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.direction_texts import (
     find_direction_columns,
-    refuse_direction_codes,
     states_export,
     states_import,
 )
@@ -85,8 +84,6 @@ def detect_layout(export: Export, options: ImportOptions) -> Layout:
     if channel is None:
         candidates, outflow_remarks = find_direction_columns(columns, device)
         channel = columns.take_single(candidates, "--channel-column")
-    else:
-        refuse_direction_codes(columns, channel, options)
     unit = columns.take_column(None, vocabulary.UNIT_NAMES, "--ignore-column")
     if unit is None:
         unit = columns.take_single(_find_unit_columns(columns), "--ignore-column")

@@ -15,6 +15,7 @@ from meshfl.readings.cells import (
 )
 from meshfl.readings.identifiers import normalize_identifier
 from meshfl.readings.importing.containers import Export
+from meshfl.readings.importing.direction_texts import refuse_direction_code
 from meshfl.readings.importing.layouts import detect_layout
 from meshfl.readings.importing.numbers import NumberParser
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel, Unit
@@ -233,6 +234,10 @@ class TableReader:
                 is_named_import=find_direction(quantity) == Direction.IMPORT and not is_named_net,
                 unit_seconds=unit_seconds,
             )
+            if self._layout.channel is not None and unit != MissingUnit.OTHER_QUANTITY:
+                refuse_direction_code(
+                    self._table, self._layout.channel, key.channel.name, self._options
+                )
             keys.append(key)
         return keys
 

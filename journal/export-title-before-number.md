@@ -1,0 +1,10 @@
+# A title such as `Export (kW),2025` did not stop the import
+
+A lead of an independent test of the import, reproduced by the test below. The values became positive loads, with a note.
+
+**Cause.** Any field before a number was taken for the label of an amount.
+
+**Fix.** An exact export quantity without a word for a total may also precede a year or a meter's number, so it needs a
+flag, like the same title without a number.
+
+**Test.** `test_an_export_title_before_a_number_needs_a_flag` in `tests/readings/test_import_ground_truth.py`.
