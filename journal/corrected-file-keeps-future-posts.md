@@ -7,13 +7,16 @@ at those posts, in spite of current ones.
 
 **Cause.** Posts in the week after the file's end were usable under any clock.
 
-**Fix.** They are set aside if a gap separates them from the present, unless the present file ended in the future at the node's last post.
+**Fix.** A future post stores the end of the file that admitted it. If the file now ends earlier, such posts are set aside while a gap separates them from the present.
 
-**Cost.** One more read of the log per lookup of the usable range, for a device whose file ended within a week.
+**Failed attempt.** Comparing the file's end with the time of the node's last post erred both ways. A slow clock with a late post and a gap was taken for a
+corrected file. An independent test of forecasts found that a file corrected hours after the last post was taken for a slow clock.
+
+**Cost.** One more read of the log per lookup of the usable range, for a device whose file ended within a week, and one more row per future post.
 
 **Still open.** Posts that run without a gap through the present, or that the clock has come within about 2 hours of, are used, and
 forecasts are stale. A slow clock that has passed the file's end and then stored a late post has the same file, log and clock. Setting them aside hid acknowledged
-readings with `stale: false`, which is worse. For the same reason, a slow clock with both a late post and such a gap is taken for a corrected file, until it nears the readings.
+readings with `stale: false`, which is worse.
 
 **Tests.** `test_a_corrected_history_file_sets_future_posts_aside`, `test_a_slow_clock_is_not_taken_for_a_corrected_file`.
 `test_future_posts_without_a_gap_are_set_aside` is an expected failure.

@@ -463,7 +463,22 @@ async def test_future_posts_without_a_gap_are_set_aside(tmp_path, monkeypatch):
     await correct_future_file(tmp_path, monkeypatch, timestamps)
 
 
-@pytest.mark.parametrize(("gap_seconds", "has_backfill"), [(6 * 3600, False), (0, True)])
+@run_async
+async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_path, monkeypatch):
+    now = FIRST_TIMESTAMP - 3 * 3600
+    monkeypatch.setattr("time.time", lambda: now)
+    future_history = Series(FIRST_TIMESTAMP // 900 - 768, HISTORIES[0].values)
+    async with ReadingNode(tmp_path / "store") as node:
+        node.buffer.load_histories([0])
+        node.buffer.replace_histories({"0": future_history})
+        await node.post_readings(0, [FIRST_TIMESTAMP + 2 * DAY], [1])
+    now = FIRST_TIMESTAMP
+    async with ReadingNode(tmp_path / "store") as node:
+        assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP - 900
+
+
+@pytest.mark.parametrize("gap_seconds", [0, 6 * 3600])
+@pytest.mark.parametrize("has_backfill", [False, True])
 @run_async
 async def test_a_slow_clock_is_not_taken_for_a_corrected_file(
     tmp_path, monkeypatch, gap_seconds, has_backfill
@@ -476,6 +491,8 @@ async def test_a_slow_clock_is_not_taken_for_a_corrected_file(
         now = FIRST_TIMESTAMP + 3600
         if has_backfill:
             await node.post_readings(1, [FIRST_TIMESTAMP - DAY], [1])
+        assert get_newest_timestamp(node, 0) == timestamps[-1]
+    async with ReadingNode(tmp_path / "store") as node:
         assert get_newest_timestamp(node, 0) == timestamps[-1]
 
 

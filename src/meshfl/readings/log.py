@@ -4,6 +4,7 @@ j<sequence>          journal: the entries of one request, for any devices
 c<slot><start>       chunk: one device's readings from `start` up to its next chunk, in time order
 readings/clock       a Unix time that the node's clock had not passed at any write
 readings/clock<slot> a ClockCorrection of one device
+readings/ahead<slot> the Unix time at which the history ended that last admitted a future reading
 
 Rows name a device by its *slot*, which belongs to its identifier (node.storage.reading_owners). A
 parameter `device` is a device index.
@@ -42,6 +43,7 @@ CLOCK_BOUND_SECONDS = 60
 _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
 _CLOCK_KEY = b"readings/clock"
+_ADMISSION_KEY = b"readings/ahead"
 _CORRECTION_FORMAT = struct.Struct(">QQ")
 _COUNT_BYTES = 2
 # About 2 MB. Scans grow to this size, since the store counts all chunks of the slot for each.
@@ -84,7 +86,10 @@ class ReadingLog:
         self._clock_corrections: dict[int, ClockCorrection] = {}
         # By slot, `newest_us` of the last correction that was built. It may not be durable yet.
         self._submitted_newest_us: dict[int, int] = {}
-        self.add_clock_rows(dict(store.scan_prefix(_CLOCK_KEY)) if store else {})
+        # By slot.
+        self._admitting_history_ends: dict[int, int] = {}
+        for prefix in (_CLOCK_KEY, _ADMISSION_KEY):
+            self.add_clock_rows(dict(store.scan_prefix(prefix)) if store else {})
         # The journal rows whose entries were added and which are not deleted yet.
         self.journal_sequences = range(0)
         if rows := store.scan_prefix(b"j") if store else []:
@@ -116,10 +121,20 @@ class ReadingLog:
         value = _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)
         return {_CLOCK_KEY + slot.to_bytes(4): value}
 
+    def get_admitting_history_end(self, device: int) -> int | None:
+        return self._admitting_history_ends.get(self._get_slot(device))
+
+    def build_admission_row(self, device: int, history_end: int) -> dict[bytes, bytes]:
+        """Record that a history which ends at `history_end` has admitted a future reading."""
+        return {_ADMISSION_KEY + self._get_slot(device).to_bytes(4): history_end.to_bytes(8)}
+
     def add_clock_rows(self, rows: dict[bytes, bytes]) -> None:
-        """Apply the durable results of build_clock_row and build_correction_row."""
+        """Apply durable rows of build_clock_row, build_correction_row and build_admission_row."""
         for key, value in rows.items():
-            if slot_bytes := key.removeprefix(_CLOCK_KEY):
+            if key.startswith(_ADMISSION_KEY):
+                slot = int.from_bytes(key.removeprefix(_ADMISSION_KEY))
+                self._admitting_history_ends[slot] = int.from_bytes(value)
+            elif slot_bytes := key.removeprefix(_CLOCK_KEY):
                 # Earlier rows can have a third field.
                 correction = ClockCorrection(*_CORRECTION_FORMAT.unpack_from(value))
                 self._clock_corrections[int.from_bytes(slot_bytes)] = correction

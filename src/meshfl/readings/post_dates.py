@@ -7,6 +7,8 @@ back, or its readings jump from the past to the future. Each device decides by i
 that no post hides those of another.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from meshfl.readings.log import (
@@ -60,9 +62,9 @@ def find_logged_range(
 
     gap_start_us = now_us
     if not is_set_back:
-        last_post_time = log.clock_bound - CLOCK_BOUND_SECONDS
-        was_file_ahead = history_end > last_post_time + MAX_CLOCK_SKEW_SECONDS
-        if was_file_ahead or accepted == usable or not has_reading(usable.stop, accepted.stop):
+        admitting_end = log.get_admitting_history_end(device)
+        is_same_file = admitting_end is not None and history_end >= admitting_end
+        if is_same_file or accepted == usable or not has_reading(usable.stop, accepted.stop):
             return accepted
         # A former file may have admitted those readings. Earlier ones show only a sender's skew.
         gap_start_us = usable.stop - 1
@@ -71,6 +73,19 @@ def find_logged_range(
     if has_past and not has_reading(gap_start_us + 1, gap_start_us + gap_us):
         return usable
     return accepted
+
+
+def build_admission_rows(
+    log: ReadingLog, entries: Entries, get_history_end: Callable[[int], int], now: float
+) -> dict[bytes, bytes]:
+    """Return a row for each device whose `entries` only a history that ends after `now` admits."""
+    limit = now + MAX_CLOCK_SKEW_SECONDS
+    is_future = entries["timestamp_us"] > limit * MICROSECONDS_PER_SECOND
+    rows: dict[bytes, bytes] = {}
+    for device in set(entries["device"][is_future & ~np.isnan(entries["load_kw"])].tolist()):
+        if (history_end := get_history_end(device)) > limit:
+            rows |= log.build_admission_row(device, int(history_end))
+    return rows
 
 
 def build_clock_rows(

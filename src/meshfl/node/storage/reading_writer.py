@@ -10,7 +10,7 @@ from meshfl.node.event_loop import yield_until_idle
 from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import Entries, ReadingLog, build_journal_key
-from meshfl.readings.post_dates import build_clock_rows
+from meshfl.readings.post_dates import build_admission_rows, build_clock_rows
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
 # when the journal takes at most 2 kB per device, but not below the minimum for the node.
@@ -61,6 +61,7 @@ class ReadingWriter:
         if self._count_excess_readings() > MAX_BACKLOG_READINGS:
             await self.wait_for_compaction()
         clock_rows = build_clock_rows(self._log, entries, self._buffer.step_seconds, now)
+        clock_rows |= build_admission_rows(self._log, entries, self._buffer.get_history_end, now)
         journal_entries = self._log.build_journal_entries(entries)
         rows = clock_rows | {build_journal_key(self._next_sequence): journal_entries.tobytes()}
         self._next_sequence += 1
