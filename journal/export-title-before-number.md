@@ -1,10 +1,10 @@
 # A title such as `Export (kW),2025` did not stop the import
 
-A lead of an independent test of the import, reproduced by the test below. The values became positive loads, with a note.
+Found by an independent test of the import. The values became positive loads, with a note.
 
-**Cause.** Any field before a number was taken for the label of an amount.
+**Cause.** Any field before a number was taken for the label of an amount, and a line with a word for a tariff was skipped whole.
 
 **Fix.** An exact export quantity without a word for a total may also precede a year or a meter's number, so it needs a
-flag, like the same title without a number.
+flag, like the same title without a number. So do the fields before a tariff, and `Channel: B1`.
 
-**Test.** `test_an_export_title_before_a_number_needs_a_flag` in `tests/readings/test_import_ground_truth.py`.
+**Test.** `test_an_export_title_before_a_number_needs_a_flag` and the test after it in `tests/readings/test_import_ground_truth.py`.

@@ -168,6 +168,50 @@ def test_an_export_title_before_a_number_needs_a_flag(tmp_path, number):
         assert import_loads(tmp_path, f"{label},120\n{table}") == [3]
 
 
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Export (kW), 15-minute values",
+        "Einspeisung;1-1:2.29.0",
+        "Direction;Export;Tariff;A",
+        "Direction: Received",
+        "Channel: B1",
+        "Exported: 13.01.2025 - 20.01.2025",
+        "Exported (kW): 20.01.2025",
+    ],
+)
+def test_an_export_title_with_further_fields_needs_a_flag(tmp_path, title):
+    with pytest.raises(InputError, match="--subtract-column"):
+        import_loads(tmp_path, f"{title}\n" + build_hours("Meter,kW", ["a,3"]))
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Generated on 2025-01-20",
+        "Generated: January 20, 2025",
+        "Exported: 20.01.2025 08:15",
+        "Export vom 13.01.2025",
+        "PV: none",
+        "Load in kW (negative = export)",
+        "Tariff: Solar export",
+        "Feed-in: 5 kW",
+    ],
+)
+def test_a_title_on_the_file_or_the_site_needs_no_flag(tmp_path, title):
+    assert import_loads(tmp_path, f"{title}\n" + build_hours("Meter,kW", ["a,3"])) == [3]
+
+
+def test_a_file_of_only_consumption_needs_no_subtracted_column(tmp_path):
+    solar = build_hours("Meter,Consumption (kW),Production", ["a,5,2"])
+    plain = build_hours("Meter,Consumption (kW)", ["b,4"])
+    flags = "--subtract-column Production --unit kW"
+    assert import_tables(tmp_path, [solar, plain], flags) == [3, 4]
+    for other in (solar.replace("Production", "Roof"), plain.replace("Consumption", "Value")):
+        with pytest.raises(InputError, match="no column 'Production'"):
+            import_tables(tmp_path, [solar, other], flags)
+
+
 def test_a_numeric_direction_code_needs_a_channel_flag(tmp_path):
     text = build_table("Meter,Import/Export,kW", [(0, "a,1,2"), (0, "b,2,3")])
     with pytest.raises(InputError, match="--subtract-channel"):

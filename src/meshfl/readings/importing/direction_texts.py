@@ -1,7 +1,7 @@
 """Finds the direction of flow in columns of text and in title lines."""
 
 import re
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 import numpy as np
 
@@ -39,6 +39,12 @@ _DIRECTION_HEADER = rf"{_EXPORT_MARK_HEADER}|\w*(direction|richtung)"
 # Beside these, "export" is the file itself.
 _FILE_WORDS = "csv|excel|manual|data|file|portal|profile|readings?"
 _METER_EXPORT = re.compile(r"(?i)(meter|lastgang)[\W_]*export")
+# As in "Generated on 2025-01-20". With a second year, the line may state the period of the values.
+_CREATION_LABEL = re.compile(
+    r"(?i)^\W*((generated|produced|exported|exportiert|erzeugt)\b|export vom\b)"
+    r"(?=.*\b20\d\d)(?!(.*\b20\d\d){2})"
+)
+_SIGN_CONVENTION = re.compile(r"(?i)\b(negative?|minus)( values| werte)? *[=:][^=:;,|\t()]*")
 _VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|revision|release|build"
 _VERSION = re.compile(r"[A-Za-z]?\d[\w.-]*")
 _TARIFF_WORDS = "tarif+a?|plan|rate|product|contract"
@@ -193,6 +199,14 @@ def _varies_within_meter(table: TableFile, device: int | None, column: int) -> b
 def states_export(line: str) -> bool:
     """Return whether a title `line` is like "Export (kWh)", and not like "Meter export"."""
     is_channel = has_word(line, *vocabulary.CHANNEL_NAMES)
+    fields = _list_title_fields(line)
+    if any(
+        re.fullmatch("|".join(vocabulary.CHANNEL_NAMES), fold_name(label))
+        and resembles_outflow_channel(field)
+        and not has_outflow_word(field)
+        for label, field in pairwise(fields)
+    ):
+        return True
     return any(
         has_outflow_word(field)
         and (
@@ -203,7 +217,7 @@ def states_export(line: str) -> bool:
             )
         )
         and not re.search(f"({_FILE_WORDS})export", fold_name(field))
-        for field in _list_title_fields(line)
+        for field in fields
     )
 
 
@@ -214,12 +228,13 @@ def states_import(line: str) -> bool:
 
 def _list_title_fields(line: str) -> list[str]:
     """Return the fields of a title `line` that may describe the values."""
-    if has_word(line, _TARIFF_WORDS):
-        return []
-    text = line if has_word(line, "obis") else remove_dates(line)
+    text = _SIGN_CONVENTION.sub("", line if find_unit(line) else _CREATION_LABEL.sub("", line))
+    fields = re.split(r"[:=;,|\t]", text if has_word(line, "obis") else remove_dates(text))
+    # The fields after "Tariff" may be its name.
+    leading_fields = takewhile(lambda field: not has_word(field, _TARIFF_WORDS), fields)
     return [
         field
-        for field, following in pairwise([*re.split(r"[:=;,|\t]", text), ""])
+        for field, following in pairwise([*leading_fields, ""])
         if not _labels_next_field(field, following)
     ]
 
@@ -228,6 +243,9 @@ def _labels_next_field(field: str, following: str) -> bool:
     """Return whether the two are like "Feed-in: no" or "Total export (kWh);120"."""
     if re.match(r"\W*\d", following):
         # After "Export (kWh)", a number may also be a year or a meter's identifier.
-        is_quantity = find_exact_direction(field) == Direction.EXPORT and find_unit(field)
+        is_amount = re.fullmatch(r"(?i)\W*[\d.' ]+([km]?w[hp]?)?\W*", following)
+        is_quantity = find_exact_direction(field) == Direction.EXPORT and (
+            find_unit(field) or not is_amount
+        )
         return not is_quantity or has_word(field, vocabulary.TOTAL_WORDS)
-    return re.match(r"(?i)\W*(no|yes|nein|ja)\b", following) is not None
+    return re.match(r"(?i)\W*(no|none|yes|nein|keine?|ja)\b", following) is not None

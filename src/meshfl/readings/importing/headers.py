@@ -88,6 +88,10 @@ class Columns:
         )
 
 
+def has_column(table: TableFile, name: str) -> bool:
+    return _find_named_column(table, name) is not None
+
+
 def _find_named_column(table: TableFile, name: str) -> int | None:
     # "A+" and "A-" differ only in punctuation.
     if table.names.count(name) == 1:

@@ -1,7 +1,8 @@
 """Assigns a role to each column of an export, from the options, its name or its first cells."""
 
 import re
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 
 from meshfl.errors import InputError
 from meshfl.readings.cells import parse_text
@@ -12,8 +13,8 @@ from meshfl.readings.importing.direction_texts import (
     states_export,
     states_import,
 )
-from meshfl.readings.importing.exact_names import has_outflow_word
-from meshfl.readings.importing.headers import Columns, open_export
+from meshfl.readings.importing.exact_names import find_exact_direction, has_outflow_word
+from meshfl.readings.importing.headers import Columns, has_column, open_export
 from meshfl.readings.importing.options import ImportOptions, IntervalLabel
 from meshfl.readings.importing.time_columns import (
     TimeColumns,
@@ -29,7 +30,7 @@ from meshfl.readings.importing.units import (
     states_amount,
 )
 from meshfl.readings.importing.value_columns import ValueColumns, take_value_columns
-from meshfl.readings.importing.vocabulary import find_direction
+from meshfl.readings.importing.vocabulary import Direction, find_direction
 from meshfl.readings.tables import TableFile
 
 
@@ -72,6 +73,23 @@ class Layout:
 
 def detect_layout(export: Export, options: ImportOptions) -> Layout:
     table, title_lines = open_export(export, options)
+    if options.subtract_columns and not any(
+        has_column(table, name) for name in options.subtract_columns
+    ):
+        # The file of a meter without generation has nothing to subtract.
+        with suppress(InputError):
+            layout = _assign_roles(table, title_lines, replace(options, subtract_columns=()))
+            if _has_only_consumption(layout):
+                return layout
+    return _assign_roles(table, title_lines, options)
+
+
+def _has_only_consumption(layout: Layout) -> bool:
+    first, *others = *layout.values.indexes, *layout.unused_numeric_columns
+    return not others and find_exact_direction(layout.table.names[first]) == Direction.IMPORT
+
+
+def _assign_roles(table: TableFile, title_lines: list[str], options: ImportOptions) -> Layout:
     columns = Columns(table, options)
     timestamp = take_timestamp_column(columns, options)
     device = None
