@@ -212,6 +212,20 @@ def test_a_file_of_only_consumption_needs_no_subtracted_column(tmp_path):
             import_tables(tmp_path, [solar, other], flags)
 
 
+@pytest.mark.parametrize(
+    ("header", "import_mark", "export_mark"),
+    [("IsExport", "false", "true"), ("Fwd/Rev", "Fwd", "Rev"), ("Import/Export", "I", "E")],
+)
+def test_a_constant_export_mark_needs_a_flag(tmp_path, header, import_mark, export_mark):
+    load = build_hours(f"Meter,{header},kW", [f"a,{import_mark},2"])
+    export = build_hours(f"Meter,{header},kW", [f"b,{export_mark},3"])
+    assert import_loads(tmp_path, load) == [2]
+    with pytest.raises(InputError, match="--channel-column"):
+        import_tables(tmp_path, [load, export])
+    flags = f"--channel-column {header} --subtract-channel {export_mark}"
+    assert import_tables(tmp_path, [load, export], flags) == [2, -3]
+
+
 def test_a_numeric_direction_code_needs_a_channel_flag(tmp_path):
     text = build_table("Meter,Import/Export,kW", [(0, "a,1,2"), (0, "b,2,3")])
     with pytest.raises(InputError, match="--subtract-channel"):

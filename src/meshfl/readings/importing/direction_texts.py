@@ -115,10 +115,16 @@ def find_direction_columns(columns: Columns, device: int | None) -> tuple[list[i
         columns.find_by_name(f"{_EXPORT_MARK_HEADER}|(nmi)?suffix|{_FLOW_HEADER}")
     ).difference(indexes):
         cells = columns.get_sample(index)
-        is_mark = len(cells) > 1 and index in columns.find_by_name(_EXPORT_MARK_HEADER)
+        may_mark_export = len(cells) > 1 or not all(map(_is_import_mark, cells))
+        is_mark = may_mark_export and index in columns.find_by_name(_EXPORT_MARK_HEADER)
         if is_mark or {Direction.IMPORT, Direction.EXPORT} == set(map(find_code_direction, cells)):
             raise _build_direction_error(columns, index, " and ".join(map(repr, cells[:2])))
     return indexes, names
+
+
+def _is_import_mark(cell: str) -> bool:
+    is_code = re.fullmatch("false|no?|0|i|imp|fwd|forward", fold_name(cell))
+    return bool(is_code) or find_exact_direction(cell) == Direction.IMPORT
 
 
 def _build_direction_error(columns: Columns, index: int, examples: str) -> InputError:
