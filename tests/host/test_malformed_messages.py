@@ -7,7 +7,7 @@ from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.host.host import Host
 from meshfl.learning.aggregation import ModelAggregation
-from meshfl.learning.codec import encode_updates
+from meshfl.learning.codec import NO_MODEL_TAG, encode_updates, get_model_tag
 from meshfl.learning.registry import load_model
 from meshfl.protocol.answers import ClusterSum, CollectAnswer, Survey
 from meshfl.protocol.archive_messages import RestoreRequest, WitnessGroup
@@ -116,6 +116,27 @@ def test_only_a_node_with_the_same_model_settings_checks_the_length(model):
         check_message(reply, receiver)
         with pytest.raises(ProtocolError, match="has 2 values"):
             check_message(reply, sender)
+
+
+def test_built_in_models_never_share_a_model_tag():
+    aggregations = [
+        ModelAggregation(load_model(FleetSettings(fleet_id="fleet", model=model, horizon=horizon)))
+        for model in ("linear", "mlp")
+        for horizon in range(1, 193)
+    ]
+    updates = [sender.encode_updates(np.ones((1, 2), np.float32))[0] for sender in aggregations]
+    assert len(set(map(get_model_tag, updates)) - {NO_MODEL_TAG}) == len(aggregations)
+
+
+def test_no_node_checks_the_length_of_a_custom_models_update():
+    custom, built_in = (
+        ModelAggregation(load_model(FleetSettings(fleet_id="fleet", model=model)))
+        for model in ("meshfl.learning.mlp:MlpModel", "mlp")
+    )
+    [update] = custom.encode_updates(np.ones((1, 2), np.float32))
+    assert get_model_tag(update) == b"\xff\xff"
+    for receiver in (custom, built_in):
+        receiver.check_update(update)
 
 
 @pytest.mark.parametrize("profile", ["lan", "wisun-150"])

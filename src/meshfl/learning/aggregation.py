@@ -1,6 +1,5 @@
 """Arithmetic on encoded updates and models. Nothing here reaches readings."""
 
-from binascii import crc_hqx
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import lru_cache
@@ -17,12 +16,23 @@ from meshfl.learning.model import (
     interpolate_parameters,
 )
 from meshfl.learning.registry import BUILT_IN_MODELS
-from meshfl.protocol.policy import MODEL_SETTINGS
+from meshfl.protocol.settings import FleetSettings
 
 # Shares of the donor in the two blends: the nearest donor, and the mean of all donors.
 NEAREST_DONOR_FRACTION = 0.5
 MEAN_DONOR_FRACTION = 0.25
 MAX_HALVING_COUNT = 12
+# No node checks the length of an update with this model tag.
+_UNCHECKED_MODEL_TAG = b"\xff\xff"
+
+
+def _compute_model_tag(settings: FleetSettings) -> bytes:
+    """Return a tag that no other `model` and `horizon` have, or _UNCHECKED_MODEL_TAG."""
+    names = list(BUILT_IN_MODELS)
+    if settings.model not in names:
+        return _UNCHECKED_MODEL_TAG
+    number = settings.horizon * len(names) + names.index(settings.model)
+    return min(number, int.from_bytes(_UNCHECKED_MODEL_TAG)).to_bytes(2)
 
 
 class ModelAggregation:
@@ -39,8 +49,7 @@ class ModelAggregation:
         # An entry takes up to 10 kB. A batch of devices decodes its model once, in under 0.1 ms.
         self.decode_model = lru_cache(maxsize=32)(self._decode_model)
         self._check_value_count = lru_cache(maxsize=8)(self._apply_zero_update)
-        values = [getattr(model.settings, name) for name in MODEL_SETTINGS]
-        self._model_tag = (crc_hqx(repr(values).encode(), 0) or 1).to_bytes(2)
+        self._model_tag = _compute_model_tag(model.settings)
 
     def _decode_model(self, model: bytes | None) -> Parameters:
         encoded = self._initial_model if model is None else model
@@ -68,7 +77,7 @@ class ModelAggregation:
         """
         value_count = len(decode_update(update)) - 1
         is_own_model = codec.get_model_tag(update) in (self._model_tag, codec.NO_MODEL_TAG)
-        if is_own_model and self._model.settings.model in BUILT_IN_MODELS:
+        if is_own_model and self._model_tag != _UNCHECKED_MODEL_TAG:
             self._check_value_count(value_count)
 
     def _apply_zero_update(self, value_count: int) -> None:
