@@ -12,7 +12,7 @@ listed boot to the one that asks. A listed boot cast no vouched vote, so still o
 
 **Failed attempt.** The stop first waited for the answer and sealed again. If both took over 3 s, the voucher was lost.
 
-**Cost.** 9 bytes of seal and of request per such stop; the newest 16 are kept.
+**Cost.** 9 bytes of seal per such stop, and of request for [16 at a time](restart-loop-loses-voucher.md).
 
 **Test.** `test_a_clean_stop_keeps_a_voucher_in_flight` and `test_only_clean_stops_keep_a_voucher_that_never_arrives` in
 `tests/simulator/test_planned_restart.py`. The search's scope `lost_voucher` has no violation.

@@ -11,7 +11,7 @@ from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
 from meshfl.host.group_commit import GroupCommit
 from meshfl.host.sealing import SealExchange
 from meshfl.protocol.history import Propose, Save, Vote, Vouch
-from meshfl.protocol.seal_messages import SealStep
+from meshfl.protocol.seal_messages import MAX_UNVOUCHED_COUNT, SealStep
 from meshfl.rounds import candidates
 from meshfl.simulator.light_fleet import LightFleet
 from tests.support.simulated_fleet import (
@@ -184,6 +184,29 @@ def test_only_clean_stops_keep_a_voucher_that_never_arrives(monkeypatch, node, m
         assert len(dropped) == 2
         simulation.apply_action(StartNode(node))
         assert simulation.run_until(lambda: is_training(simulation), 30) == expected
+    check_promises(simulation)
+
+
+def test_a_long_restart_loop_keeps_only_an_unused_voucher(monkeypatch):
+    handle_message, dropped_steps = SealExchange.handle_message, set()
+
+    def filter_message(exchange, source, target, message):
+        if message.step not in dropped_steps:
+            handle_message(exchange, source, target, message)
+
+    monkeypatch.setattr(SealExchange, "handle_message", filter_message)
+    with start_with_one_node_down(900) as simulation:
+        # The holder binds the seal to the first boot, and receives no request of the later ones.
+        dropped_steps.add(SealStep.VOUCHED)
+        for _ in range(2 * MAX_UNVOUCHED_COUNT + 1):
+            restart_node(simulation, 1, down_seconds=4)
+            simulation.run_for(5)
+            dropped_steps.add(SealStep.REDEEM)
+        restart_node(simulation, 1, down_seconds=4)
+        dropped_steps.clear()
+        assert simulation.run_until(lambda: is_training(simulation), 30)
+        restart_node(simulation, 1, "crash", disk="snapshot", snapshot_id=0)
+        assert not collect_entries(simulation, 30, Vouch)
     check_promises(simulation)
 
 

@@ -7,6 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Container, Mapping
 from functools import partial
+from itertools import takewhile
 
 from msgspec.structs import replace
 from pyroaring import BitMap
@@ -33,6 +34,12 @@ MAX_RETRY_HOP_COUNT = 800
 
 def _collect_epochs(cores: list[ReplicaCore]) -> set[Epoch]:
     return {epoch for core in cores for epoch in (core.head, core.accepted) if epoch}
+
+
+def _list_older_nonces(seal: Seal, refusal: SealMessage) -> tuple[int, ...]:
+    """Return the unvouched nonces of `seal` that precede those of the refused request."""
+    refused_nonces = refusal.unvouched_nonces or seal.unvouched_nonces
+    return tuple(takewhile(lambda nonce: nonce not in refused_nonces, seal.unvouched_nonces))
 
 
 class SealExchange:
@@ -86,7 +93,7 @@ class SealExchange:
         if (contents := self._build_contents()) is not None:
             self._deposit_seal(contents)
         elif unanswered and self._rejoining_index != NO_DEVICE:
-            nonces = (*unanswered.unvouched_nonces, self._boot_nonce)[-MAX_UNVOUCHED_COUNT:]
+            nonces = (*unanswered.unvouched_nonces, self._boot_nonce)
             self._queues.storage.queue_seal(replace(unanswered, unvouched_nonces=nonces))
 
     def _deposit_seal(self, contents: Seal) -> None:
@@ -132,11 +139,14 @@ class SealExchange:
         elif message.seal_nonce in self._sent:
             self._handle_deposit_answer(message)
         elif self._unanswered is not None and message.seal_nonce == self._unanswered.nonce:
-            seal, is_vouched = self._unanswered, message.step is SealStep.VOUCHED
-            if is_vouched or source == seal.holder:
+            seal = self._unanswered
+            if message.step is SealStep.VOUCHED:
                 self._unanswered = None
-            if is_vouched:
                 self._apply_seal(seal)
+            elif older_nonces := _list_older_nonces(seal, message):
+                port.send(source, self._build_request(seal, older_nonces))
+            elif source == seal.holder:
+                self._unanswered = None
             else:
                 self._refusing_neighbors.add(source)
 
@@ -246,10 +256,14 @@ class SealExchange:
         """If the link of the deposit was removed, another may lead to the holder's node."""
         spec = self._queues.router.specs.get(seal.depositor)
         is_linked = spec is not None and seal.holder in spec.neighbors
-        message = SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce, seal.unvouched_nonces)
+        message = self._build_request(seal, seal.unvouched_nonces)
         for index, neighbor in [(seal.depositor, seal.holder)] if is_linked else self._list_links():
             if neighbor not in self._refusing_neighbors:
                 self._ports[index].send(neighbor, message)
+
+    def _build_request(self, seal: Seal, unvouched_nonces: tuple[int, ...]) -> SealMessage:
+        newest_nonces = unvouched_nonces[-MAX_UNVOUCHED_COUNT:]
+        return SealMessage(SealStep.REDEEM, seal.nonce, self._boot_nonce, newest_nonces)
 
     def _apply_seal(self, seal: Seal) -> None:
         self._vouched = seal

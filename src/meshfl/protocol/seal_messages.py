@@ -24,5 +24,5 @@ class SealMessage(WireStruct, frozen=True, tag=70):
     step: SealStep
     seal_nonce: int
     boot_nonce: int
-    # With REDEEM, Seal.unvouched_nonces.
+    # With REDEEM and its answer, a slice of Seal.unvouched_nonces. Older ones follow a refusal.
     unvouched_nonces: Annotated[tuple[int, ...], Meta(max_length=MAX_UNVOUCHED_COUNT)] = ()
