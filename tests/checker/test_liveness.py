@@ -322,6 +322,19 @@ def test_a_bare_majority_with_unnamed_voters_neither_stalls_nor_decides():
         assert get_rules(verify_entries(unnamed, assume_complete=True)) == unnamed_rules
 
 
+@pytest.mark.parametrize(("node_size", "expected"), [(2, {"stalled_fleet"}), (3, set())])
+def test_a_stopped_device_counts_for_the_size_of_its_unnamed_node(node_size, expected):
+    """4 of 5 devices run. Beside an unnamed node of 3 devices, the protocol requires all 5."""
+    entries = build_idle_history(1, 60, *build_entries(events.Stop(), [4], 4))[:-1]
+    first_index = len(DEVICES) - node_size
+    merged = [
+        replace(entry, node=f"node-{min(entry.devices[0], first_index)}")
+        for entry in change_events(entries, events.Boot, is_unnamed=True)
+        if entry.devices[0] <= first_index or not isinstance(entry.event, events.Boot)
+    ]
+    assert get_rules(verify_entries(merged, assume_complete=True)) == expected
+
+
 def test_stall_without_a_quorum_is_a_violation_only_after_the_faults():
     census = build_entries(events.WaveEnd("census", 2, 0.1, False), [0], 50)
     entries = build_idle_history(1, 60, *census)

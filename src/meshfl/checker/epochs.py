@@ -103,7 +103,7 @@ class EpochLog:
         confirmed |= vouched
         installed = expand_ranges(decide.installed if decide.epoch == 1 else ()) & roster
         unnamed = self._evidence.unnamed_voters[decide.epoch_hash, decide.ballot] & confirmed
-        margin = count_halved_voters(self._evidence, unnamed, len(roster))
+        margin = count_halved_voters(self._evidence, unnamed, len(roster), unnamed)
         if is_quorum(len(roster), confirmed, unconfirmed, empty, installed, margin):
             return
         unrecorded = self._evidence.find_unrecorded_devices(roster, decide.epoch)
@@ -144,11 +144,18 @@ class EpochLog:
         self._findings.add_violation("P3", "two_clusters", message, *entries, device=device)
 
 
-def count_halved_voters(evidence: Evidence, unnamed: BitMap, roster_size: int) -> int:
-    """Return how many of `unnamed`, the confirmed voters on unnamed nodes, count half."""
+def count_halved_voters(
+    evidence: Evidence, unnamed: BitMap, roster_size: int, sized_devices: BitMap
+) -> int:
+    """Return how many of `unnamed`, the confirmed voters on unnamed nodes, count half.
+
+    A node's size is its share of `sized_devices`. The protocol takes the roster devices that the
+    boot has started, so the voters give a lower bound, and the roster gives an upper bound.
+    """
     if not unnamed:
         return 0
-    node_size = max(map(unnamed.intersection_cardinality, evidence.node_devices.values()))
+    voting_nodes = filter(unnamed.intersect, evidence.node_devices.values())
+    node_size = max(map(sized_devices.intersection_cardinality, voting_nodes), default=0)
     return min(len(unnamed), max(math.ceil(roster_size / 100), node_size), roster_size - 1)
 
 

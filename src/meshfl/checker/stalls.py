@@ -159,7 +159,7 @@ def check_fleet_stall(
         waiting |= replay.find_confirmed_devices(start_time + timeout_seconds)
     roster = expand_ranges(record.roster)
     unnamed = BitMap().union(*(replay.devices for replay in replays if replay.is_unnamed))
-    halved_count = count_halved_voters(evidence, unnamed & waiting & roster, len(roster))
+    halved_count = count_halved_voters(evidence, unnamed & waiting & roster, len(roster), roster)
     max_minority_count = (len(roster) + halved_count) // 2
     if (waiting_count := len(waiting & roster)) <= max_minority_count:
         return
