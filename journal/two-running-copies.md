@@ -14,7 +14,7 @@ the voucher of any other. A boot's claim travels with its request for a marker, 
 still does. A claim from before the present name is ignored, so a dead boot cannot displace its successor.
 A root that joins another tree drops its claims. One that stays a root may still name a copy that has stopped; the
 original then counts as restarted, until the next epoch. That can delay training but forks nothing, since a name only ends confirmations.
-No rule avoids it: a copy that stops just after the record leaves the same state.
+A [bare majority](stopped-copy-pauses-bare-majority.md) that needs the original does not decide such a record.
 `test_the_original_continues_whether_a_copy_stops_before_or_after_its_naming` runs both orders.
 
 Only the nodes numbered below 1,024 are named, or below 256 on field links. A [margin](copies-of-unnamed-nodes.md) covers

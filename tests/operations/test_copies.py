@@ -102,6 +102,20 @@ def test_a_copy_takes_the_vote_of_the_original_until_it_stops(create_fleet):
     fleet.wait_for_new_version(0, 1, ORIGINAL)
 
 
+def test_a_bare_majority_resumes_once_a_copy_has_stopped(create_fleet):
+    fleet = create_fleet(5, 5)
+    copy_path, _ = prepare_copy(fleet)
+    fleet.start_all()
+    fleet.kill_nodes(1, 3)
+    fleet.wait_for_new_version(0, 2, ORIGINAL)
+    fleet.start_node(COPY, config=copy_path)
+    client = fleet.get_client(0)
+    wait_until(lambda: "no quorum" in (client.list_devices()[0].reason or ""))
+    fleet.kill_nodes(COPY)
+    for _ in range(3):
+        fleet.wait_for_new_version(0, 2, ORIGINAL)
+
+
 def test_two_confirmed_copies_of_an_unnamed_node_do_not_fork_the_chain(create_fleet):
     fleet, unnamed = create_fleet(4, 4, "uniform", "dtls"), FIELD_NAMED_NODE_COUNT
     device_ids = read_registry(fleet.state).device_ids

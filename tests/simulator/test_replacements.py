@@ -3,7 +3,7 @@
 import pytest
 
 from experiments import unsafe_consensus
-from meshfl.faults.actions import StartNode
+from meshfl.faults.actions import StartNode, StopNode
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -51,6 +51,31 @@ def test_the_original_continues_whether_a_copy_stops_before_or_after_its_naming(
         named = get_newest_epoch(simulation).boots[node, 0]
         assert named.nonce == original.nonce and named.epoch_number > original.epoch_number
         assert [status.state for status in simulation.get_statuses().values()] == ["training"] * 15
+    assert not has_forked(simulation.entries)
+
+
+@pytest.mark.parametrize(("profile", "step_seconds"), [("lan", 0.0005), ("wisun-150", 0.02)])
+@pytest.mark.parametrize("copy_seconds", [0, 200])
+def test_a_stopped_copy_does_not_pause_a_bare_majority(profile, step_seconds, copy_seconds):
+    fleet = LightFleet(15, 5, 1, mean_degree=8, round_interval_seconds=900)
+    with start_simulation(fleet, profile) as simulation:
+        simulation.run_for(1000)
+        hosts = simulation.get_hosts()
+        [root] = [h._devices[index].replica for h in hosts.values() for index in h.get_proposers()]
+        node, *others = (node for node, host in hosts.items() if not host.get_proposers())
+        original = root.head.boots[node, 0]
+        for other in others[-2:]:
+            simulation.apply_action(StopNode(other, "crash"))
+        assert collect_entries(simulation, 1000)
+        simulation.switch_incarnation(node, is_copy=True)
+        while not root.freshness.select_claims(root.head.boots):
+            assert simulation.time < 4000
+            simulation.run_for(step_seconds)
+        simulation.run_for(copy_seconds)
+        simulation.switch_incarnation(node, is_copy=True)
+        simulation.run_for(2000)
+        assert collect_entries(simulation, 1000)
+        assert get_newest_epoch(simulation).boots[node, 0] == original
     assert not has_forked(simulation.entries)
 
 

@@ -117,14 +117,17 @@ class ReplicaCore(Acceptor):
         return self._is_fresh(self.head)
 
     def get_accept_status(self, epoch: Epoch) -> VoterStatus:
-        """A voucher counts only for a record that leaves the replica vouched or confirmed.
+        """A confirmation or a voucher counts only for a record that leaves the replica either.
 
         A bare majority would otherwise decide a record after which it has no quorum.
         """
-        is_spent = not (self._is_sealed(epoch) or self._is_fresh(epoch))
-        if self.status is VoterStatus.VOUCHED and is_spent:
-            return VoterStatus.UNCONFIRMED
-        return self.status
+        if self.status is VoterStatus.CONFIRMED:
+            is_spent = self._names_other_boot(epoch, (self.boot.nonce,))
+        elif self.status is VoterStatus.VOUCHED:
+            is_spent = not (self._is_sealed(epoch) or self._is_fresh(epoch))
+        else:
+            return self.status
+        return VoterStatus.UNCONFIRMED if is_spent else self.status
 
     def assign_cluster(self, cluster_id: str | None) -> Ready:
         """Take the cluster that counts the device in the head; None if there is none."""

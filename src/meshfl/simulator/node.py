@@ -219,6 +219,8 @@ class SimulatedNode:
         self._connections.boot_count += 1
         if self.process is None:
             self._start_process(StartNode(self.number))
+        else:
+            self.process.connect_radio_peers()
 
     def _create_host(
         self,

@@ -92,8 +92,7 @@ class SimulatedProcess:
         self._now = self._clock.get_local_time(time)
         if self.medium:
             self.medium.host, self.host.link_model = self.host, self.medium
-            for peer in connections.peers.values():
-                self._set_connection(peer, RADIO_CONNECTION_ID)
+        self.connect_radio_peers()
         self._changes: RadioChanges | StreamChanges = (
             RadioChanges(self.host, store, connections, self.medium, self._now)
             if self.medium
@@ -149,6 +148,12 @@ class SimulatedProcess:
     def begin_shutdown(self) -> None:
         self.host.begin_shutdown(self._now)
         self._wake_time = self._idle_time
+
+    def connect_radio_peers(self) -> None:
+        """Call at the start and after `suspend`. Only stream links get Connect events."""
+        if self.medium:
+            for peer in self._connections.peers.values():
+                self._set_connection(peer, RADIO_CONNECTION_ID)
 
     def suspend(self) -> None:
         """Close the connections and finish the write in flight, whose events would be lost."""
