@@ -3,9 +3,9 @@ from collections import Counter
 import pytest
 
 from benchmarks.cluster_pipeline import assign_devices
-from meshfl.clustering.carry_over import plan_repartition
+from meshfl.clustering.carry_over import keep_clusters, plan_repartition
 from meshfl.clustering.membership import Membership
-from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
@@ -59,3 +59,33 @@ def test_silent_members_of_a_dissolved_cluster_are_counted_in_another(previous):
     partition = plan_repartition(summarize_fleet(draw_groups(315, 100)), previous, [0, 0, 5], ())
     assert get_counts(partition).keys() == {"c1", "c2"}
     assert sum(get_counts(partition).values()) == 420
+
+
+@pytest.fixture(scope="module")
+def stale_partition(previous):
+    """The clusters c1 and c4, then the stale clusters c2 and c3."""
+    summary = summarize_fleet(draw_groups(250, 0, 0, 50))
+    return plan_repartition(summary, previous, [0, 100, 20], {1, 2})
+
+
+def test_a_survey_confirms_the_landmarks_of_only_the_clusters_that_it_includes(stale_partition):
+    assert decode_partition(stale_partition).stale_ids == {"c2", "c3"}
+    summary = summarize_fleet(draw_groups(250, 100, 0, 50))
+    confirmed = plan_repartition(summary, stale_partition, [0, 0, 0, 20], {3})
+    assert decode_partition(confirmed).stale_ids == {"c3"}
+    assert get_counts(confirmed) == get_counts(stale_partition)
+    assert plan_repartition(summary, confirmed, [0, 0, 0, 20], {3}) is None
+
+
+def test_a_renamed_cluster_stays_stale(stale_partition):
+    assert decode_partition(rename_clusters(stale_partition, "g-")).stale_ids == {"g-2", "g-3"}
+
+
+def test_the_removal_of_another_cluster_moves_no_member_of_a_stale_one(stale_partition):
+    entries = tuple(ClusterEntry(Version(name), 5) for name in get_counts(stale_partition))
+    membership = Membership(0, "c2", build_epoch(5, range(420), stale_partition, entries))
+    membership.set_signature(draw_groups(1)[0])
+    partition = keep_clusters(stale_partition, [0, 1, 2])
+    rule = decode_partition(partition)
+    assert rule.stale_ids == {"c2"}
+    assert rule.cluster_ids[membership.choose_cluster(partition)] == "c2"

@@ -7,9 +7,10 @@ import pytest
 
 from meshfl.clustering.drift import DriftMonitor
 from meshfl.clustering.encoding import encode_signatures
+from meshfl.clustering.partition import decode_partition
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
-from tests.clustering.point_clouds import draw_points
+from tests.clustering.point_clouds import draw_groups, draw_points
 from tests.support.simulated_fleet import (
     check_promises,
     control_signatures,
@@ -20,6 +21,10 @@ from tests.support.simulated_fleet import (
     set_running,
     start_simulation,
 )
+
+
+def get_stale_ids(simulation):
+    return decode_partition(get_newest_epoch(simulation).partition).stale_ids
 
 
 def set_paused(simulation, cluster_id, majority, is_frozen, is_paused):
@@ -135,19 +140,13 @@ def test_a_first_signature_moves_a_device_in_a_frozen_fleet(monkeypatch):
     check_promises(simulation)
 
 
-@pytest.mark.parametrize(
-    "stopped_count",
-    [
-        0,
-        pytest.param(
-            15,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a survey needs 3/4 of the fleet"
-            ),
-        ),
-    ],
-)
-def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(monkeypatch, stopped_count):
+@pytest.mark.parametrize("is_anonymous", [False, True])
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("stopped_count", [0, 15])
+def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(
+    monkeypatch, stopped_count, is_frozen, is_anonymous
+):
+    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
     points = np.vstack([draw_points(40, 0, deviation=0.02), draw_points(13, 1, deviation=0.02)])
     signatures = list(encode_signatures(points))
     report_changes = control_signatures(monkeypatch, signatures)
@@ -158,13 +157,56 @@ def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(monkeypatch, s
     with start_simulation(LightFleet(53, 1, mean_degree=12)) as simulation:
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
-        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        groups = group_members(simulation)
+        pause = partial(set_paused, simulation, cluster_id, members[6:], is_frozen)
+        pause(True)
         points[:, 2:5] += 3
         signatures[:] = encode_signatures(points)
-        report_changes(list(range(53)))
+        report_changes(list(range(53 if is_frozen else 46)))
         simulation.run_for(10)
-        set_running(simulation, range(40 - stopped_count, 40), False)
+        stopped_indexes = range(40 - stopped_count, 40)
+        set_running(simulation, stopped_indexes, False)
+        paused_round = get_cluster_entry(simulation, cluster_id).head.round
         # A new proposer knows of no earlier survey.
         monitor.omitted_ids.clear()
-        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=False)
+        pause(False)
         assert group_members(simulation).get(cluster_id) == members
+        assert get_cluster_entry(simulation, cluster_id).head.round > paused_round
+        set_running(simulation, stopped_indexes, True)
+        simulation.run_for(10)
+        assert group_members(simulation) == groups
+        assert not get_stale_ids(simulation)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("is_anonymous", [False, True])
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_members_move_again_once_a_survey_confirms_stale_landmarks(
+    monkeypatch, is_frozen, is_anonymous
+):
+    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+    signatures = list(draw_groups(40, 13))
+    report_changes = control_signatures(monkeypatch, signatures)
+    monitor = DriftMonitor()
+    monkeypatch.setattr("meshfl.device.epoch_builder.DriftMonitor", lambda: monitor)
+    with start_simulation(LightFleet(53, 1, mean_degree=12)) as simulation:
+        simulation.run_for(4)
+        cluster_id, members = find_smallest_cluster(simulation)
+        pause = partial(set_paused, simulation, cluster_id, members[6:], is_frozen)
+        pause(True)
+        signatures[:15] = encode_signatures(draw_points(15, 2))
+        report_changes(list(range(15)))
+        simulation.run_for(10)
+        assert get_stale_ids(simulation) == {cluster_id}
+        cluster_indexes = get_newest_epoch(simulation).cluster_indexes
+        monitor.omitted_ids.clear()
+        pause(False)
+        partition = get_newest_epoch(simulation).partition
+        signatures[39], signatures[40] = signatures[40], signatures[39]
+        report_changes([39, 40])
+        simulation.run_for(10)
+        assert group_members(simulation)[cluster_id] == [39, *members[1:]]
+        assert get_newest_epoch(simulation).cluster_indexes == cluster_indexes
+        assert get_newest_epoch(simulation).partition == partition
+        assert not monitor.is_survey_due
+    check_promises(simulation)

@@ -1,8 +1,9 @@
 """Repartitions without losing the clusters and members that the survey did not hear.
 
 An absent cluster keeps its identifier, landmarks and member count, and the others are partitioned
-without it. The silent members of any other cluster are counted under its identifier, which they
-hold until they return, or if that ends, in the cluster that succeeds it.
+without it. It is marked as stale until a survey includes it. The silent members of any other
+cluster are counted under its identifier, which they hold until they return, or if that ends, in the
+cluster that succeeds it.
 """
 
 from collections.abc import Collection, Sequence
@@ -36,7 +37,7 @@ def plan_repartition(
         return None
     planned = plan_partition(summary, msgpack.encode(_select_clusters(old, present)))
     if planned is None:
-        return None
+        return _confirm_landmarks(old, absent)
     new = decode_record(planned)
     member_counts = list(new.member_counts)
     successors = list_successors(previous, planned)
@@ -50,12 +51,21 @@ def plan_repartition(
         landmarks=new.landmarks + kept.landmarks,
         labels=new.labels + bytes(label + len(member_counts) for label in kept.labels),
         radii=new.radii + kept.radii,
+        stale_numbers=kept.cluster_numbers,
     )
     is_too_large = (
         len(combined.cluster_numbers) > MAX_CLUSTER_COUNT
         or len(combined.labels) > MAX_LANDMARK_COUNT
     )
-    return None if is_too_large else msgpack.encode(combined)
+    return _confirm_landmarks(old, absent) if is_too_large else msgpack.encode(combined)
+
+
+def _confirm_landmarks(old: PartitionRecord, absent: Collection[int]) -> bytes | None:
+    """Return `old` with no stale cluster outside `absent`, or None if it has none there."""
+    stale_numbers = _select_clusters(old, sorted(absent)).stale_numbers
+    if stale_numbers == old.stale_numbers:
+        return None
+    return msgpack.encode(structs.replace(old, carried=(), stale_numbers=stale_numbers))
 
 
 def list_successors(
@@ -82,9 +92,11 @@ def keep_clusters(partition: bytes, indexes: list[int]) -> bytes:
 
 def _select_clusters(record: PartitionRecord, indexes: list[int]) -> PartitionRecord:
     rows = [row for row, label in enumerate(record.labels) if label in indexes]
+    numbers = tuple(record.cluster_numbers[index] for index in indexes)
     return structs.replace(
         record,
-        cluster_numbers=tuple(record.cluster_numbers[index] for index in indexes),
+        cluster_numbers=numbers,
+        stale_numbers=tuple(number for number in record.stale_numbers if number in numbers),
         member_counts=tuple(record.member_counts[index] for index in indexes),
         landmarks=np.frombuffer(record.landmarks, np.int8).reshape(-1, DIMENSION)[rows].tobytes(),
         labels=bytes(indexes.index(record.labels[row]) for row in rows),

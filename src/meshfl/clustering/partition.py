@@ -46,11 +46,15 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     nonce: int = 0
     # Identifiers of earlier partitions, each with the unlabeled devices that have not chosen since.
     carried: tuple[tuple[bytes, bytes], ...] = ()
+    # The clusters that a repartition carried over, and that no survey has included since.
+    stale_numbers: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Partition:
     cluster_ids: tuple[str, ...]
+    # The clusters whose landmarks are older than the others, and so cannot be compared with them.
+    stale_ids: frozenset[str]
     member_counts: tuple[int, ...]
     certificates: tuple[CutCertificate, ...]
     is_continuum: bool
@@ -77,6 +81,7 @@ def decode_partition(partition: bytes) -> Partition:
     landmarks = np.frombuffer(record.landmarks, np.int8).reshape(-1, DIMENSION).astype(np.float32)
     return Partition(
         cluster_ids=tuple(f"{record.prefix}{number}" for number in record.cluster_numbers),
+        stale_ids=frozenset(f"{record.prefix}{number}" for number in record.stale_numbers),
         member_counts=record.member_counts,
         certificates=decode_certificates(record.certificates),
         is_continuum=record.is_continuum,
