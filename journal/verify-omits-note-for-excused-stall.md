@@ -10,6 +10,7 @@ readings would have hidden a real stall.
 **Fix.** That count is removed. Each member records `skip_update` when its training finds too few readings. An epoch before a
 first model is excused only if the other voters are no majority, or fewer than 3. It does not reset the length, and the stall is a note.
 The excuse has no limit in time, since readings can take days, but each member that a collect wave hears must record it anew.
+A second review found that this excused members that missed every collect wave. The usual limit of 12 such epochs in a row applies again.
 
 **Cost.** One history event per round for such members. Histories without it get no excuse, nor do members outside a round's sample.
 

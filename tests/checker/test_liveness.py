@@ -168,6 +168,15 @@ def test_members_without_history_excuse_only_a_missing_first_model(
     assert expected or any("too few members had readings" in note for note in verdict.notes)
 
 
+@pytest.mark.parametrize(("epoch_count", "expected"), [(12, set()), (13, {"stalled_cluster"})])
+def test_a_past_lack_of_history_excuses_no_further_missed_waves(epoch_count, expected):
+    entries = add_collect_events(build_versionless_epochs(epoch_count, DEVICES), [3, 4])
+    entries += build_entries(events.SkipUpdate(3), range(3), 12.0)
+    heads = (events.HeadSummary("c1", 5, 0, 0, "", "", ""),)
+    verdict = verify_entries(change_events(entries, events.Propose, heads=heads))
+    assert get_rules(verdict) & {"stalled_cluster"} == expected
+
+
 @pytest.mark.parametrize(
     ("epoch_count", "collected", "expected"),
     [

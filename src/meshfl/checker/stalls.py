@@ -48,7 +48,10 @@ def check_cluster_stalls(evidence: Evidence, log: EpochLog, findings: Findings) 
         for cluster_id, skips in skipped.items():
             skips.append(newest[cluster_id])
             recent = list(takewhile(lambda skip: not skip.has_surplus, reversed(skips)))[::-1]
-            recent = [skip for skip in recent if not skip.lacks_readings]
+            unstable = list(takewhile(lambda skip: skip.is_unstable, reversed(recent)))
+            # Members that keep missing the collect waves may have enough readings by now.
+            if len(unstable) <= MAX_UNSTABLE_EPOCH_COUNT:
+                recent = [skip for skip in recent if not skip.lacks_readings]
             stable_count = sum(not skip.is_unstable for skip in recent)
             is_stalled = stable_count > MAX_LAG_ROUNDS or len(recent) > MAX_UNSTABLE_EPOCH_COUNT
             if is_stalled and _is_long(recent, evidence):
