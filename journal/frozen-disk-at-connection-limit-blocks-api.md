@@ -8,5 +8,8 @@ connection waited.
 
 **Fix.** Every grace period also ends 60 s after its start.
 
-**Test.** `test_an_expired_request_is_replaced_without_a_further_grace_period` in
+**Failed attempt.** The first fix also replaced such requests before idle connections, which aborted long listings, and read the
+clock once per wait. An independent test of the operator's tools found both. The order of replacement now ignores the age.
+
+**Test.** `test_an_expired_request_is_replaced_without_a_further_grace_period` and the test after it in
 `tests/node/test_api_timeouts.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from contextlib import ExitStack, asynccontextmanager
 from types import SimpleNamespace
 
@@ -121,7 +122,10 @@ def test_a_lag_before_the_limit_uses_up_no_grace_period(monkeypatch):
     assert asyncio.run(read_status_line()) == b"HTTP/1.1 200"
 
 
-def test_an_expired_request_is_replaced_without_a_further_grace_period(monkeypatch):
+@pytest.mark.parametrize("remaining_seconds", [0, 5])
+def test_an_expired_request_is_replaced_without_a_further_grace_period(
+    monkeypatch, caplog, remaining_seconds
+):
     clock = SimpleNamespace(seconds=0, monotonic=lambda: clock.seconds)
     monkeypatch.setattr(connections, "time", clock)
     monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 1)
@@ -138,8 +142,36 @@ def test_an_expired_request_is_replaced_without_a_further_grace_period(monkeypat
         async with serve_handler(monkeypatch, block_first_request) as open_connection:
             open_connection().sendall(REQUEST)
             await is_blocked.wait()
-            clock.seconds += connections.REQUEST_GRACE_SECONDS + 1
+            clock.seconds += connections.REQUEST_GRACE_SECONDS + 1 - remaining_seconds
             (client := open_connection()).sendall(REQUEST)
+            while "reached its limit" not in caplog.text:
+                await asyncio.sleep(0.01)
+            clock.seconds += remaining_seconds
+            client.settimeout(30)
+            return await asyncio.to_thread(client.recv, 12)
+
+    assert asyncio.run(read_status_line()) == b"HTTP/1.1 200"
+
+
+def test_an_idle_connection_is_replaced_before_an_expired_request(monkeypatch):
+    clock = SimpleNamespace(offset=0, monotonic=lambda: time.monotonic() + clock.offset)
+    monkeypatch.setattr(connections, "time", clock)
+    monkeypatch.setattr(connections, "MAX_CONNECTION_COUNT", 2)
+
+    async def read_status_line():
+        has_first_request, has_second_request = asyncio.Event(), asyncio.Event()
+
+        async def wait_for_second_request(_):
+            (has_second_request if has_first_request.is_set() else has_first_request).set()
+            await has_second_request.wait()
+            return web.Response()
+
+        async with serve_handler(monkeypatch, wait_for_second_request) as open_connection:
+            (client := open_connection()).sendall(REQUEST)
+            await has_first_request.wait()
+            clock.offset += connections.REQUEST_GRACE_SECONDS + 1
+            open_connection()
+            open_connection().sendall(REQUEST)
             client.settimeout(30)
             return await asyncio.to_thread(client.recv, 12)
 

@@ -59,9 +59,10 @@ class ApiConnection:
     # When the grace period began, by the monotonic clock.
     start_time: float = field(default_factory=lambda: time.monotonic())
 
-    def get_grace_end_time(self, now: float) -> float:
+    def is_in_grace_period(self, grace_time: float) -> bool:
         """The longest grace period also runs out while no connection waits."""
-        return -math.inf if now - self.start_time > REQUEST_GRACE_SECONDS else self.grace_end_time
+        age_seconds = time.monotonic() - self.start_time
+        return grace_time < self.grace_end_time and age_seconds <= REQUEST_GRACE_SECONDS
 
 
 def has_unread_input(accepted: socket.socket) -> bool:
@@ -207,18 +208,18 @@ class ConnectionLimiter:
             connection.is_idle = grace_seconds == IDLE_GRACE_SECONDS
 
     async def _wait_for_capacity(self) -> None:
-        connections, now = self._connections, time.monotonic()
+        connections = self._connections
         while len(connections) >= self._max_count:
             self._log_warning(
                 f"the API has reached its limit of {self._max_count} connections, "
                 "and closes idle ones for new ones"
             )
-            handler = min(connections, key=lambda key: connections[key].get_grace_end_time(now))
+            handler = min(connections, key=lambda handler: connections[handler].grace_end_time)
             connection, can_close = (
                 connections[handler],
                 len(self._closing_tasks) < CLOSING_SHARE * self._max_count,
             )
-            if connection.get_grace_end_time(now) > self._grace_time or not can_close:
+            if connection.is_in_grace_period(self._grace_time) or not can_close:
                 start_time = time.monotonic()
                 await asyncio.sleep(RETRY_SECONDS)
                 self._grace_time += min(time.monotonic() - start_time, MAX_ITERATION_SECONDS)
