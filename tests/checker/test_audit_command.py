@@ -3,18 +3,23 @@
 import json
 import subprocess
 import sys
+from contextlib import closing
 
+import msgspec
 import numpy as np
 import pytest
 
+from meshfl.checker.capture import CaptureWriter
 from meshfl.device.device import Device
 from meshfl.node.config import read_provisioning
+from meshfl.protocol.mesh_messages import Departure, Reply
 from meshfl.protocol.round_messages import ModelTransfer
 from meshfl.protocol.settings import FleetSettings
 from meshfl.simulator.fleet_run import FleetSimulation
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.synthetic.generator import generate_fleet
 from meshfl.synthetic.tags import read_tags
+from tests.support.commands import run_command
 
 
 @pytest.fixture
@@ -61,6 +66,15 @@ def test_real_run_is_clean_until_a_node_stores_a_foreign_reading(fleet, tmp_path
     exit_code, report = run_audit(fleet, tmp_path)
     assert exit_code == 1
     assert {leak["device_id"] for leak in report["leaks"]} == set(fleet.device_ids) - own_ids
+
+
+@pytest.mark.parametrize(
+    ("message", "expected_code"), [(Departure(), 0), (Reply(1, True, 1, 0, 0, 0), 2)]
+)
+def test_only_a_target_that_has_run_needs_a_capture(fleet, tmp_path, message, expected_code):
+    with closing(CaptureWriter(tmp_path, "node-0")) as writer:
+        writer.write_message(0, 1, msgspec.msgpack.encode(message))
+    assert run_command("audit", fleet.path, writer.path).exit_code == expected_code
 
 
 def test_leak_between_devices_of_one_process_is_found(fleet, tmp_path, monkeypatch):

@@ -155,6 +155,19 @@ def test_rounds_that_never_complete_are_counted(run, idle_seconds, frozen_ids, e
     assert run.observer.list_unfinished_rounds(900) == expected
 
 
+@pytest.mark.parametrize(
+    ("end_offset_seconds", "expected"),
+    [(0, []), (-3, []), (28, [21, 11]), (-20, [41, 31, 21, 11]), (100, [41, 31, 21, 11])],
+    ids=["after_round", "during_round", "during_stall", "before_round", "after_last_entry"],
+)
+def test_unfinished_rounds_count_until_the_end_of_up(run, end_offset_seconds, expected):
+    train_round(run, 1)
+    run.observer.end_time = run.time + end_offset_seconds
+    run.time += 47
+    run.add_event(ALL, history.Stop())
+    assert run.observer.list_unfinished_rounds(900) == expected
+
+
 def test_round_that_starts_late_counts_from_its_due_time(run):
     train_round(run, 1)
     run.time += 57

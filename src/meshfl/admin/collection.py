@@ -73,6 +73,7 @@ def collect_results(
     history_path: Path,
     resolution_seconds: float,
     max_bytes: int | None,
+    run_end_time: float | None,
 ) -> CollectedResults:
     # The history is read first: on a running node, the store then has every version that it names.
     entries = list(sum_traffic(list(read_history(history_path))))
@@ -111,5 +112,5 @@ def collect_results(
     if max_bytes is not None:
         history_bytes = len(encode_results(settings, entries, {}))
         selected = select_models(settings, models, max_bytes - history_bytes - MARGIN_BYTES)
-    archive = encode_results(settings, entries, selected)
+    archive = encode_results(settings, entries, selected, run_end_time)
     return CollectedResults(archive, len(selected), len(models))

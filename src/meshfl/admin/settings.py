@@ -2,7 +2,7 @@
 
 The defaults of one `up` are never written to node.toml, because they would outlive it: a fleet that
 was evaluated once would ignore its newest readings for good. `up` passes them to its nodes as
-arguments, and records them in RUN_FILE for `report` and `collect`.
+arguments, and records them in RUN_FILE for `report`, `collect` and nodes that are started by hand.
 """
 
 from collections.abc import Iterable, Mapping
@@ -39,6 +39,10 @@ class RunRecord(Struct, frozen=True):
     round_interval_seconds: float
     train_fraction: float
     format_version: Literal[1] = 1
+    # The further options of each `meshfl node`, such as --replay and --capture.
+    node_arguments: tuple[str, ...] = ()
+    # The Unix time at which `up` stopped its nodes. None while it runs, or if it was killed.
+    end_time: float | None = None
 
 
 # A change starts an epoch at once. On radio, one takes about 3 minutes at 400,000 devices.
@@ -96,6 +100,15 @@ def get_run_defaults(rounds: int | None, *, needs_held_out_range: bool) -> dict[
 
 def write_run_record(state_directory: Path, settings: FleetSettings) -> None:
     record = RunRecord(settings.round_interval_seconds, settings.train_fraction)
+    _save_run_record(state_directory, record)
+
+
+def update_run_record(state_directory: Path, **fields: Any) -> None:
+    if record := read_run_record(state_directory):
+        _save_run_record(state_directory, replace(record, **fields))
+
+
+def _save_run_record(state_directory: Path, record: RunRecord) -> None:
     write_file(state_directory / RUN_FILE, msgspec.json.encode(record) + b"\n")
     sync_directory(state_directory)
 
@@ -110,6 +123,12 @@ def find_current_run(config_path: Path) -> RunRecord | None:
     state_directory = config_path.resolve().parent.parent
     is_running = (state_directory / RUN_FILE).exists() and is_locked(state_directory)
     return read_run_record(state_directory) if is_running else None
+
+
+def read_run_end_time(config_path: Path) -> float | None:
+    """Return `end_time` of the latest `up` in the state directory of a node.toml."""
+    record = read_run_record(config_path.resolve().parent.parent)
+    return record.end_time if record else None
 
 
 def write_changed_settings(state_directory: Path, values: Mapping[str, Any]) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from meshfl.checker.capture import CAPTURE_SUFFIX, read_capture
+from meshfl.checker.capture_coverage import is_wave_message
 from meshfl.checker.encodings import NumberView, decode_message_scalars, decode_views
 from meshfl.checker.run_search import RunIndex
 from meshfl.checker.value_search import ValueIndex, ValueMatches
@@ -41,6 +42,8 @@ class AuditReport:
     record_count: int = 0
     byte_count: int = 0
     leaks: list[Leak] = field(default_factory=list)
+    # Describes the node processes and devices that took part in the run, but are in no capture.
+    missing_captures: list[str] = field(default_factory=list)
 
     def add_report(self, other: "AuditReport") -> None:
         self.message_count += other.message_count
@@ -52,14 +55,19 @@ class AuditReport:
     def update_status(self) -> None:
         if self.leaks:
             self.status = "violated"
-        elif self.message_count:
+        elif self.message_count and not self.missing_captures:
             self.status = "passed"
+        else:
+            self.status = "incomplete"
 
     def format_text(self) -> str:
+        cause = "no captured message; run with --capture DIR"
+        if self.missing_captures:
+            cause = "captures are missing; run each node with --capture DIR, and pass all captures"
         headline = {
             "passed": "P5 holds: no tagged sample found",
             "violated": f"VIOLATION of P5: {len(self.leaks):,} leaks",
-            "incomplete": "Too incomplete to tell: no captured message; run with --capture DIR",
+            "incomplete": f"Too incomplete to tell: {cause}",
         }[self.status]
         lines = [
             headline,
@@ -70,6 +78,10 @@ class AuditReport:
             f"{leak.location}: {leak.sample_count} samples of device {leak.device_id}'s tag at "
             f"Unix time {leak.timestamp}, as {leak.encoding}"
             for leak in self.leaks[:MAX_PRINTED_LEAK_COUNT]
+        )
+        lines.extend(
+            f"No capture of {description}"
+            for description in self.missing_captures[:MAX_PRINTED_LEAK_COUNT]
         )
         return "\n".join(lines)
 
@@ -83,6 +95,9 @@ class Auditor:
                 f"expected tags of {TAG_LENGTH} samples; run `meshfl generate --tag-samples`"
             )
         self.report = AuditReport(len(tags))
+        # The device indexes that sent any captured message, and that received one of a wave.
+        self.sources: set[int] = set()
+        self.targets: set[int] = set()
         self._tags = tags
         loads = np.array([tag.load_kw for tag in tags])
         self._run_index, self._value_index = RunIndex(loads), ValueIndex(loads)
@@ -117,7 +132,10 @@ class Auditor:
         """Yield batches of about CHUNK_BYTES. Most messages are relayed copies of earlier ones."""
         payloads: list[bytes] = []
         batch_bytes = 0
-        for _, _, payload in read_capture(path):
+        for source, target, payload in read_capture(path):
+            self.sources.add(source)
+            if is_wave_message(payload):
+                self.targets.add(target)
             self.report.message_count += 1
             self.report.byte_count += len(payload)
             digest = blake2b(payload, digest_size=16).digest()

@@ -48,7 +48,7 @@ def run_audit(
 
     Without arguments, runs a small tagged fleet on real nodes and audits that run. To audit your
     own, use `generate --tag-samples`, then `up`, `node` or `simulate` with `--capture DIR`.
-    Exits 0 if no tag is found, 1 with the leaks, 2 if there is no captured message.
+    Exits 0 if no tag is found, 1 with the leaks, 2 if a node's capture is missing.
     """
     with ExitStack() as stack:
         if not (paths or state_directory or metrics_state):
@@ -81,6 +81,7 @@ def search_inputs(
     from joblib import Parallel, cpu_count, delayed
 
     from meshfl.admin.discovery import connect_fleet
+    from meshfl.checker.capture_coverage import list_missing_captures
 
     nodes = connect_fleet(metrics_state).nodes if metrics_state else []
     pages = {f"{node.url}/metrics": node.send_request("GET", "/metrics") for node in nodes}
@@ -93,21 +94,29 @@ def search_inputs(
     files = sorted(sizes, key=sizes.__getitem__)
     worker_count = min(cpu_count(), MAX_WORKER_COUNT, 1 + sum(sizes.values()) // BYTES_PER_WORKER)
     with Console(stderr=True).status(f"Searching {sum(sizes.values()) / 1e6:,.0f} MB"):
-        reports: list[AuditReport] = Parallel(worker_count)(
+        results = Parallel(worker_count)(
             delayed(search_files)(
                 fleet_directory, files[index::worker_count], {} if index else pages
             )
             for index in range(worker_count)
         )
-    for report in reports[1:]:
-        reports[0].add_report(report)
-    return reports[0]
+    reports, source_sets, target_sets = zip(*results, strict=True)
+    report: AuditReport = reports[0]
+    for other in reports[1:]:
+        report.add_report(other)
+    uncaptured_devices = set().union(*target_sets).difference(*source_sets)
+    report.missing_captures = list_missing_captures(files, uncaptured_devices)
+    report.update_status()
+    return report
 
 
 def search_files(
     fleet_directory: Path, files: list[Path], pages: dict[str, bytes]
-) -> "AuditReport":
-    """`pages` holds further content to search, by its location."""
+) -> tuple["AuditReport", set[int], set[int]]:
+    """Return the `report`, `sources` and `targets` of an Auditor.
+
+    `pages` holds further content to search, by its location.
+    """
     from meshfl.checker.audit import Auditor
 
     auditor = Auditor(read_tags(fleet_directory))
@@ -115,7 +124,7 @@ def search_files(
         auditor.search_bytes(location, content)
     for path in files:
         auditor.search_file(path, find_own_device_ids(path))
-    return auditor.report
+    return auditor.report, auditor.sources, auditor.targets
 
 
 def find_own_device_ids(path: Path) -> Container[str]:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from meshfl.admin.settings import read_run_config
+from meshfl.admin.settings import read_run_config, read_run_end_time
 from meshfl.client.results import RESULTS_SUFFIX, is_results_archive
 from meshfl.errors import InputError
 from meshfl.node.config import DATA_DIRECTORY
@@ -48,7 +48,10 @@ def run_collect(
         raise InputError(f"--output must end in {RESULTS_SUFFIX}, but is {output_path}")
     config = read_run_config(config_path)
     data_directory = data_directory or config_path.with_name(DATA_DIRECTORY)
-    results = collect_results(config, data_directory, history_path, resolution_seconds, max_bytes)
+    run_end_time = read_run_end_time(config_path)
+    results = collect_results(
+        config, data_directory, history_path, resolution_seconds, max_bytes, run_end_time
+    )
     output_path.parent.mkdir(parents=True, exist_ok=True)
     write_file(output_path, results.archive)
     print(

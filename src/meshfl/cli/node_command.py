@@ -69,14 +69,19 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
 
     # `up` observes only histories, and its report needs the same held-out range on all nodes.
     if arguments.history is None and (run := find_current_run(arguments.config)):
+        # Of two values of an option, the later one applies.
+        arguments = parse_arguments([*run.node_arguments, *command_line])
         arguments.history = get_history_path(arguments.config)
         if arguments.round_interval is None:
             arguments.round_interval = run.round_interval_seconds
         if arguments.train_fraction is None:
             arguments.train_fraction = run.train_fraction
         logging.getLogger(__name__).info(
-            "joining the run of `meshfl up`: --history %s --round-interval %s --train-fraction %s",
+            "joining the run of `meshfl up`: --history %s --round-interval %s --train-fraction %s "
+            "--churn %s --replay %s%s",
             *(arguments.history, arguments.round_interval, arguments.train_fraction),
+            *(arguments.churn, arguments.replay),
+            f" --capture {arguments.capture}" if arguments.capture else "",
         )
     faults = {
         "churn_per_hour": arguments.churn,

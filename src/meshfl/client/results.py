@@ -35,6 +35,8 @@ class NodeResults(Struct, frozen=True):
     history: bytes
     # Safetensors files by hexadecimal hash.
     models: dict[str, bytes]
+    # The Unix time at which the latest `meshfl up` in the node's state directory ended, if any.
+    run_end_time: float | None = None
 
 
 class HistoryColumns(Struct):
@@ -54,6 +56,7 @@ class Archive(ArchiveHeader):
     settings: FleetSettings
     history: HistoryColumns
     models: dict[str, bytes]
+    run_end_time: float | None = None
 
 
 def compute_deltas(values: list[int]) -> list[int]:
@@ -140,10 +143,15 @@ def join_columns(columns: HistoryColumns) -> bytes:
 
 
 def encode_results(
-    settings: FleetSettings, entries: Sequence[Entry], models: dict[str, bytes]
+    settings: FleetSettings,
+    entries: Sequence[Entry],
+    models: dict[str, bytes],
+    run_end_time: float | None = None,
 ) -> bytes:
     """Return an archive. Times are rounded to milliseconds."""
-    archive = Archive(RESULTS_FORMAT_VERSION, settings, split_columns(entries), models)
+    archive = Archive(
+        RESULTS_FORMAT_VERSION, settings, split_columns(entries), models, run_end_time
+    )
     # pb=0 tells xz that the data has no alignment. The extreme preset, which is `nice_len` with a
     # `depth` of 512, saves another 0.3% in twice the time.
     filters = [{"id": lzma.FILTER_LZMA2, "preset": 6, "nice_len": 273, "depth": 16, "pb": 0}]
@@ -169,4 +177,5 @@ def read_results(path: Path) -> NodeResults:
             f"{path} is not a complete result archive ({error}); "
             "write it again with `meshfl collect`"
         ) from error
-    return NodeResults(archive.settings, join_columns(archive.history), archive.models)
+    history = join_columns(archive.history)
+    return NodeResults(archive.settings, history, archive.models, archive.run_end_time)

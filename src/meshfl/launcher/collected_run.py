@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from operator import attrgetter
 from pathlib import Path
 
-from meshfl.admin.settings import read_run_config
+from meshfl.admin.settings import read_run_config, read_run_end_time
 from meshfl.checker.files import HISTORY_PATTERNS, find_files, read_histories
 from meshfl.checker.verify import Verdict, verify_entries
 from meshfl.client.results import is_results_archive, read_results
@@ -44,14 +44,19 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
             "found no history: pass a state directory of `meshfl up`, files of "
             "`meshfl node --history`, or archives of `meshfl collect`"
         )
-    settings = [read_run_config(path).settings for path in files if path.name == CONFIG_FILE]
+    config_paths = [path for path in files if path.name == CONFIG_FILE]
+    settings = [read_run_config(path).settings for path in config_paths]
+    end_times = [read_run_end_time(path) for path in config_paths]
     models: dict[str, bytes] = {}
     for results in map(read_results, filter(is_results_archive, files)):
         settings.append(results.settings)
+        end_times.append(results.run_end_time)
         models |= results.models
     data_directories = [path.parent for path in find_files(directories, STATE_FILE)]
+    observer = observe_histories(fleet, list(histories.values()))
+    observer.end_time = _select_end_time(end_times, histories.values())
     return CollectedRun(
-        observe_histories(fleet, list(histories.values())),
+        observer,
         _select_settings(settings, histories.values()),
         StoredModels(data_directories, models).read_model,
         verdict,
@@ -98,6 +103,15 @@ def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[
         if is_last and entry.node in observer.node_devices:
             time = entry.time + (FINAL_STOP_DELAY_SECONDS if following is None else 0.0)
             yield Entry(time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
+
+
+def _select_end_time(
+    candidates: Iterable[float | None], histories: Iterable[list[Entry]]
+) -> float | None:
+    """Return the end of the latest `meshfl up`, unless a later boot has continued the run."""
+    end_time = max(filter(None, candidates), default=None)
+    boots = (entry for history in histories for entry in history if isinstance(entry.event, Boot))
+    return end_time if end_time and all(boot.time <= end_time for boot in boots) else None
 
 
 def _select_settings(

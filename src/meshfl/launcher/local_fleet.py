@@ -12,7 +12,7 @@ from typing import Self
 
 import psutil
 
-from meshfl.admin.settings import read_run_config
+from meshfl.admin.settings import read_run_config, update_run_record
 from meshfl.errors import MeshflError
 from meshfl.launcher.external_nodes import ExternalNodes
 from meshfl.launcher.file_tail import LogTail
@@ -68,6 +68,7 @@ class LocalFleet:
         self.entry_listeners: list[Callable[[Entry], None]] = [self.observer.add_entry]
         # One message for each node that exited with an error.
         self.failures: list[str] = []
+        self._node_arguments = tuple(node_arguments)
         self._preloaded_processes = preloaded_processes
         self._external_nodes = ExternalNodes(state_directory)
         # By node name. A replaced node's entries change when its successor starts.
@@ -76,6 +77,8 @@ class LocalFleet:
         self._log_tails = [LogTail(node.log_path) for node in self.nodes]
         self._started_nodes: set[str] = set()
         self._start_time = 0.0
+        # The Unix time of the first `request_stop`.
+        self._end_time: float | None = None
         self._cleanup = ExitStack()
         # Closed once every node has started, and so has loaded its readings.
         self._startup_cleanup = ExitStack()
@@ -83,6 +86,8 @@ class LocalFleet:
     def __enter__(self) -> Self:
         with ExitStack() as cleanup:
             cleanup.enter_context(lock_directory(self.state_directory))
+            if self._node_arguments:
+                update_run_record(self.state_directory, node_arguments=self._node_arguments)
             orphan_count = self._stop_orphans()
             cleanup.callback(self._stop_nodes)
             if self.settings.train_fraction < 1:
@@ -140,6 +145,7 @@ class LocalFleet:
 
     def request_stop(self) -> None:
         """Ask all nodes to stop. The exit of the context waits for them."""
+        self._end_time = self._end_time or time.time()
         for node in self.nodes:
             node.request_stop()
 
@@ -205,6 +211,9 @@ class LocalFleet:
 
     def _stop_nodes(self) -> None:
         self.request_stop()
+        # A full disk must not prevent the shutdown or the run's own report.
+        with suppress(MeshflError, OSError):
+            update_run_record(self.state_directory, end_time=self._end_time)
         deadline = time.monotonic() + STOP_TIMEOUT_SECONDS
         for node in self.nodes:
             self._record_failure(node, node.wait_for_exit(deadline - time.monotonic()))

@@ -331,9 +331,11 @@ class Node:
         self, options: NodeOptions, specs: list[DeviceSpec], workload: Workload
     ) -> Host:
         config = self.config
-        history = options.history_path and HistoryFile(options.history_path, config.name)
         capture = options.capture_directory and CaptureWriter(
             options.capture_directory, config.name
+        )
+        history = options.history_path and HistoryFile(
+            options.history_path, config.name, capture.path.name if capture else ""
         )
         self._recorders = [recorder for recorder in (history, capture) if recorder]
         return Host(

@@ -8,8 +8,9 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import json
+from msgspec.structs import replace
 
-from meshfl.protocol.history import Entry, Event
+from meshfl.protocol.history import Boot, Entry, Event
 
 # In the node directory, and outside the data directory so that it outlasts a replaced disk.
 HISTORY_FILE = "history.jsonl"
@@ -25,9 +26,9 @@ def get_history_path(config_path: Path | str) -> Path:
 
 
 class HistoryFile:
-    def __init__(self, path: Path, node_name: str) -> None:
+    def __init__(self, path: Path, node_name: str, capture_file: str = "") -> None:
         path.parent.mkdir(parents=True, exist_ok=True)
-        self._path, self._node_name = path, node_name
+        self._path, self._node_name, self._capture_file = path, node_name, capture_file
         self._descriptor = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o644)
         # Shows `meshfl up` that a node which it has not started is running.
         with suppress(OSError):
@@ -41,6 +42,8 @@ class HistoryFile:
             self._pending += b"\n"
 
     def record_event(self, devices: list[int], event: Event) -> None:
+        if isinstance(event, Boot):
+            event = replace(event, capture_file=self._capture_file)
         if not self._is_failing or len(self._pending) < MAX_PENDING_BYTES:
             entry = Entry(time.time(), self._node_name, devices, event)
             self._encoder.encode_into(entry, self._pending, -1)

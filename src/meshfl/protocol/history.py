@@ -24,6 +24,8 @@ class Boot(BaseEvent, frozen=True, tag="boot"):
     failure_domain: int
     # No record names this boot, so a majority with its votes needs a margin.
     is_unnamed: bool = False
+    # The name of the process's file under --capture. Releases up to 0.3.0 did not record it.
+    capture_file: str = ""
 
 
 class Provision(BaseEvent, frozen=True, tag="provision"):

@@ -78,6 +78,8 @@ class RunObserver:
         self.topology = ObservedTopology(device_ids, links)
         self.start_time = start_time
         self.elapsed_seconds = 0.0
+        # When `meshfl up` stopped its nodes, unless a node has booted since. Others may outlive it.
+        self.end_time: float | None = None
         self.epochs = DecidedEpochs(len(device_ids))
         self.trained_range = TrainedRange()
         # When the newest epoch was decided.
@@ -201,7 +203,7 @@ class RunObserver:
         `default_interval_seconds` applies if the histories record no round interval.
         """
         interval_seconds = self.epochs.get_round_interval(default_interval_seconds)
-        age_seconds = self.elapsed_seconds - self._get_due_seconds(interval_seconds)
+        age_seconds = self._get_end_seconds() - self._get_due_seconds(interval_seconds)
         if not self.rounds:
             return [age_seconds] if age_seconds > 0 else []
         median_seconds = float(np.median([done.duration_seconds for done in self.rounds]))
@@ -303,6 +305,16 @@ class RunObserver:
         seconds = time - self.start_time
         self.elapsed_seconds = max(self.elapsed_seconds, seconds)
         return seconds
+
+    def _get_end_seconds(self) -> float:
+        """Return the end of the run. It extends beyond `end_time` only if the rounds went on."""
+        if self.end_time is None or self.start_time is None:
+            return self.elapsed_seconds
+        end_seconds = min(self.end_time - self.start_time, self.elapsed_seconds)
+        has_later_round = self.rounds and (
+            self.rounds[-1].start_seconds > end_seconds + SHUTDOWN_SECONDS
+        )
+        return self.elapsed_seconds if has_later_round else end_seconds
 
     def _get_due_seconds(self, interval_seconds: float) -> float:
         """Return the latest time at which the next round should start."""

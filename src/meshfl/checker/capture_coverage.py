@@ -1,0 +1,97 @@
+"""Finds the node processes and devices of an audited run whose messages are in no capture."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from meshfl.checker.capture import CAPTURE_SUFFIX
+from meshfl.checker.files import ENTRY_PREFIX, decode_entry
+from meshfl.client.status import format_names
+from meshfl.protocol.history import Boot
+from meshfl.protocol.mesh_messages import Reply
+from meshfl.protocol.round_messages import Collect
+
+# A MessagePack array header of any length up to 15, followed by the tag of the message type.
+WAVE_MESSAGE_PREFIXES = frozenset(
+    bytes([header, int(str(message_type.__struct_config__.tag))])
+    for header in range(0x91, 0xA0)
+    for message_type in (Collect, Reply)
+)
+
+
+@dataclass
+class RecordedProcess:
+    """A node process, from its Boot entry to its last entry."""
+
+    history_path: Path
+    node: str
+    capture_file: str
+    start_time: float
+    end_time: float
+
+
+def is_wave_message(payload: bytes) -> bool:
+    """Return whether `payload` is a Collect or a Reply, whose target has sent a message before.
+
+    On field links, a device also sends beacons to neighbors that have never started.
+    """
+    return payload[:2] in WAVE_MESSAGE_PREFIXES
+
+
+def list_missing_captures(files: Sequence[Path], uncaptured_devices: Collection[int]) -> list[str]:
+    """Describe what the captures among `files` lack.
+
+    `uncaptured_devices` holds the indexes that received a wave message and are no source.
+    """
+    descriptions = [
+        f"{process.node}, started at Unix time {process.start_time:.0f} ({process.history_path})"
+        for process in find_uncaptured_processes(files)
+    ]
+    if uncaptured_devices:
+        indexes = format_names([str(index) for index in sorted(uncaptured_devices)])
+        descriptions.append(f"device indexes {indexes}, to which captured messages were sent")
+    return descriptions
+
+
+def find_uncaptured_processes(files: Sequence[Path]) -> list[RecordedProcess]:
+    """Return the processes without a capture in `files` that ran while one with a capture did."""
+    capture_files = {path.name for path in files if path.suffix == CAPTURE_SUFFIX}
+    processes = [process for path in sorted(files) for process in read_processes(path)]
+    captured = [process for process in processes if process.capture_file in capture_files]
+    captured_nodes = {process.node for process in captured}
+    first_start_time = min((process.start_time for process in captured), default=0.0)
+
+    def precedes_rolling_restart(process: RecordedProcess) -> bool:
+        """A rolling restart adds --capture to one node after the other."""
+        is_earlier = process.start_time < first_start_time
+        return is_earlier and not process.capture_file and process.node in captured_nodes
+
+    return [
+        process
+        for process in processes
+        if process.capture_file not in capture_files
+        and not precedes_rolling_restart(process)
+        and any(
+            process.start_time <= other.end_time and other.start_time <= process.end_time
+            for other in captured
+        )
+    ]
+
+
+def read_processes(path: Path) -> list[RecordedProcess]:
+    """Return the processes of a history, or an empty list for any other file."""
+    processes: list[RecordedProcess] = []
+    current_processes: dict[str, RecordedProcess] = {}
+    with path.open("rb") as file:
+        if file.read(len(ENTRY_PREFIX)) != ENTRY_PREFIX:
+            return []
+        file.seek(0)
+        for entry in filter(None, map(decode_entry, file)):
+            if isinstance(event := entry.event, Boot):
+                processes.append(
+                    RecordedProcess(path, entry.node, event.capture_file, entry.time, entry.time)
+                )
+                current_processes[entry.node] = processes[-1]
+            elif entry.node in current_processes:
+                current_processes[entry.node].end_time = entry.time
+    return processes
