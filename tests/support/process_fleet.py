@@ -68,7 +68,10 @@ class ProcessFleet:
 
     def start_process(self, node, command):
         with (self.directory / f"node-{node}.log").open("ab") as log:
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log, bufsize=0)
+            # In pytest's process group, a stopped node would get SIGHUP when the shell exits.
+            process = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stderr=log, bufsize=0, process_group=0
+            )
         assert node not in self.processes or self.processes[node].poll() is not None
         self.processes[node] = process
 
