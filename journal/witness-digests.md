@@ -141,4 +141,15 @@ A later profile, of 90 simulated devices after 1,000 epochs, had 328 lists of 64
 searches 11% and merging digests 8%. Updating the reports in place would bound only the first share, and only in a small fleet: in a large one, the
 pairs of witnesses grow with the lists. Each version keeps its witnesses for good, so only a comparison that visits a part of them in each round bounds all three.
 
+A second attempt made the witnesses independent of the tree: every validation reached all members, so the lowest running identifiers
+were selected. Distinct lists in the test's fleet, one run each:
+
+| Epochs | 100 | 200 | 400 | 800 |
+|---|---|---|---|---|
+| Witnesses from the sample | 71 | 106 | 167 | 326 |
+| From all members | 14 | 18 | 23 | 37 |
+| From all devices | 14 | 23 | 30 | 40 |
+
+That slows the growth but does not end it, and it sends every candidate model to every member in each round. It was not kept.
+
 **Test.** `test_the_witness_index_stops_growing_under_churn` in `tests/rounds/test_index_growth.py` is an expected failure.
