@@ -11,6 +11,7 @@ at those posts, in spite of current ones.
 
 **Failed attempt.** Comparing the file's end with the time of the node's last post erred both ways. A slow clock with a late post and a gap was taken for a
 corrected file. An independent test of forecasts found that a file corrected hours after the last post was taken for a slow clock.
+Comparing only the ends then took a corrected file that had grown for the former one, as another independent test found. A longer file now needs both signs.
 
 **Cost.** One more read of the log per lookup of the usable range, for a device whose file ended within a week, and one more row per future post.
 

@@ -471,10 +471,14 @@ async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_
     async with ReadingNode(tmp_path / "store") as node:
         node.buffer.load_histories([0])
         node.buffer.replace_histories({"0": future_history})
-        await node.post_readings(0, [FIRST_TIMESTAMP + 2 * DAY], [1])
+        await node.post_readings(0, [FIRST_TIMESTAMP + 5 * DAY], [1])
     now = FIRST_TIMESTAMP
     async with ReadingNode(tmp_path / "store") as node:
         assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP - 900
+        now += 3 * DAY
+        node.buffer.replace_histories({"0": Series(now // 900 - 960, HISTORIES[0].values)})
+        await node.post_readings(0, [now], [2])
+        assert get_newest_timestamp(node, 0) == now
 
 
 @pytest.mark.parametrize("gap_seconds", [0, 6 * 3600])

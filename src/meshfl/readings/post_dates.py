@@ -63,7 +63,10 @@ def find_logged_range(
     gap_start_us = now_us
     if not is_set_back:
         admitting_end = log.get_admitting_history_end(device)
-        is_same_file = admitting_end is not None and history_end >= admitting_end
+        # A corrected file also grows past that end, but is not ahead at the node's last post.
+        was_ahead = history_end > log.clock_bound - CLOCK_BOUND_SECONDS + MAX_CLOCK_SKEW_SECONDS
+        has_grown = admitting_end is not None and history_end > admitting_end
+        is_same_file = history_end == admitting_end or (has_grown and was_ahead)
         if is_same_file or accepted == usable or not has_reading(usable.stop, accepted.stop):
             return accepted
         # A former file may have admitted those readings. Earlier ones show only a sender's skew.
