@@ -176,6 +176,9 @@ def test_an_export_title_before_a_number_needs_a_flag(tmp_path, number):
         "Direction;Export;Tariff;A",
         "Direction: Received",
         "Channel: B1",
+        "Exported energy 2025",
+        "Generated energy 13.01.2025",
+        "Exported: January 2025",
         "Exported: 13.01.2025 - 20.01.2025",
         "Exported (kW): 20.01.2025",
     ],
@@ -196,6 +199,8 @@ def test_an_export_title_with_further_fields_needs_a_flag(tmp_path, title):
         "Load in kW (negative = export)",
         "Tariff: Solar export",
         "Feed-in: 5 kW",
+        "Feed-in: 8.2 ct/kWh",
+        "Export;2025-01-20T08:15:00Z",
     ],
 )
 def test_a_title_on_the_file_or_the_site_needs_no_flag(tmp_path, title):
@@ -207,14 +212,22 @@ def test_a_file_of_only_consumption_needs_no_subtracted_column(tmp_path):
     plain = build_hours("Meter,Consumption (kW)", ["b,4"])
     flags = "--subtract-column Production --unit kW"
     assert import_tables(tmp_path, [solar, plain], flags) == [3, 4]
-    for other in (solar.replace("Production", "Roof"), plain.replace("Consumption", "Value")):
+    with pytest.raises(InputError, match="no column 'Production'"):
+        import_tables(tmp_path, [plain], flags)
+    roofs = [build_hours("Meter,Consumption (kW),Roof", [f"b,5,{cell}"]) for cell in ("2", "2E+00")]
+    for other in (*roofs, plain.replace("Consumption", "Value")):
         with pytest.raises(InputError, match="no column 'Production'"):
             import_tables(tmp_path, [solar, other], flags)
 
 
 @pytest.mark.parametrize(
     ("header", "import_mark", "export_mark"),
-    [("IsExport", "false", "true"), ("Fwd/Rev", "Fwd", "Rev"), ("Import/Export", "I", "E")],
+    [
+        ("IsExport", "false", "true"),
+        ("Fwd/Rev", "Fwd", "Rev"),
+        ("Import/Export", "I", "E"),
+        ("Richtung", "I", "E"),
+    ],
 )
 def test_a_constant_export_mark_needs_a_flag(tmp_path, header, import_mark, export_mark):
     load = build_hours(f"Meter,{header},kW", [f"a,{import_mark},2"])
@@ -224,6 +237,16 @@ def test_a_constant_export_mark_needs_a_flag(tmp_path, header, import_mark, expo
         import_tables(tmp_path, [load, export])
     flags = f"--channel-column {header} --subtract-channel {export_mark}"
     assert import_tables(tmp_path, [load, export], flags) == [2, -3]
+
+
+def test_a_channel_column_hides_no_direction(tmp_path):
+    rows = [(0, "a,1,Import,2"), (0, "b,1,Export,3")]
+    text = build_table("Meter,Channel,Direction,kW", rows)
+    with pytest.raises(InputError, match="--channel-column"):
+        import_loads(tmp_path, text)
+    assert import_loads(tmp_path, text, "--channel-column Direction") == [2, -3]
+    assert import_loads(tmp_path, text.replace("Export", "Import")) == [2, 3]
+    assert import_loads(tmp_path, build_hours("Meter,Wind direction,kW", ["a,E,2"])) == [2]
 
 
 def test_a_numeric_direction_code_needs_a_channel_flag(tmp_path):

@@ -35,14 +35,17 @@ _FLOW_HEADER = (
     r"|\w*richtung|obis\w+|kennz(ahl|iffer)"
 )
 _EXPORT_MARK_HEADER = "imp(ort)?exp(ort)?|exp(ort)?imp(ort)?|isexport|(fwd|forward)rev(erse)?"
-_DIRECTION_HEADER = rf"{_EXPORT_MARK_HEADER}|\w*(direction|richtung)"
+_DIRECTION_HEADER = (
+    f"{_EXPORT_MARK_HEADER}|(energy|energie|power|flow|fluss|liefer)*(direction|richtung)(code)?"
+)
 # Beside these, "export" is the file itself.
 _FILE_WORDS = "csv|excel|manual|data|file|portal|profile|readings?"
 _METER_EXPORT = re.compile(r"(?i)(meter|lastgang)[\W_]*export")
 # As in "Generated on 2025-01-20". With a second year, the line may state the period of the values.
 _CREATION_LABEL = re.compile(
     r"(?i)^\W*((generated|produced|exported|exportiert|erzeugt)\b|export vom\b)"
-    r"(?=.*\b20\d\d)(?!(.*\b20\d\d){2})"
+    r"(?=\W*((on|at|am) +)?(\d+[./-]\d+[./-]\d|\d\d?\.? \w+ 20\d\d|\w+ \d\d?, 20\d\d))"
+    r"(?!(.*\b20\d\d){2})"
 )
 _SIGN_CONVENTION = re.compile(r"(?i)\b(negative?|minus)( values| werte)? *[=:][^=:;,|\t()]*")
 _VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|revision|release|build"
@@ -112,14 +115,20 @@ def find_direction_columns(columns: Columns, device: int | None) -> tuple[list[i
         else:
             names.append(outflows[0])
     for index in set(
-        columns.find_by_name(f"{_EXPORT_MARK_HEADER}|(nmi)?suffix|{_FLOW_HEADER}")
+        columns.find_by_name(f"{_DIRECTION_HEADER}|(nmi)?suffix|{_FLOW_HEADER}")
     ).difference(indexes):
         cells = columns.get_sample(index)
-        may_mark_export = len(cells) > 1 or not all(map(_is_import_mark, cells))
-        is_mark = may_mark_export and index in columns.find_by_name(_EXPORT_MARK_HEADER)
+        may_mark_export = not all(map(_is_import_mark, cells))
+        is_mark = may_mark_export and index in columns.find_by_name(_DIRECTION_HEADER)
         if is_mark or {Direction.IMPORT, Direction.EXPORT} == set(map(find_code_direction, cells)):
             raise _build_direction_error(columns, index, " and ".join(map(repr, cells[:2])))
     return indexes, names
+
+
+def refuse_direction_beside_channel(columns: Columns, device: int | None) -> None:
+    """Refuse a column of directions, which a channel column without directions would hide."""
+    for index in find_direction_columns(columns, device)[0]:
+        raise _build_direction_error(columns, index, repr(columns.get_sample(index)[-1]))
 
 
 def _is_import_mark(cell: str) -> bool:
@@ -249,9 +258,9 @@ def _labels_next_field(field: str, following: str) -> bool:
     """Return whether the two are like "Feed-in: no" or "Total export (kWh);120"."""
     if re.match(r"\W*\d", following):
         # After "Export (kWh)", a number may also be a year or a meter's identifier.
-        is_amount = re.fullmatch(r"(?i)\W*[\d.' ]+([km]?w[hp]?)?\W*", following)
+        is_code_or_interval = re.match(r"(?i)\W*(\d-\d\W*$|\d+[- ]?min)", following)
         is_quantity = find_exact_direction(field) == Direction.EXPORT and (
-            find_unit(field) or not is_amount
+            find_unit(field) or is_code_or_interval
         )
         return not is_quantity or has_word(field, vocabulary.TOTAL_WORDS)
     return re.match(r"(?i)\W*(no|none|yes|nein|keine?|ja)\b", following) is not None

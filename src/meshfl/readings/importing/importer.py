@@ -51,6 +51,10 @@ def import_fleet(
         for number, path in enumerate(files, 1):
             report_progress(f"Reading file {number} of {len(files)}")
             _read_file(path, options, readings)
+        if options.subtract_columns and not readings.has_subtracted_column:
+            raise InputError(
+                f"--subtract-column: no column {options.subtract_columns[0]!r} in any file"
+            )
         report_progress("Converting times and units")
         meters = cleaner.build_meters()
         if not any(len(meter.loads) for meter in meters.values()):

@@ -10,6 +10,7 @@ from meshfl.readings.importing import vocabulary
 from meshfl.readings.importing.containers import Export
 from meshfl.readings.importing.direction_texts import (
     find_direction_columns,
+    refuse_direction_beside_channel,
     states_export,
     states_import,
 )
@@ -32,6 +33,8 @@ from meshfl.readings.importing.units import (
 from meshfl.readings.importing.value_columns import ValueColumns, take_value_columns
 from meshfl.readings.importing.vocabulary import Direction, find_direction
 from meshfl.readings.tables import TableFile
+
+_NUMBER = re.compile(r"[-+]?[\d.,][\d.,'\u2019\s]*([eE][-+]?\d+)?")
 
 
 @dataclass(frozen=True)
@@ -136,6 +139,8 @@ def _assign_roles(table: TableFile, title_lines: list[str], options: ImportOptio
         or options.subtract_channels
         or any(map(find_direction, columns.get_sample(channel)))
     )
+    if channel is not None and not has_directed_channel:
+        refuse_direction_beside_channel(columns, device)
     if not has_directed_channel:
         _check_title_direction(table, title_lines, times, values, channel, options)
     if channel is None and not (values.subtracted or options.value_columns):
@@ -149,7 +154,7 @@ def _assign_roles(table: TableFile, title_lines: list[str], options: ImportOptio
     )
     zone_remark = next(filter(_states_fixed_zone, [*title_lines, *remarks]), None)
     zone_remark = zone_remark or _find_zone_cell(columns, options)
-    numeric = columns.find_by_content(lambda cell: re.fullmatch(r"[-+]?[\d.,]+", cell))
+    numeric = columns.find_by_content(_NUMBER.fullmatch)
     unused = sorted(set(numeric).difference(values.indexes, columns.find_by_content(is_date_like)))
     return Layout(
         table,

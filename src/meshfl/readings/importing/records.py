@@ -88,6 +88,7 @@ class RawReadings:
         self.counts: Counter[str] = Counter()
         self.findings: list[str] = []
         self.notes: list[str] = []
+        self.has_subtracted_column = False
         # Evidence of the time zone.
         self.declared_zones: set[str] = set()
         self.offset_samples: list[datetime] = []

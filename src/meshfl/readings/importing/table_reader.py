@@ -81,6 +81,7 @@ class TableReader:
     def read_rows(self) -> None:
         layout = self._layout
         self._readings.add_note(layout.describe_roles())
+        self._readings.has_subtracted_column |= bool(layout.values.subtracted)
         if layout.outflow_remarks:
             self._readings.add_note(
                 f"Text such as {layout.outflow_remarks[0][:80]!r} was not taken as a direction "
