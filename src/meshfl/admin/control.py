@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypedDict, Unpack
 
@@ -15,6 +16,7 @@ from meshfl.admin.settings import (
     write_changed_settings,
 )
 from meshfl.client.fleet import FleetClient
+from meshfl.client.node import NodeError
 from meshfl.client.schema import ClusterInfo, FleetInfo
 from meshfl.errors import InputError, MeshflError
 from meshfl.node.config import build_first_roster
@@ -234,18 +236,20 @@ def _wait_for_directive(
         list_chain_hashes(state.registry.changes),
     )
     while True:
-        fleet = client.get_fleet()
-        applied_hash = bytes.fromhex(fleet.applied_change_hash)
-        if applied_hash not in chain_hashes:
-            # A later change is in effect, or a conflicting one.
-            catch_up_registry(state, find_gateways(state, change.published_urls))
-            chain_hashes = list_chain_hashes(state.registry.changes)
-            if fleet.change_conflict and applied_hash not in chain_hashes:
-                raise ChangeConflictError("the change has not taken effect")
-        if applied_hash in chain_hashes[change_count:] and not _is_pending(
-            fleet, directive, is_newest=applied_hash == chain_hashes[change_count]
-        ):
-            return fleet
+        # The change is stored, so it takes effect although a gateway restarts meanwhile.
+        with suppress(NodeError):
+            fleet = client.get_fleet()
+            applied_hash = bytes.fromhex(fleet.applied_change_hash)
+            if applied_hash not in chain_hashes:
+                # A later change is in effect, or a conflicting one.
+                catch_up_registry(state, find_gateways(state, change.published_urls))
+                chain_hashes = list_chain_hashes(state.registry.changes)
+                if fleet.change_conflict and applied_hash not in chain_hashes:
+                    raise ChangeConflictError("the change has not taken effect")
+            if applied_hash in chain_hashes[change_count:] and not _is_pending(
+                fleet, directive, is_newest=applied_hash == chain_hashes[change_count]
+            ):
+                return fleet
         if time.monotonic() >= deadline:
             return None
         time.sleep(POLL_SECONDS)

@@ -1,0 +1,32 @@
+"""The wait for a stored directive outlasts its gateway."""
+
+import pytest
+
+from meshfl import api
+from meshfl.admin import control
+from meshfl.client.fleet import FleetClient
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_killed_gateway_does_not_fail_a_stored_directive(create_fleet, monkeypatch, is_restarted):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    fleet.wait_for_new_version(0)
+    wait_for_directive, get_fleet = control._wait_for_directive, FleetClient.get_fleet
+
+    def restart_after_failure(client):
+        monkeypatch.setattr(FleetClient, "get_fleet", get_fleet)
+        try:
+            return get_fleet(client)
+        finally:
+            fleet.start_node(0)
+
+    def kill_before_wait(*arguments):
+        fleet.kill_nodes(0)
+        if is_restarted:
+            monkeypatch.setattr(FleetClient, "get_fleet", restart_after_failure)
+        return wait_for_directive(*arguments)
+
+    monkeypatch.setattr(control, "_wait_for_directive", kill_before_wait)
+    result = api.set_frozen(fleet.state, True, wait_seconds=120 if is_restarted else 0.5)
+    assert result.clusters[0].frozen if is_restarted else result is None
