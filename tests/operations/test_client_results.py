@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from meshfl import api
-from meshfl.client.node import load_tls_context
+from meshfl.client.node import NodeClient, NodeError, load_tls_context
 from meshfl.client.schema import FleetHealth
 from meshfl.protocol.records import compute_hash
 from meshfl.readings.topology import read_devices, read_links, write_topology
@@ -73,6 +73,48 @@ def test_export_through_a_node_without_a_quorum_writes_no_newest_model(nodes, tm
         run_command("export", "--url", nodes.urls[2], "--output", tmp_path)
     assert not any(tmp_path.iterdir())
     assert len(run_json("export", "--url", nodes.urls[0], "--output", tmp_path)) == 2
+
+
+@pytest.mark.parametrize("node_count", [1, 2])
+@pytest.mark.parametrize("is_search_failing", [False, True])
+def test_export_reads_the_heads_of_a_node_that_reconnects_during_the_search(
+    nodes, tmp_path, monkeypatch, node_count, is_search_failing
+):
+    def reconnect_last_node(client, _limit, cluster_id=None):
+        clusters = msgspec.json.decode(nodes.bodies["/0/v1/fleet"])["clusters"]
+        heads = [cluster | {"version": 9, "round": 8} for cluster in clusters]
+        update_body(nodes, f"/{node_count - 1}/v1/fleet", epoch=9, clusters=heads)
+        update_body(nodes, f"/{node_count - 1}/v1/summary", epoch=9)
+        if is_search_failing or cluster_id is None or client.url != nodes.urls[node_count - 1]:
+            raise NodeError(client.url, "a holder did not reply")
+        return [api.SavedVersion(cluster_id, 9, 8, "", "", compute_hash(MODEL).hex(), ["a"])]
+
+    monkeypatch.setattr(NodeClient, "list_fleet_versions", reconnect_last_node)
+    command = "export", *nodes.url_options[:node_count], "--output", tmp_path
+    if is_search_failing:
+        with pytest.raises(api.MeshflError, match="1 of the 8 rounds of c1"):
+            run_command(*command)
+    else:
+        assert [row["version"] for row in run_json(*command)] == [9, 9]
+
+
+@pytest.mark.parametrize("cut_node_count", [1, 2])
+def test_export_trusts_the_state_of_a_node_only_after_its_own_search(
+    nodes, tmp_path, monkeypatch, cut_node_count
+):
+    def reveal_cut(client, *_):
+        if (node := nodes.urls.index(client.url)) < cut_node_count:
+            paused_groups = msgspec.json.decode(nodes.bodies["/2/v1/summary"])["groups"]
+            update_body(nodes, f"/{node}/v1/summary", groups=paused_groups)
+        return []
+
+    monkeypatch.setattr(NodeClient, "list_fleet_versions", reveal_cut)
+    command = "export", *nodes.url_options[:2], "--output", tmp_path
+    if cut_node_count == 2:
+        with pytest.raises(api.MeshflError, match="no responding node takes part"):
+            run_command(*command)
+    else:
+        assert [row["version"] for row in run_json(*command)] == [8, 8]
 
 
 @pytest.mark.parametrize("cluster_id", ["c1", "former"])

@@ -7,6 +7,7 @@ A cluster's rounds are consecutive up to its head, so a version that nobody repo
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from copy import copy
+from itertools import count
 from typing import NamedTuple
 
 from meshfl.client.fleet import FleetClient, sort_by_epoch
@@ -19,6 +20,8 @@ from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
 NEWEST_PAGE_SIZE = 4
+# Nodes that search the mesh in turn. Each search can take QUERY_TIMEOUT_SECONDS.
+MAX_GATEWAY_COUNT = 3
 
 
 class VersionSelection(NamedTuple):
@@ -77,6 +80,13 @@ class VersionListing(NamedTuple):
     warnings: list[str]
 
 
+def _has_current_device(summary: NodeSummary) -> bool:
+    return any(
+        group.state in CURRENT_STATES or is_cluster_pause(group.reason, group.cluster_id)
+        for group in summary.groups
+    )
+
+
 class VersionCatalog:
     def __init__(self, client: FleetClient) -> None:
         """Raise NodeError if no node responds."""
@@ -85,7 +95,6 @@ class VersionCatalog:
         self._nodes = sort_by_epoch(summaries)
         self._errors = {n: error for n, error in summaries.items() if isinstance(error, NodeError)}
         responses = [s for s in summaries.values() if isinstance(s, NodeSummary)]
-        self._groups = [group for summary in responses for group in summary.groups]
         self._voter_count = sum(map(count_voters, responses))
         self._fleet = self._list_responding_nodes()[0].get_fleet()
         # By model hash, a node that listed it.
@@ -102,17 +111,10 @@ class VersionCatalog:
         if self._errors:
             causes = format_names([f"{n.name}: {error.cause}" for n, error in self._errors.items()])
             warnings.append(f"{len(self._errors):,} of {self._node_count:,} nodes failed; {causes}")
-        if not is_whole_fleet:
-            try:
-                found += self._query_mesh(selection)
-            except NodeError as error:
-                warnings.append(f"the search over the mesh failed; {error}")
-                if selection.version is None:
-                    found += self._query_present_clusters(selection, found)
-            self._refresh_groups()
+        is_current = is_whole_fleet or self._search_mesh(selection, found, warnings)
         gaps = self._describe_gaps(selection, found)
         if selection.version is None and not is_whole_fleet:
-            if not self._has_current_device():
+            if not is_current:
                 gaps.append(
                     "no responding node takes part in rounds, so others may have newer versions"
                 )
@@ -193,8 +195,34 @@ class VersionCatalog:
                 self._holders.update((saved.model_hash, node) for saved in result)
         return found
 
+    def _search_mesh(
+        self, selection: VersionSelection, found: list[SavedVersion], warnings: list[str]
+    ) -> bool:
+        """Extend `found` and `warnings`. Return whether the heads are known to be current.
+
+        An idle field link is silent, so a node's state counts only after its own search. A cut may
+        have healed meanwhile, so that state validates only the heads that are read after it.
+        """
+        first_epoch, has_failed = self._fleet.epoch, False
+        for _ in range(MAX_GATEWAY_COUNT):
+            gateway = self._list_responding_nodes()[0]
+            try:
+                found += self._query_mesh(selection)
+            except NodeError as error:
+                warnings.append(f"the search over the mesh failed; {error}")
+                has_failed = True
+            if selection.version is not None:
+                return False
+            current_nodes = self._refresh_fleet()
+            self._nodes = list(dict.fromkeys([*current_nodes, *self._nodes]))
+            if gateway in current_nodes or not current_nodes:
+                break
+        if has_failed or self._fleet.epoch > first_epoch:
+            found += self._query_present_clusters(selection, found)
+        return gateway in current_nodes
+
     def _query_mesh(
-        self, selection: VersionSelection, searched_id: str | None = None
+        self, selection: VersionSelection, searched_id: str | None = None, min_round: int = 1
     ) -> Iterator[SavedVersion]:
         """The first search is for the cluster `searched_id`, or else for all.
 
@@ -213,7 +241,8 @@ class VersionCatalog:
             page = [saved for saved in first_pages if saved.cluster_id == cluster_id]
             while page:
                 yield from page
-                if page[0].round <= 1 or (selection.newest_only and any(v.witnesses for v in page)):
+                has_newest = selection.newest_only and any(saved.witnesses for saved in page)
+                if has_newest or page[0].round <= min_round:
                     break
                 page = gateway.list_fleet_versions(
                     MAX_LISTED_COUNT, cluster_id, page[0].version - 1
@@ -231,21 +260,24 @@ class VersionCatalog:
         with suppress(NodeError):
             for head in self._fleet.clusters:
                 if selection.describe_gaps(found, [head]):
-                    versions += self._query_mesh(selection, head.cluster_id)
+                    rounds = {
+                        v.round for v in found if v.cluster_id == head.cluster_id and v.witnesses
+                    }
+                    min_round = next(number for number in count(1) if number not in rounds)
+                    versions += self._query_mesh(selection, head.cluster_id, min_round)
         return versions
 
-    def _refresh_groups(self) -> None:
-        """An idle field link is silent, so only a search may have shown a node its cut."""
-        summaries = FleetClient(self._list_responding_nodes()).get_summaries().values()
-        self._groups = [
-            group for s in summaries if isinstance(s, NodeSummary) for group in s.groups
-        ]
-
-    def _has_current_device(self) -> bool:
-        return any(
-            group.state in CURRENT_STATES or is_cluster_pause(group.reason, group.cluster_id)
-            for group in self._groups
-        )
+    def _refresh_fleet(self) -> list[NodeClient]:
+        """Read the newest heads again. Return the nodes with a current device, newest first."""
+        summaries = FleetClient(self._list_responding_nodes()).get_summaries()
+        responses = {node: s for node, s in summaries.items() if isinstance(s, NodeSummary)}
+        nodes = sort_by_epoch(summaries)
+        if nodes and responses[nodes[0]].epoch > self._fleet.epoch:
+            try:
+                self._fleet = nodes[0].get_fleet()
+            except NodeError:
+                return []
+        return [node for node in nodes if _has_current_device(responses[node])]
 
     def _list_responding_nodes(self) -> list[NodeClient]:
         if not (nodes := [node for node in self._nodes if node not in self._errors]):
