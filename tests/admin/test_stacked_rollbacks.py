@@ -4,10 +4,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from meshfl.admin import control, recovered_models
+from meshfl.admin import control, recovered_models, recovered_policy
+from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.errors import MeshflError
-from meshfl.protocol.policy import Policy, Rollback
-from meshfl.protocol.records import Version
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
+from meshfl.protocol.records import NO_EPOCH, ClusterEntry, Version, build_epoch
+from meshfl.protocol.settings import FleetSettings
 
 
 @pytest.mark.parametrize(
@@ -26,3 +28,34 @@ def test_the_failure_of_another_rollback_does_not_imply_an_unchanged_model(monke
     monkeypatch.setattr(control, "_issue_directive", lambda *_: fleet)
     with pytest.raises(MeshflError, match="superseded; another one, to version 3, is failed"):
         control.roll_back_cluster(tmp_path, "c1", 2)
+
+
+def test_a_repeated_rollback_without_a_model_cancels_no_pending_one():
+    policy = Policy(rollbacks=(Rollback("c1", 2), Rollback("c1", 3)))
+    epoch = build_epoch(
+        5, range(3), clusters=(ClusterEntry(Version("c1", 5, 4), 3),), policy=policy
+    )
+    directives = {0: LinkedDirective(Rollback("c1", 3), 0, b"hash")}
+    recovered = recovered_policy.recover_policy(
+        epoch, directives, FleetSettings(fleet_id="fleet"), 9, lambda *_: None
+    )
+    assert (recovered.change_count, recovered.rollbacks) == (1, policy.rollbacks)
+
+
+@pytest.mark.parametrize(
+    ("first_versions", "second_versions", "expected"),
+    [((), (2,), 2), ((), (2, 3), 3), ((2,), (2, 3), 3), ((3,), (2,), None)],
+)
+def test_a_repeated_recovery_considers_each_rollback_that_none_has_cancelled(
+    monkeypatch, first_versions, second_versions, expected
+):
+    first_models, models = (
+        dict.fromkeys(keys, b"model") for keys in (first_versions, second_versions)
+    )
+    policy = Policy(rollbacks=(Rollback("c1", 2), Rollback("c1", 3)))
+    targets = recovered_policy.list_rollback_versions(policy, lambda _, key: first_models.get(key))
+    source_epoch = SourceEpoch("old", 5, NO_EPOCH.record.lineage, (Version("c1", 5, 4),), targets)
+    monkeypatch.setattr(recovered_models, "find_saved_model", lambda *args: models.get(args[-1]))
+    generations = [Generation("new", 9, source_epoch)]
+    source = recovered_models.select_source(Version("gnew-1"), Policy(), [], generations)
+    assert source == (expected and (expected, b"model"))

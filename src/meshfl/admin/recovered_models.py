@@ -63,8 +63,9 @@ def _find_origin(
 ) -> Source | None:
     """Select the model of round 0 again, since the earlier recovery may have read fewer disks."""
     for source_epoch, former in _list_former_heads(head, generations):
-        if version := source_epoch.rollback_versions.get(former.cluster_id):
-            return _find_version(survivors, former.cluster_id, version)
+        if versions := source_epoch.rollback_versions.get(former.cluster_id):
+            sources = (_find_version(survivors, former.cluster_id, number) for number in versions)
+            return next(filter(None, sources), None)
         source = _find_newest(survivors, former.cluster_id)
         if source and source[0] >= max(1, former.version, policy.min_version):
             return source

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Mapping
 
+from msgspec.structs import replace
+
 from meshfl.protocol.directive_targets import resolve_directive
 from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, SetFrozen
 from meshfl.protocol.records import Epoch
@@ -30,10 +32,24 @@ def recover_policy(
         )
         if isinstance(rollback := renamed.directive, Rollback):
             earlier = earlier_policy.get_rollback(rollback.cluster_id)
-            if earlier and not find_model(rollback.cluster_id, rollback.version):
+            is_replaced = earlier is not None and earlier.state != "pending"
+            if is_replaced and not find_model(rollback.cluster_id, rollback.version):
                 # A rollback without a saved model fails, so the earlier one stays in effect.
-                policy = policy.set_rollback(earlier)
+                policy = replace(policy, rollbacks=earlier_policy.rollbacks)
     return policy
+
+
+def list_rollback_versions(
+    policy: Policy, find_model: Callable[[str, int], bytes | None]
+) -> dict[str, tuple[int, ...]]:
+    """Return SourceEpoch.rollback_versions. A rollback with a model cancels the earlier ones."""
+    versions: dict[str, tuple[int, ...]] = {}
+    for rollback in policy.rollbacks:
+        if rollback.state == "pending":
+            cluster_id, version = rollback.cluster_id, rollback.version
+            earlier = () if find_model(cluster_id, version) else versions.get(cluster_id, ())
+            versions[cluster_id] = (version, *earlier)
+    return versions
 
 
 def _has_only_empty_chains(previous: Epoch, policy: Policy) -> bool:

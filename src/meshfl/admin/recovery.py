@@ -41,7 +41,7 @@ from meshfl.admin.generations import (
 )
 from meshfl.admin.life_cycle import list_nodes_with_revoked_keys
 from meshfl.admin.recovered_models import format_cluster_prefix, select_source
-from meshfl.admin.recovered_policy import recover_policy
+from meshfl.admin.recovered_policy import list_rollback_versions, recover_policy
 from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
 from meshfl.admin.survivors import (
     Survivor,
@@ -132,7 +132,7 @@ def recover_fleet(
         settings = operator.registry.nodes[0].config.settings
         find_model = partial(find_saved_model, survivors)
         policy = recover_policy(newest_epoch, directives, settings, first_epoch, find_model)
-        targets = {r.cluster_id: r.version for r in policy.rollbacks if r.state == "pending"}
+        targets = list_rollback_versions(policy, find_model)
         source = SourceEpoch(
             source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets
         )

@@ -72,8 +72,8 @@ class SourceEpoch(Struct, frozen=True):
     number: int
     lineage: Lineage
     heads: tuple[Version, ...] = ()
-    # By cluster identifier, the target version of each rollback that was still pending.
-    rollback_versions: dict[str, int] = {}
+    # By cluster identifier, the target versions of the rollbacks still pending, newest first.
+    rollback_versions: dict[str, tuple[int, ...]] = {}
 
 
 class Generation(Struct, frozen=True, omit_defaults=True):

@@ -174,10 +174,6 @@ class Policy(Struct, frozen=True, array_like=True):
         finished = replace(rollback, state="committed" if is_committed else "failed")
         return replace(self, rollbacks=(*earlier, finished, *self.rollbacks[index + 1 :]))
 
-    def set_rollback(self, rollback: Rollback) -> "Policy":
-        others = (item for item in self.rollbacks if item.cluster_id != rollback.cluster_id)
-        return replace(self, rollbacks=(*others, rollback))
-
 
 DEFAULT_POLICY = Policy()
 
