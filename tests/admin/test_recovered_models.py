@@ -7,7 +7,7 @@ import pytest
 
 from meshfl import api
 from meshfl.errors import MeshflError
-from meshfl.host.archive import build_version_name, read_model, read_newest_epoch
+from meshfl.host.archive import ARCHIVE_PREFIXES, build_version_name, read_model, read_newest_epoch
 from meshfl.node.storage.data_directory import STATE_FILE, read_identity
 from meshfl.node.storage.export import open_snapshot
 from meshfl.node.storage.store import SqliteStore
@@ -261,4 +261,31 @@ def test_export_reports_the_last_round_that_a_recovery_lacks(create_fleet, tmp_p
     assert expected in run_command(*arguments, "--data-dir", directory).output
     fleet.start_all()
     with pytest.raises(MeshflError, match=expected):
+        run_command(*arguments, "--state", fleet.state)
+
+
+def test_export_reports_the_last_round_that_only_a_rejoined_disk_knows(create_fleet, tmp_path):
+    fleet, other_nodes = create_fleet(5, 5), range(1, 5)
+    fleet.start_all()
+    fleet.stop_node(0)
+    for _ in range(2):
+        fleet.wait_for_new_version(*other_nodes)
+    fleet.kill_nodes(*other_nodes)
+    head = max((read_head(fleet, node) for node in other_nodes), key=lambda head: head.round)
+    assert head.round > read_head(fleet, 0).round
+    for node in other_nodes:
+        shutil.move(fleet.get_directory(node) / "data", tmp_path / str(node))
+    run_json("recover", "--state", fleet.state)
+    for node in other_nodes:
+        directory = shutil.move(tmp_path / str(node), fleet.get_directory(node) / "data")
+        # As on a disk that has witnessed no version.
+        with SqliteStore(directory / STATE_FILE) as store:
+            keys = [key for prefix in ARCHIVE_PREFIXES for key, _ in store.scan_prefix(prefix)]
+            store.write_batch(dict.fromkeys(keys))
+        run_command("recover", "--state", fleet.state, "--rejoin", "--data-dir", directory)
+    fleet.start_all()
+    client = fleet.get_client(0)
+    wait_until(lambda: client.get_fleet().final_rounds == {head.cluster_id: head.round})
+    arguments = "export", "--cluster", head.cluster_id, "--output", tmp_path / "models"
+    with pytest.raises(MeshflError, match=f"round {head.round}, the last of {head.cluster_id}"):
         run_command(*arguments, "--state", fleet.state)

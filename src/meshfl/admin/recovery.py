@@ -184,6 +184,7 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
         survivors = list(
             read_survivors(operator, fleet_ids, data_directories, locks, with_defaults=False)
         )
+        survivors = [limit_models(s, find_max_valid_version(s, generations)) for s in survivors]
         configs = read_configs(operator, {survivor.node for survivor in survivors})
         for survivor in survivors:
             discard_forked_chain(survivor, generations)

@@ -15,6 +15,7 @@ from meshfl.admin.replay import adopt_changes
 from meshfl.errors import InputError, StorageError
 from meshfl.host import archive
 from meshfl.host.store import Store
+from meshfl.host.witness_index import build_final_round_rows, read_final_rounds
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
 from meshfl.node.config import DATA_DIRECTORY
@@ -56,6 +57,8 @@ class Survivor:
     newest_models: dict[str, tuple[int, bytes]]
     # The records of other chains that its devices know, with the number of the common ancestor.
     rivals: dict[Epoch, int]
+    # Higher versions are on a superseded or undecided chain.
+    max_version: float = math.inf
 
     @property
     def is_used(self) -> bool:
@@ -158,7 +161,7 @@ def limit_models(survivor: Survivor, max_version: int | None) -> Survivor:
         return survivor
     with open_snapshot(survivor.data_directory) as store:
         models = read_newest_models(store, survivor.epoch, max_version)
-    return replace(survivor, newest_models=models)
+    return replace(survivor, newest_models=models, max_version=max_version)
 
 
 def read_newest_models(
@@ -256,12 +259,27 @@ def convert_directory(
         with open_store(survivor.data_directory / file_name, previous or identity) as store:
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             if file_name == STATE_FILE:
+                batch |= build_final_round_rows(find_unlisted_rounds(survivor, store, epoch))
                 batch |= build_replacement_batch(store, signed_changes)
                 batch |= build_revocation_rows(registry.branch_revocations.values())
                 if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
                     discarded = list_discarded_revocations(stored, signed_changes)
                     batch |= build_revocation_rows(discarded)
             store.write_batch(batch | rows)
+
+
+def find_unlisted_rounds(survivor: Survivor, store: Store, first_epoch: Epoch) -> dict[str, int]:
+    """Return, by former cluster, the last round that `store` knows of and `first_epoch` lacks."""
+    record, listed = survivor.epoch.record, dict(first_epoch.record.final_rounds)
+    heads = (entry.head for entry in record.clusters if entry.head.version <= survivor.max_version)
+    rounds = [*read_final_rounds(store).items(), *((head.cluster_id, head.round) for head in heads)]
+    if record.number <= survivor.max_version:
+        rounds += record.final_rounds
+    return {
+        cluster_id: last_round
+        for cluster_id, last_round in sorted(rounds)
+        if last_round > listed.get(cluster_id, 0)
+    }
 
 
 def build_rows(

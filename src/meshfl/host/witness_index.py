@@ -5,6 +5,7 @@ Witnesses change only after faults or churn, so the entries grow with those, not
 host/index/               marks the index as complete; a store without it is indexed once
 host/index/<hash>         a WitnessGroup with its VersionSummary
 host/index/rounds/<id>    a cluster's rounds that are in a group or known as lost, as a BitMap
+host/index/rounds//<id>   a former cluster's last round in the epoch that a recovery retired
 host/index/device/<id>    the device index of a witness, if known
 host/index/polled         the number of revoked devices at the last finished poll of the witnesses
 host/index/locations      the LocationCounts of the fleet, of its voters and of the witnesses
@@ -12,7 +13,7 @@ host/index/locations      the LocationCounts of the fleet, of its voters and of 
 
 import zlib
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import reduce
 from operator import or_
 
@@ -23,6 +24,7 @@ from meshfl.host import archive
 from meshfl.host.store import Store
 from meshfl.protocol.archive_messages import MAX_VERSION, WitnessGroup
 from meshfl.protocol.records import compute_hash
+from meshfl.protocol.round_coverage import FINAL_PREFIX
 from meshfl.protocol.witness_digests import CHECKSUM_MODULUS, PairDigest, build_total, hash_witness
 from meshfl.protocol.witness_filter import (
     HALF_BIT_COUNT,
@@ -37,6 +39,7 @@ _INDEX_FORMAT = b"3"
 # An index of this format may claim versions whose rows a failed write dropped. It is checked once.
 _UNCHECKED_FORMAT = b"2"
 _ROUNDS_PREFIX = archive.INDEX_PREFIX + b"rounds/"
+_FINAL_ROUND_PREFIX = _ROUNDS_PREFIX + FINAL_PREFIX.encode()
 _DEVICE_PREFIX = archive.INDEX_PREFIX + b"device/"
 POLLED_KEY = archive.INDEX_PREFIX + b"polled"
 LOCATIONS_KEY = archive.INDEX_PREFIX + b"locations"
@@ -184,6 +187,8 @@ class WitnessIndex:
         return digests
 
     def _index_store(self, store: Store) -> None:
+        for cluster_id, last_round in read_final_rounds(store).items():
+            self.rounds[FINAL_PREFIX + cluster_id] = BitMap([last_round])
         last_version = -1
         while last_version < MAX_VERSION:
             groups, last_version = _scan_groups(store, last_version + 1, MAX_VERSION)
@@ -239,6 +244,20 @@ class WitnessIndex:
                 del self.by_device[device_id][group]
                 if not self.by_device[device_id]:
                     del self.by_device[device_id]
+
+
+def read_final_rounds(store: Store) -> dict[str, int]:
+    return {
+        key.removeprefix(_FINAL_ROUND_PREFIX).decode(): BitMap.deserialize(value).max()
+        for key, value in store.scan_prefix(_FINAL_ROUND_PREFIX)
+    }
+
+
+def build_final_round_rows(final_rounds: Mapping[str, int]) -> dict[bytes, bytes]:
+    return {
+        _FINAL_ROUND_PREFIX + cluster_id.encode(): BitMap([last_round]).serialize()
+        for cluster_id, last_round in final_rounds.items()
+    }
 
 
 def _scan_groups(

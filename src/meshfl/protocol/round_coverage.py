@@ -14,8 +14,8 @@ from meshfl.protocol.index_runs import decode_runs, encode_runs
 from meshfl.protocol.records import ClusterEntry, Epoch, FinalRounds, Version
 
 _ROUND_LIMIT = (1 << 32) - 1
-# An earlier store may list an ended cluster's last round under this prefix and its identifier.
-_FINAL_PREFIX = "/"
+# This prefix and an ended cluster's identifier list its last round, which no node need hold.
+FINAL_PREFIX = "/"
 
 # By cluster identifier, a non-empty set of rounds; see protocol.index_runs.
 RoundCoverage = dict[str, bytes]
@@ -43,12 +43,28 @@ def merge_coverage(
     return merged
 
 
+def select_reported_rounds(
+    coverage: RoundCoverage | None, epoch: Epoch, *, includes_held: bool
+) -> RoundCoverage | None:
+    """Return the last rounds that `epoch` lacks, and with `includes_held` the held rounds."""
+    if not coverage:
+        return None
+    listed = dict(epoch.record.final_rounds)
+
+    def is_reported(key: str) -> bool:
+        if not key.startswith(FINAL_PREFIX):
+            return includes_held
+        return decode_rounds(coverage[key]).max() > listed.get(key.removeprefix(FINAL_PREFIX), 0)
+
+    return {key: coverage[key] for key in filter(is_reported, coverage)} or None
+
+
 def _find_last_rounds(coverage: RoundCoverage | None, epoch: Epoch) -> dict[str, int]:
     """Return, by cluster, the highest round in `coverage` or in the final rounds of `epoch`."""
     last_rounds = dict(epoch.record.final_rounds)
     for key, encoded in (coverage or {}).items():
         if rounds := decode_rounds(encoded):
-            cluster_id = key.removeprefix(_FINAL_PREFIX)
+            cluster_id = key.removeprefix(FINAL_PREFIX)
             last_rounds[cluster_id] = max(rounds.max(), last_rounds.get(cluster_id, 0))
     return last_rounds
 

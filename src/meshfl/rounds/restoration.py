@@ -31,7 +31,12 @@ from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
 from meshfl.protocol.locations import SAFE_NODE_COUNT, count_locations
 from meshfl.protocol.records import Epoch, decode_indexes, encode_indexes
-from meshfl.protocol.round_coverage import RoundCoverage, find_missing_rounds, has_all_heads
+from meshfl.protocol.round_coverage import (
+    RoundCoverage,
+    find_missing_rounds,
+    has_all_heads,
+    select_reported_rounds,
+)
 from meshfl.protocol.tree_view import TreeView
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.witness_digests import (
@@ -217,14 +222,15 @@ class Restorer:
         self._has_reported, self._is_comparison_outdated = True, False
         self._report_epoch = head_epoch
         archive, device_id, head = self._platform.archive, self._device_id, self._replica.head
-        witness_filter, digests, coverage = 0, [], None
+        witness_filter, digests = 0, []
         if archive.is_witness(device_id):
             digests = archive.build_digests(device_id, head_epoch)
         if archive.claim_custody(device_id, head_epoch) or digests:
             witness_filter = archive.build_witness_filter(device_id, head_epoch)
         is_root = self._tree.parent == NO_DEVICE
-        if is_root or witness_filter:
-            coverage = archive.build_coverage(device_id)
+        coverage = select_reported_rounds(
+            archive.build_coverage(device_id), head, includes_held=is_root or bool(witness_filter)
+        )
         # No digest covers a copy, so a custodian that accounts for one must name its witnesses.
         has_copies = coverage is not None and archive.has_copies(device_id)
         if is_root or has_copies or is_auditor(self._port.index, head_epoch, len(head.roster)):
