@@ -210,3 +210,22 @@ def test_members_move_again_once_a_survey_confirms_stale_landmarks(
         assert get_newest_epoch(simulation).partition == partition
         assert not monitor.is_survey_due
     check_promises(simulation)
+
+
+@pytest.mark.parametrize("is_anonymous", [False, True])
+def test_a_frozen_cluster_keeps_only_the_new_members_that_fit_it(monkeypatch, is_anonymous):
+    monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
+    new_points = draw_points(12, 1) + 2 * draw_points(12, 2, deviation=0)
+    signatures = [*draw_groups(50, 11), *encode_signatures(new_points)]
+    control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(73, 1, mean_degree=16)) as simulation:
+        set_running(simulation, range(60, 73), False)
+        simulation.run_for(15)
+        cluster_id, members = find_smallest_cluster(simulation)
+        assert members == list(range(50, 60))
+        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        set_running(simulation, range(60, 73), True)
+        simulation.run_for(15)
+        assert list(range(61, 73)) in group_members(simulation).values()
+        assert group_members(simulation)[cluster_id] == [*members, 60]
+    check_promises(simulation)
