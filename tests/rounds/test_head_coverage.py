@@ -1,9 +1,11 @@
 """Readiness accounts for a cluster's last round, also if only absent witnesses hold it."""
 
+import numpy as np
 import pytest
 
 from meshfl.clustering.encoding import encode_signatures
 from meshfl.device.certification import Certifier
+from meshfl.device.cluster_ending import MAX_DEFERRED_EPOCH_COUNT
 from meshfl.faults.actions import SetCuts, SetDeviceRunning, StartNode, StopNode
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
@@ -22,6 +24,7 @@ from tests.support.simulated_fleet import (
     check_promises,
     control_signatures,
     cut_off_nodes,
+    find_smallest_cluster,
     get_newest_epoch,
     set_running,
     start_simulation,
@@ -143,6 +146,15 @@ def test_a_head_is_certified_before_a_new_horizon_ends_it(monkeypatch, profile, 
     check_promises(simulation)
 
 
+def wipe_and_restore_device(simulation, index):
+    set_running(simulation, [index], False)
+    simulation.apply_action(SetDeviceRunning(0, index, True, wipe=True))
+    simulation.run_for(1)
+    assert simulation.run_until(
+        lambda: not simulation.get_hosts()[0].count_restoring_devices(), 2000
+    )
+
+
 def test_a_head_is_certified_before_a_merge_ends_it(monkeypatch):
     signatures = list(draw_groups(15, 15))
     report_changes = control_signatures(monkeypatch, signatures)
@@ -154,12 +166,49 @@ def test_a_head_is_certified_before_a_merge_ends_it(monkeypatch):
         assert len(commit_uncertified_heads(simulation, monkeypatch)) == 2
         simulation.run_for(2000)
         assert len(get_newest_epoch(simulation).record.clusters) == 1
-        set_running(simulation, [28], False)
-        simulation.apply_action(SetDeviceRunning(0, 28, True, wipe=True))
-        simulation.run_for(1)
-        assert simulation.run_until(
-            lambda: not simulation.get_hosts()[0].count_restoring_devices(), 2000
-        )
+        wipe_and_restore_device(simulation, 28)
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("exhausts_deferral", [False, True])
+def test_corrected_identifiers_defer_the_end_of_an_uncertified_head(monkeypatch, exhausts_deferral):
+    points = np.vstack([draw_points(9, 0, deviation=0.02), draw_points(31, 1, deviation=0.02)])
+    signatures = list(encode_signatures(points))
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1, round_interval_seconds=900)) as simulation:
+        simulation.run_for(200)
+        cluster_id, _ = find_smallest_cluster(simulation)
+        set_running(simulation, [39], False)
+        # Devices 9 to 15 form a group nearer to the small cluster's landmarks, so the plan keeps
+        # both identifiers. That cluster's members choose the other group, which ends it.
+        points[:9, :2] += (-1.1, 1.1)
+        points[9:, :2] += (0.9, -0.9)
+        points[:, 2] += 2
+        points[9:16, :3] += (0.2, -0.2, -4)
+        signatures[:] = encode_signatures(points)
+        report_changes(list(range(39)))
+        heads = commit_uncertified_heads(simulation, monkeypatch)
+        [head] = [head for head in heads if head.cluster_id == cluster_id]
+        if exhausts_deferral:
+            monkeypatch.setattr("meshfl.device.cluster_ending.has_round", lambda *_: False)
+        simulation.run_for(5000)
+        wipe_and_restore_device(simulation, 28)
+        deferred_count = MAX_DEFERRED_EPOCH_COUNT if exhausts_deferral else 1
+        final_rounds = dict(get_newest_epoch(simulation).record.final_rounds)
+        assert final_rounds == {cluster_id: head.round + deferred_count}
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+def test_a_new_horizon_applies_after_the_deferral_limit(monkeypatch, profile):
+    with start_simulation(FLEET, profile) as simulation:
+        simulation.run_for(200)
+        monkeypatch.setattr("meshfl.device.cluster_ending.has_round", lambda *_: False)
+        [entry] = get_newest_epoch(simulation).record.clusters
+        simulation.issue_directive(0, SetSettings((("horizon", 8),)))
+        simulation.run_for(300)
+        final_rounds = dict(get_newest_epoch(simulation).record.final_rounds)
+        assert final_rounds == {entry.head.cluster_id: entry.head.round + MAX_DEFERRED_EPOCH_COUNT}
     check_promises(simulation)
 
 

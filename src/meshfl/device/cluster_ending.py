@@ -22,11 +22,13 @@ class EndingDeferral:
     def defer_ending(
         self, epoch: Epoch, coverage: RoundCoverage | None, kept_ids: Container[str] = ()
     ) -> bool:
-        """Return whether the record after `epoch` must not end the clusters outside `kept_ids`."""
-        heads = (entry.head for entry in epoch.record.clusters)
-        if all(head.cluster_id in kept_ids or has_round(coverage, head) for head in heads):
-            return False
+        """Return whether the record after `epoch` must not end the clusters outside `kept_ids`.
+
+        A deferral holds for every later attempt at that record, whatever its `kept_ids`.
+        """
         numbers = self._deferred_numbers.setdefault(epoch.record.partition_hash, set())
-        if len(numbers) < MAX_DEFERRED_EPOCH_COUNT:
+        heads = (entry.head for entry in epoch.record.clusters)
+        may_end = all(head.cluster_id in kept_ids or has_round(coverage, head) for head in heads)
+        if not may_end and len(numbers) < MAX_DEFERRED_EPOCH_COUNT:
             numbers.add(epoch.number)
         return epoch.number in numbers
