@@ -11,6 +11,7 @@ from meshfl.clustering.partition import decode_partition
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
 from tests.clustering.point_clouds import draw_groups, draw_points
+from tests.rounds.support import restart_node
 from tests.support.simulated_fleet import (
     check_promises,
     control_signatures,
@@ -228,4 +229,30 @@ def test_a_frozen_cluster_keeps_only_the_new_members_that_fit_it(monkeypatch, is
         simulation.run_for(15)
         assert list(range(61, 73)) in group_members(simulation).values()
         assert group_members(simulation)[cluster_id] == [*members, 60]
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("restarts_node", [False, True])
+def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypatch, restarts_node):
+    final = list(draw_groups(31, 9))
+    signatures = [*final[:38], None, None]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1)) as simulation:
+        simulation.run_for(4)
+        cluster_id, members = find_smallest_cluster(simulation)
+        (frozen_id,) = group_members(simulation).keys() - {cluster_id}
+        set_paused(simulation, frozen_id, [], is_frozen=True, is_paused=True)
+        # This signature makes device 38 an established member of the frozen cluster.
+        signatures[38] = final[0]
+        report_changes([38])
+        simulation.run_for(5)
+        signatures[:] = final
+        if restarts_node:
+            restart_node(simulation, 0)
+        else:
+            set_running(simulation, [38, 39], False)
+            simulation.run_for(1)
+            set_running(simulation, [38, 39], True)
+        simulation.run_for(15)
+        assert sorted(group_members(simulation)[cluster_id]) == [*members, 39]
     check_promises(simulation)

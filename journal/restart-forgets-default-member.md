@@ -1,0 +1,13 @@
+# A restart kept a new sensor in a frozen cluster of another kind
+
+**Found by** an independent test of freezes: `restart_keeps_new_sensor_in_frozen_cluster`.
+
+**Symptom.** A sensor restarted between its first signature and the next round. It stayed in the largest cluster for the whole freeze.
+
+**Cause.** Only its memory said that it was in that cluster by default, so the next boot was an established member.
+
+**Fix.** The durable state holds `is_default_member`.
+
+**Cost.** One byte per row of states. Rows of earlier releases open as established members.
+
+**Test.** `test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart` in `tests/simulator/test_drifting_clusters.py`.
