@@ -1,17 +1,16 @@
-# A frozen cluster absorbed new devices of another kind
+# A frozen or absent cluster absorbed new devices of another kind
 
-**Found by** an independent test of freezes: `frozen_cluster_absorbs_new_district`.
+**Found by** an independent test of freezes: `frozen_cluster_absorbs_new_district` and `new_district_takes_chain_of_absent_cluster`.
 
-**Symptom.** Thirty devices started with history files of a new kind. They joined a frozen cluster, and stayed paused on its model.
+**Symptom.** Devices started with history files of a new kind. They joined a frozen cluster and stayed paused on its model, or became
+the majority of a cluster that was cut off, and took its chain.
 
-**Cause.** Only a device that had started without a signature was tested for its fit. Any other was an established member at once,
-and omitted its signature from every survey.
+**Cause.** Only a device that had started without a signature was tested for its fit. Any other was an established member at once.
 
-**Fix.** An uncounted device that joins a frozen cluster is treated like one with its first signature: it leaves if it is an outlier.
+**Fix.** An uncounted outlier ignores the landmarks of carried clusters, like a member with its first signature.
 
-**Failed attempt.** The same rule for a cluster without its majority left 2 of 12 such devices in it. Without the rule, they restore its majority, and a survey separates all 12.
+**Failed attempt.** Testing the fit after the join is too late for an absent cluster, to which the joiners have given a majority by then.
 
-**Cost.** An outlier spends one epoch in the frozen cluster. A new device of that cluster's kind leaves too if the kind has drifted
-beyond the frozen landmarks' outlier radius, and another kind within that radius stays until the resume.
+**Cost.** A new device of that cluster's kind joins another while it is an outlier. Another kind within the outlier radius still enters.
 
-**Test.** `test_a_frozen_cluster_keeps_only_the_new_members_that_fit_it` in `tests/simulator/test_drifting_clusters.py`.
+**Test.** `test_a_carried_cluster_gets_only_the_new_members_that_fit_it` in `tests/simulator/test_drifting_clusters.py`.

@@ -6,6 +6,9 @@ from benchmarks.cluster_pipeline import assign_devices
 from meshfl.clustering.carry_over import keep_clusters, plan_repartition
 from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
+from meshfl.consensus.events import ProposeRecord
+from meshfl.device.epoch_builder import EpochBuilder
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
 
@@ -20,13 +23,17 @@ def get_counts(partition):
     return dict(zip(decoded.cluster_ids, decoded.member_counts, strict=True))
 
 
-def list_surveyed_signatures(partition, cluster_ids, signatures):
-    """Only the members with `cluster_ids` and `signatures` are connected."""
+def build_head(partition, cluster_ids):
+    """Only the members with `cluster_ids` are connected."""
     entries = tuple(
         ClusterEntry(Version(cluster_id), count, answered_count=cluster_ids.count(cluster_id))
         for cluster_id, count in get_counts(partition).items()
     )
-    head, surveyed = build_epoch(5, range(420), partition, entries), []
+    return build_epoch(5, range(420), partition, entries)
+
+
+def list_surveyed_signatures(partition, cluster_ids, signatures):
+    head, surveyed = build_head(partition, cluster_ids), []
     for cluster_id, signature in zip(cluster_ids, signatures, strict=True):
         membership = Membership(0, cluster_id, head)
         membership.set_signature(signature)
@@ -42,6 +49,20 @@ def test_an_absent_cluster_is_no_reason_to_repartition(previous):
     surveyed = list_surveyed_signatures(previous, cluster_ids, signatures)
     assert surveyed == list(signatures[200:])
     assert plan_repartition(summarize_fleet(surveyed), previous, [300, 100, 0], {0, 1}) is None
+
+
+def test_a_survey_that_omits_all_signatures_causes_no_repartition(previous):
+    cluster_ids = ["c1"] * 150 + ["c2"] * 50 + ["c3"] * 20
+    signatures = [*draw_groups(150, 50), *[None] * 20]
+    assert list_surveyed_signatures(previous, cluster_ids, signatures) == []
+    head = build_head(previous, cluster_ids)
+    record = ProposeRecord(head.roster, previous, head.record.clusters, head.record.policy)
+    builder = EpochBuilder(has_field_links=False)
+    assert builder.plan_new_partition(head, record, CollectAnswer(), 420, ()) is None
+    assert (
+        plan_repartition(summarize_fleet(draw_groups(0, 0, 1)), previous, [300, 100, 19], {0, 1})
+        is None
+    )
 
 
 @pytest.mark.parametrize("heard_count", [0, 1, 8])

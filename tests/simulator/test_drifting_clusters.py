@@ -214,7 +214,10 @@ def test_members_move_again_once_a_survey_confirms_stale_landmarks(
 
 
 @pytest.mark.parametrize("is_anonymous", [False, True])
-def test_a_frozen_cluster_keeps_only_the_new_members_that_fit_it(monkeypatch, is_anonymous):
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_carried_cluster_gets_only_the_new_members_that_fit_it(
+    monkeypatch, is_frozen, is_anonymous
+):
     monkeypatch.setattr("meshfl.device.choice.is_choice_anonymous", lambda *_: is_anonymous)
     new_points = draw_points(12, 1) + 2 * draw_points(12, 2, deviation=0)
     signatures = [*draw_groups(50, 11), *encode_signatures(new_points)]
@@ -224,11 +227,14 @@ def test_a_frozen_cluster_keeps_only_the_new_members_that_fit_it(monkeypatch, is
         simulation.run_for(15)
         cluster_id, members = find_smallest_cluster(simulation)
         assert members == list(range(50, 60))
-        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        set_paused(simulation, cluster_id, members[3:], is_frozen, is_paused=True)
+        model_hash = get_cluster_entry(simulation, cluster_id).head.model_hash
         set_running(simulation, range(60, 73), True)
         simulation.run_for(15)
+        entry = get_cluster_entry(simulation, cluster_id)
+        assert (entry.member_count, entry.head.model_hash) == (11, model_hash)
         assert list(range(61, 73)) in group_members(simulation).values()
-        assert group_members(simulation)[cluster_id] == [*members, 60]
+        assert group_members(simulation)[cluster_id][-1] == 60
     check_promises(simulation)
 
 
@@ -255,4 +261,21 @@ def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypa
             set_running(simulation, [38, 39], True)
         simulation.run_for(15)
         assert sorted(group_members(simulation)[cluster_id]) == [*members, 39]
+    check_promises(simulation)
+
+
+def test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits(monkeypatch):
+    final = list(draw_groups(31, 9))
+    signatures = [*final[:39], None]
+    report_changes = control_signatures(monkeypatch, signatures)
+    [outlier] = encode_signatures(draw_points(1, 1) + 2 * draw_points(1, 2, deviation=0))
+    with start_simulation(LightFleet(40, 1)) as simulation:
+        simulation.run_for(4)
+        cluster_id, _ = find_smallest_cluster(simulation)
+        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        for signature, is_member in ((outlier, False), (final[39], True), (final[0], True)):
+            signatures[39] = signature
+            report_changes([39])
+            simulation.run_for(5)
+            assert (39 in group_members(simulation)[cluster_id]) == is_member
     check_promises(simulation)
