@@ -1,5 +1,7 @@
 """One bad disk pauses its own devices, and no others."""
 
+from collections import Counter
+from dataclasses import replace
 from itertools import pairwise
 
 import pytest
@@ -12,6 +14,7 @@ from tests.mesh.support import plan_fleet
 from tests.support.simulated_fleet import check_promises, collect_entries, start_simulation
 
 FLEET = LightFleet(50, 5, 1, round_interval_seconds=1.0)
+SMALL_NODE_FLEET = LightFleet(30, 15, 2, round_interval_seconds=1.0)
 
 
 @pytest.mark.parametrize("is_on_proposer", [False, True])
@@ -114,4 +117,58 @@ def test_a_replaced_device_on_a_bad_disk_starts_and_relays(conditions, fault_sec
         simulation.apply_action(SetConditions(node, NodeConditions()))
         simulation.run_for(20)
         assert {status.state for status in simulation.get_statuses().values()} == {"training"}
+    check_promises(simulation)
+
+
+def find_nodes_of_cluster_majority(simulation):
+    """Return a cluster and the fewest nodes with half of its members. They hold no quorum."""
+    statuses, hosts = simulation.get_statuses(), simulation.get_hosts()
+    cluster_ids = {index: status.serving.cluster_id for index, status in statuses.items()}
+    cluster_id, member_count = Counter(cluster_ids.values()).most_common()[-1]
+    counts = Counter(n for n in hosts for i in hosts[n].specs if cluster_ids[i] == cluster_id)
+    nodes = []
+    while 2 * sum(counts[node] for node in nodes) < member_count:
+        nodes.append(counts.most_common()[len(nodes)][0])
+    assert 2 * (len(nodes) + 1) < len(hosts)
+    return cluster_id, nodes
+
+
+def set_conditions(simulation, nodes, **conditions):
+    for node in nodes:
+        simulation.apply_action(SetConditions(node, NodeConditions(**conditions)))
+
+
+def count_saved_versions(simulation, seconds):
+    saves = (entry.event for entry in collect_entries(simulation, seconds, Save))
+    return Counter(cluster_id for cluster_id, _ in {(s.cluster_id, s.version) for s in saves})
+
+
+@pytest.mark.parametrize(("interval_seconds", "write_seconds"), [(1, 0.5), (1, 8), (900, 20)])
+def test_rounds_wait_for_slow_disks_that_a_cluster_needs(interval_seconds, write_seconds):
+    fleet = replace(SMALL_NODE_FLEET, round_interval_seconds=interval_seconds)
+    with start_simulation(fleet) as simulation:
+        simulation.run_for(7.5 * interval_seconds)
+        cluster_id, nodes = find_nodes_of_cluster_majority(simulation)
+        set_conditions(simulation, nodes, write_delay_seconds=write_seconds)
+        # No cluster needs this disk.
+        other_node = min(simulation.get_hosts().keys() - nodes)
+        set_conditions(simulation, [other_node], write_delay_seconds=10 * write_seconds)
+        simulation.run_for(3 * write_seconds)
+        # An epoch has at most 6 writes in a row.
+        counts = count_saved_versions(simulation, 20 * max(interval_seconds, 6 * write_seconds))
+        assert counts[cluster_id] == max(counts.values()) >= 20 / 1.5
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize("conditions", [{"is_disk_full": True}, {"write_delay_seconds": 45}])
+def test_rounds_stop_waiting_for_a_cluster_whose_slow_disks_fill_up_or_freeze(conditions):
+    with start_simulation(SMALL_NODE_FLEET) as simulation:
+        simulation.run_for(7.5)
+        cluster_id, nodes = find_nodes_of_cluster_majority(simulation)
+        set_conditions(simulation, nodes, write_delay_seconds=0.5)
+        assert count_saved_versions(simulation, 15)[cluster_id] >= 3
+        set_conditions(simulation, nodes, **conditions)
+        simulation.run_for(5)
+        counts = count_saved_versions(simulation, 100)
+        assert counts[cluster_id] == 0 and max(counts.values()) >= 99
     check_promises(simulation)

@@ -1,8 +1,11 @@
 """How long a proposer's waves wait for a disk. Only speed and liveness depend on it."""
 
-from collections import deque
+from collections import Counter, deque
 
+from meshfl.consensus.majority import count_required_members
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.records import NO_EPOCH, Epoch
+from meshfl.protocol.votes import MAX_RAISED_WRITE_TIMEOUT_MILLISECONDS
 
 # An epoch waits for about 4 writes in a row. If each takes this share of the epoch, a slow disk
 # makes the epoch at most 1.5 times as long.
@@ -13,10 +16,29 @@ MIN_TIMEOUT_SECONDS = 0.15
 MAX_INTERVAL_SHARE_SECONDS = 75.0
 # The quorum may need the slow disks, so each failed attempt doubles the timeout, up to this value.
 # Each epoch then takes back a tenth, so that a fleet of slow disks repeats one attempt in 7 epochs.
-MAX_BACKOFF_SECONDS = 30.0
+MAX_BACKOFF_SECONDS = MAX_RAISED_WRITE_TIMEOUT_MILLISECONDS / 1000
 BACKOFF_DECAY = 0.9
 # The timeout follows the longest of this many epochs, since some have no training.
 DURATION_COUNT = 3
+
+
+def compute_required_timeout(head: Epoch, answer: CollectAnswer) -> float | None:
+    """Return the lowest timeout in seconds that gives a majority to each cluster that can get one.
+
+    Return None if the slow members of `answer` complete no cluster's majority.
+    """
+    entries = head.record.clusters
+    member_counts = Counter({total.cluster_index: total.member_count for total in answer.sums})
+    timeouts = []
+    for (index, milliseconds), count in sorted((answer.slow_member_counts or {}).items()):
+        if index >= len(entries):
+            continue
+        missing_count = count_required_members(entries[index].member_count) - member_counts[index]
+        is_frozen = head.record.policy.is_cluster_frozen(entries[index].head.cluster_id)
+        if 0 < missing_count <= count and not is_frozen:
+            timeouts.append(milliseconds / 1000)
+        member_counts[index] += count
+    return max(timeouts, default=None)
 
 
 class WriteTimeout:
@@ -27,9 +49,19 @@ class WriteTimeout:
         self._backoff_seconds = self._start_time = 0.0
         self._head = NO_EPOCH
 
+    def _get_seconds(self) -> float:
+        return max(self._min_seconds, self._backoff_seconds, *self._recent_seconds)
+
+    def raise_timeout(self, seconds: float) -> bool:
+        """Give the next attempt a timeout of at least `seconds`; return whether it has grown."""
+        seconds = min(seconds, MAX_BACKOFF_SECONDS)
+        if is_longer := seconds > self._get_seconds():
+            self._backoff_seconds = seconds
+        return is_longer
+
     def start_attempt(self, head: Epoch, now: float) -> float:
         """Return the timeout in seconds for an attempt at the epoch after `head`."""
-        seconds = max(self._min_seconds, self._backoff_seconds, *self._recent_seconds)
+        seconds = self._get_seconds()
         if head.hash == self._head.hash:
             self._backoff_seconds = min(2 * seconds, MAX_BACKOFF_SECONDS)
         self._head, self._start_time = head, now

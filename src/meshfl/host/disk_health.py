@@ -3,12 +3,17 @@
 import math
 from collections.abc import Callable
 
-from meshfl.protocol.votes import INITIAL_WRITE_TIMEOUT_MILLISECONDS
+from meshfl.protocol.votes import (
+    INITIAL_WRITE_TIMEOUT_MILLISECONDS,
+    MAX_RAISED_WRITE_TIMEOUT_MILLISECONDS,
+)
 
 # Slowness is reported in the status only after this long, so that one slow fsync raises no alert.
 REPORT_DELAY_SECONDS = 2.0
 # A failing disk is probed after this long without a write, since only a write shows its recovery.
 PROBE_DELAY_SECONDS = 2.0
+# A slow disk asks for a timeout of at least this many times its recent write duration.
+TIMEOUT_MARGIN = 1.5
 
 
 class DiskHealth:
@@ -51,14 +56,36 @@ class DiskHealth:
     def check_failure(self, now: float) -> bool:
         """Update `is_failing`, and return whether it has just become true."""
         was_failing = self.is_failing
-        self.is_failing = (
+        self.is_failing = self._has_failure(now)
+        if not was_failing:
+            self._failing_since = now
+        return self.is_failing and not was_failing
+
+    def _has_failure(self, now: float) -> bool:
+        return (
             self._has_write_failed
             or now >= self._start_time + self.timeout_seconds
             or min(self._durations) >= self.timeout_seconds
         )
-        if not was_failing:
-            self._failing_since = now
-        return self.is_failing and not was_failing
+
+    def set_timeout(self, seconds: float, now: float) -> None:
+        """A longer timeout applies to the wave that brings it, a shorter one at check_failure."""
+        is_longer, self.timeout_seconds = seconds > self.timeout_seconds, seconds
+        if is_longer and not self._has_failure(now):
+            self.is_failing = False
+
+    def estimate_timeout_milliseconds(self, now: float) -> int | None:
+        """Return a timeout under which waves would wait for this disk; 0 if they already do.
+
+        Only completed writes raise it, so it is None for a frozen disk, as for a full one.
+        """
+        if not self.is_failing:
+            return 0
+        # Powers of two leave a relay few distinct values to forward.
+        exponent = int(1000 * TIMEOUT_MARGIN * max(self._durations)).bit_length()
+        milliseconds = min(1 << exponent, MAX_RAISED_WRITE_TIMEOUT_MILLISECONDS)
+        is_sufficient = 1000 * max(*self._durations, now - self._start_time) < milliseconds
+        return milliseconds if is_sufficient and not self._has_write_failed else None
 
     def describe_problem(self, now: float) -> str | None:
         if self._has_write_failed or self.has_other_write_failure():
