@@ -13,9 +13,12 @@ round, so it might have been on the absent voter.
 **Cost.** Such a repartition or change of settings is up to 3 epochs late, and a survey is repeated.
 
 **Still open.** A round that no disk holds blocks blank devices until all voters answer one wave. That takes the loss of all its
-witnesses, or an uncertified head whose cluster has under 3 connected members in those epochs. Adding up the answers of several waves was rejected on
-paper. A witness can fetch the round after its own answer, and its supplier can then answer from a blank disk. Votes also
-travel in batches, ahead of the rounds that their devices report. Either would declare a last copy lost, and allow its replacement.
+witnesses, or an uncertified head whose cluster has under 3 connected members in those epochs.
+
+**Failed attempt.** The root added up the voters of consecutive waves with the same missing rounds. The expected failure then passed,
+but a last copy was declared lost. A blank witness answered, fetched the round from a returning holder before the next collect wave, and
+crashed. That holder then answered from a blank disk. In 2 of 6 simulated schedules, on `lan` and `wisun-150`, all running nodes were ready
+while the only copy was on the stopped one, which allows its replacement. Without the change, the other two witnesses stayed unready there.
 
 **Tests.** `test_a_head_is_certified_before_a_new_horizon_ends_it` and `..._a_merge_ends_it` in `tests/rounds/test_head_coverage.py`.
 `test_a_round_counts_as_lost_once_each_voter_has_answered` is an expected failure.
