@@ -154,13 +154,17 @@ def test_absent_ranges_list_the_longest_gaps_and_in_time_every_other():
 
 
 @pytest.mark.parametrize(
-    "bytes_per_neighbor",
+    ("bytes_per_neighbor", "prefers_neighbors"),
     [
-        1200,
-        pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="contact needs handshakes")),
+        (1200, False),
+        pytest.param(
+            0, True, marks=pytest.mark.xfail(strict=True, reason="contact needs handshakes")
+        ),
     ],
 )
-def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(bytes_per_neighbor):
+def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
+    bytes_per_neighbor, prefers_neighbors
+):
     with Simulation(plan_fleet(900)) as simulation:
         run_to_round(simulation, 3)
         simulation.run_for(30)
@@ -168,14 +172,17 @@ def test_devices_that_return_between_rounds_cost_the_root_under_one_packet_each(
         parents = simulation.plan.placement.uplinks[:, 0]
         leaves = sorted(set(range(900)) - set(parents))
         sent_bytes = list_sent_bytes(simulation)[root]
+        [spec] = [
+            host.specs[root] for host in simulation.get_hosts().values() if root in host.specs
+        ]
         restarted = leaves[:: len(leaves) // 20]
+        if prefers_neighbors:
+            neighbors = sorted(set(spec.neighbors).intersection(leaves).difference(restarted))
+            restarted[: len(neighbors)] = neighbors
         for index in restarted:
             set_running(simulation, index, False)
             set_running(simulation, index, True)
             simulation.run_for(15)
-        [spec] = [
-            host.specs[root] for host in simulation.get_hosts().values() if root in host.specs
-        ]
         # A restarted device contacts its own neighbors, whose part of a handshake takes 1.2 kB.
         handshake_bytes = bytes_per_neighbor * len(set(spec.neighbors).intersection(restarted))
         assert list_sent_bytes(simulation)[root] - sent_bytes - handshake_bytes < 20 * 150
