@@ -479,6 +479,41 @@ async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_
         node.buffer.replace_histories({"0": Series(now // 900 - 960, HISTORIES[0].values)})
         await node.post_readings(0, [now], [2])
         assert get_newest_timestamp(node, 0) == now
+    async with ReadingNode(tmp_path / "store") as node:
+        node.buffer.load_histories([0])
+        node.buffer.replace_histories({"0": Series(now // 900 - 960, HISTORIES[0].values)})
+        assert get_newest_timestamp(node, 0) == now
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a post stores the correction")
+@run_async
+async def test_a_corrected_file_is_remembered_without_a_post(tmp_path, monkeypatch):
+    now = FIRST_TIMESTAMP
+    monkeypatch.setattr("time.time", lambda: now)
+    later_history = Series(FIRST_TIMESTAMP // 900 - 768, HISTORIES[0].values)
+    async with ReadingNode(tmp_path / "store") as node:
+        node.buffer.load_histories([0])
+        node.buffer.replace_histories({"0": later_history})
+        await node.post_readings(0, [FIRST_TIMESTAMP + 5 * DAY], [1])
+        node.buffer.replace_histories({"0": HISTORIES[0]})
+    now += 2 * DAY
+    async with ReadingNode(tmp_path / "store") as node:
+        node.buffer.load_histories([0])
+        node.buffer.replace_histories({"0": later_history})
+        assert get_newest_timestamp(node, 0) == now - 900
+
+
+@run_async
+async def test_a_file_that_grows_under_a_slow_clock_hides_no_post(tmp_path, monkeypatch):
+    now = FIRST_TIMESTAMP - DAY
+    monkeypatch.setattr("time.time", lambda: now)
+    async with ReadingNode(tmp_path / "store") as node:
+        await node.post_readings(0, [FIRST_TIMESTAMP + DAY], [1])
+        grown = Series(FIRST_TIMESTAMP // 900 - 959, HISTORIES[0].values)
+        node.buffer.replace_histories({"0": grown})
+        now = FIRST_TIMESTAMP + 3600
+        await node.post_readings(1, [FIRST_TIMESTAMP - DAY], [1])
+        assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP + DAY
 
 
 @pytest.mark.parametrize("gap_seconds", [0, 6 * 3600])

@@ -62,11 +62,7 @@ def find_logged_range(
 
     gap_start_us = now_us
     if not is_set_back:
-        admitting_end = log.get_admitting_history_end(device)
-        # A corrected file also grows past that end, but is not ahead at the node's last post.
-        was_ahead = history_end > log.clock_bound - CLOCK_BOUND_SECONDS + MAX_CLOCK_SKEW_SECONDS
-        has_grown = admitting_end is not None and history_end > admitting_end
-        is_same_file = history_end == admitting_end or (has_grown and was_ahead)
+        is_same_file = log.check_admitting_history(device, history_end)
         if is_same_file or accepted == usable or not has_reading(usable.stop, accepted.stop):
             return accepted
         # A former file may have admitted those readings. Earlier ones show only a sender's skew.
@@ -81,10 +77,13 @@ def find_logged_range(
 def build_admission_rows(
     log: ReadingLog, entries: Entries, get_history_end: Callable[[int], int], now: float
 ) -> dict[bytes, bytes]:
-    """Return a row for each device whose `entries` only a history that ends after `now` admits."""
+    """Return a row for each device whose `entries` only a history that ends after `now` admits.
+
+    Also return the rows of such histories that have since been replaced.
+    """
     limit = now + MAX_CLOCK_SKEW_SECONDS
     is_future = entries["timestamp_us"] > limit * MICROSECONDS_PER_SECOND
-    rows: dict[bytes, bytes] = {}
+    rows = log.build_replaced_history_rows()
     for device in set(entries["device"][is_future & ~np.isnan(entries["load_kw"])].tolist()):
         if (history_end := get_history_end(device)) > limit:
             rows |= log.build_admission_row(device, int(history_end))
