@@ -17,7 +17,10 @@ completed writes yield that timeout, so frozen disks, full disks and absent devi
 the lowest timeout, up to 30 s, that completes a cluster's majority, and repeats the wave. Of 784 such schedules, 4
 failed before and none after.
 
+An independent test of slow disks then found that disks which finish between rounds reported nothing, and missed every
+validation as witnesses. Members that answer in time now report their slow disks too.
+
 **Cost.** Such a cluster slows the rounds of all others.
 
 **Test.** Seed 3722 in `tests/simulator/failed_seeds.txt`, and `test_rounds_wait_for_slow_disks_that_a_cluster_needs` with
-the test after it in `tests/simulator/test_disk_faults.py`.
+the two tests after it in `tests/simulator/test_disk_faults.py`.

@@ -160,6 +160,21 @@ def test_rounds_wait_for_slow_disks_that_a_cluster_needs(interval_seconds, write
     check_promises(simulation)
 
 
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize(("interval_seconds", "write_seconds"), [(4, 0.55), (8, 0.8), (60, 7)])
+def test_rounds_wait_for_slow_witnesses(interval_seconds, write_seconds, profile):
+    """These disks finish their writes between rounds, so their members answer each collect wave."""
+    fleet = LightFleet(11, 11, 3, mean_degree=8, round_interval_seconds=interval_seconds)
+    with start_simulation(fleet, profile) as simulation:
+        simulation.run_for(7.5 * interval_seconds)
+        cluster_id, nodes = find_nodes_of_cluster_majority(simulation)
+        set_conditions(simulation, nodes, write_delay_seconds=write_seconds)
+        simulation.run_for(3 * interval_seconds)
+        counts = count_saved_versions(simulation, 30 * interval_seconds)
+        assert counts[cluster_id] >= 10 and max(counts.values()) <= counts[cluster_id] + 1 <= 32
+    check_promises(simulation)
+
+
 @pytest.mark.parametrize("conditions", [{"is_disk_full": True}, {"write_delay_seconds": 45}])
 def test_rounds_stop_waiting_for_a_cluster_whose_slow_disks_fill_up_or_freeze(conditions):
     with start_simulation(SMALL_NODE_FLEET) as simulation:

@@ -29,8 +29,12 @@ def compute_required_timeout(head: Epoch, answer: CollectAnswer) -> float | None
     """
     entries = head.record.clusters
     member_counts = Counter({total.cluster_index: total.member_count for total in answer.sums})
+    slow_counts = sorted((answer.slow_member_counts or {}).items())
+    # A member that needed no write for this wave would miss the next ones.
+    for (index, _, is_counted), count in slow_counts:
+        member_counts[index] -= count if is_counted else 0
     timeouts = []
-    for (index, milliseconds), count in sorted((answer.slow_member_counts or {}).items()):
+    for (index, milliseconds, _), count in slow_counts:
         if index >= len(entries):
             continue
         missing_count = count_required_members(entries[index].member_count) - member_counts[index]
