@@ -479,9 +479,9 @@ async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_
         node.buffer.replace_histories({"0": Series(now // 900 - 960, HISTORIES[0].values)})
         await node.post_readings(0, [now], [2])
         assert get_newest_timestamp(node, 0) == now
+    grown = Series(now // 900 - 960, HISTORIES[0].values)
+    monkeypatch.setitem(globals(), "HISTORIES", [grown, *HISTORIES[1:]])
     async with ReadingNode(tmp_path / "store") as node:
-        node.buffer.load_histories([0])
-        node.buffer.replace_histories({"0": Series(now // 900 - 960, HISTORIES[0].values)})
         assert get_newest_timestamp(node, 0) == now
 
 
@@ -497,9 +497,8 @@ async def test_a_corrected_file_is_remembered_without_a_post(tmp_path, monkeypat
         await node.post_readings(0, [FIRST_TIMESTAMP + 5 * DAY], [1])
         node.buffer.replace_histories({"0": HISTORIES[0]})
     now += 2 * DAY
+    monkeypatch.setitem(globals(), "HISTORIES", [later_history, *HISTORIES[1:]])
     async with ReadingNode(tmp_path / "store") as node:
-        node.buffer.load_histories([0])
-        node.buffer.replace_histories({"0": later_history})
         assert get_newest_timestamp(node, 0) == now - 900
 
 
