@@ -1,5 +1,6 @@
 """The search for absent devices on field links."""
 
+import math
 from collections import Counter
 from unittest.mock import Mock
 
@@ -64,18 +65,28 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
     contact_neighbor, contact_counts = NeighborContact._contact_neighbor, Counter()
 
     def count_contact(contact, neighbor):
-        contact_counts[contact._port.index, neighbor] += 1
+        link = contact._port.index, neighbor
+        contact_counts[link] += 1
+        initial_counts[link] += simulation.time < loss_times.get(PARTS[link[0]], math.inf) + 120
         contact_neighbor(contact, neighbor)
+
+    def record_loss(exchange, source, target, *arguments):
+        if PARTS[source] != PARTS[target]:
+            loss_times.setdefault(PARTS[source], simulation.time)
+        send_packet(exchange, source, target, *arguments)
 
     with create_simulation(0, round_seconds=round_seconds) as simulation:
         for _ in range(2):
             wait_until_served(simulation, max(list_served_rounds(simulation)) + 2, 600)
-            contact_counts.clear()
+            loss_times, initial_counts = {}, Counter()
             cut_mesh(simulation, monkeypatch, has_bridge=False)
             monkeypatch.setattr(NeighborContact, "_contact_neighbor", count_contact)
-            # This covers the detection of the cut, the elections and the backoff of the passes.
-            simulation.run_for(120)
-            initial_counts = contact_counts.copy()
+            send_packet = PacketExchange._send_packet
+            monkeypatch.setattr(PacketExchange, "_send_packet", record_loss)
+            # Idle links are silent, so each part's 120 s begin with its first lost packet. They
+            # cover the detection of the cut, the elections and the backoff of the passes.
+            while simulation.time < max(loss_times.values(), default=math.inf) + 120:
+                simulation.run_for(1)
             contact_counts.clear()
             simulation.run_for(480)
             monkeypatch.undo()
