@@ -176,6 +176,7 @@ def test_an_export_title_before_a_number_needs_a_flag(tmp_path, number):
         "Direction;Export;Tariff;A",
         "Direction: Received",
         "Channel: B1",
+        "Exported 13.01.25 - 17.01.25",
         "Exported energy 2025",
         "Generated energy 13.01.2025",
         "Exported: January 2025",
@@ -205,6 +206,12 @@ def test_an_export_title_with_further_fields_needs_a_flag(tmp_path, title):
 )
 def test_a_title_on_the_file_or_the_site_needs_no_flag(tmp_path, title):
     assert import_loads(tmp_path, f"{title}\n" + build_hours("Meter,kW", ["a,3"])) == [3]
+
+
+@pytest.mark.xfail(strict=True, reason="The number may also be a rating, a price or a time")
+def test_an_export_title_before_a_meter_number_needs_a_flag(tmp_path):
+    with pytest.raises(InputError, match="--subtract-column"):
+        import_loads(tmp_path, "Export,20481234\n" + build_hours("Meter,kW", ["a,3"]))
 
 
 def test_a_file_of_only_consumption_needs_no_subtracted_column(tmp_path):
@@ -260,6 +267,10 @@ def test_an_unknown_direction_code_needs_a_flag(tmp_path, import_code):
     text = build_table("Meter,Direction,kW", [(0, f"a,{import_code},2"), (0, "b,E,3")])
     with pytest.raises(InputError, match="--subtract-channel"):
         import_loads(tmp_path, text)
+    with pytest.raises(InputError, match="--subtract-channel"):
+        import_loads(
+            tmp_path, text.replace("Direction", "Messrichtung"), "--channel-column Messrichtung"
+        )
     assert import_loads(tmp_path, text, "--subtract-channel E") == [2, -3]
     assert import_loads(tmp_path, text, f"--add-channel E --add-channel {import_code}") == [2, 3]
 

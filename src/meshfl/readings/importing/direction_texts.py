@@ -41,11 +41,11 @@ _DIRECTION_HEADER = (
 # Beside these, "export" is the file itself.
 _FILE_WORDS = "csv|excel|manual|data|file|portal|profile|readings?"
 _METER_EXPORT = re.compile(r"(?i)(meter|lastgang)[\W_]*export")
-# As in "Generated on 2025-01-20". With a second year, the line may state the period of the values.
+# As in "Generated on 2025-01-20". With a second date, the line may state the period of the values.
 _CREATION_LABEL = re.compile(
     r"(?i)^\W*((generated|produced|exported|exportiert|erzeugt)\b|export vom\b)"
-    r"(?=\W*((on|at|am) +)?(\d+[./-]\d+[./-]\d|\d\d?\.? \w+ 20\d\d|\w+ \d\d?, 20\d\d))"
-    r"(?!(.*\b20\d\d){2})"
+    r"(?=\W*((on|at|am) +)?(\d+[./-]\d+[./-]\d++|\d\d?\.? \w+ 20\d\d|\w+ \d\d?, 20\d\d)"
+    r"(?!.*(\d[./-]\d+[./-]|\b20\d\d)))"
 )
 _SIGN_CONVENTION = re.compile(r"(?i)\b(negative?|minus)( values| werte)? *[=:][^=:;,|\t()]*")
 _VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|revision|release|build"
@@ -155,7 +155,7 @@ def _build_direction_error(columns: Columns, index: int, examples: str) -> Input
 def refuse_direction_code(table: TableFile, column: int, code: str, options: ImportOptions) -> None:
     """Refuse an unknown `code`, such as 2, in a `column` named like "Direction"."""
     header = table.names[column]
-    if options.subtract_channels or not re.fullmatch(_DIRECTION_HEADER, fold_name(header)):
+    if options.subtract_channels or not re.search(_DIRECTION_HEADER, fold_name(header)):
         return
     is_listed = code in ("", *options.add_channels, *options.ignore_channels)
     if not (is_listed or find_channel_direction(code) or resembles_outflow_channel(code)):
