@@ -18,7 +18,7 @@ from meshfl.protocol.settings import FleetSettings
 def test_recover_selects_the_newest_pending_rollback_with_a_model(monkeypatch, models, expected):
     monkeypatch.setattr(recovered_models, "find_saved_model", lambda *args: models.get(args[-1]))
     policy = Policy(rollbacks=(Rollback("c1", 2), Rollback("c1", 3), Rollback("c2", 2)))
-    source = recovered_models.select_source(Version("c1", 5, 4), policy, [], [])
+    source = recovered_models.select_source(Version("c1", 5, 4), policy, [], [], {})
     assert source == (expected, models[expected])
 
 
@@ -37,7 +37,7 @@ def test_a_repeated_rollback_without_a_model_cancels_no_pending_one():
     )
     directives = {0: LinkedDirective(Rollback("c1", 3), 0, b"hash")}
     recovered = recovered_policy.recover_policy(
-        epoch, directives, FleetSettings(fleet_id="fleet"), 9, lambda *_: None
+        epoch, directives, FleetSettings(fleet_id="fleet"), 9
     )
     assert (recovered.change_count, recovered.rollbacks) == (1, policy.rollbacks)
 
@@ -57,5 +57,5 @@ def test_a_repeated_recovery_considers_each_rollback_that_none_has_cancelled(
     source_epoch = SourceEpoch("old", 5, NO_EPOCH.record.lineage, (Version("c1", 5, 4),), targets)
     monkeypatch.setattr(recovered_models, "find_saved_model", lambda *args: models.get(args[-1]))
     generations = [Generation("new", 9, source_epoch)]
-    source = recovered_models.select_source(Version("gnew-1"), Policy(), [], generations)
+    source = recovered_models.select_source(Version("gnew-1"), Policy(), [], generations, {})
     assert source == (expected and (expected, b"model"))

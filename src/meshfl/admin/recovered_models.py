@@ -1,11 +1,11 @@
 """Chooses the surviving model that each cluster of a new generation begins at."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.admin.survivors import Survivor, find_saved_model, open_state_stores
 from meshfl.host import archive
-from meshfl.protocol.policy import Policy
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
 from meshfl.protocol.records import Version, get_cluster_number
 
 # A version number and its model.
@@ -17,32 +17,91 @@ def format_cluster_prefix(generation: Generation) -> str:
 
 
 def select_source(
-    head: Version, policy: Policy, survivors: Sequence[Survivor], generations: Sequence[Generation]
+    head: Version,
+    policy: Policy,
+    survivors: Sequence[Survivor],
+    generations: Sequence[Generation],
+    directives: Mapping[int, LinkedDirective],
 ) -> Source | None:
-    return next(filter(None, _list_sources(head, policy, survivors, generations)), None)
+    return next(filter(None, _list_sources(head, policy, survivors, generations, directives)), None)
 
 
 def _list_sources(
-    head: Version, policy: Policy, survivors: Sequence[Survivor], generations: Sequence[Generation]
+    head: Version,
+    policy: Policy,
+    survivors: Sequence[Survivor],
+    generations: Sequence[Generation],
+    directives: Mapping[int, LinkedDirective],
 ) -> Iterator[Source | None]:
     """Yield the candidates in descending preference."""
-    rollback = policy.get_rollback(head.cluster_id)
     for item in reversed(policy.rollbacks):
         if item.cluster_id == head.cluster_id and item.state == "pending":
             yield _find_version(survivors, head.cluster_id, item.version)
     if head.round == 0:
         yield _find_origin(head, policy, survivors, generations)
     yield _find_head(survivors, head)
-    if rollback and rollback.state == "committed":
-        # The newest model of an older disk may be the one that the operator has withdrawn.
-        informed = [s for s in survivors if rollback in s.epoch.record.policy.rollbacks]
-        yield _find_newest(informed, head.cluster_id)
-        yield _find_version(survivors, head.cluster_id, rollback.version)
-    yield _find_newest(survivors, head.cluster_id)
+    for item in reversed(policy.rollbacks):
+        if item.cluster_id == head.cluster_id and item.state == "committed":
+            # The newest model of an older disk may be the one that the operator has withdrawn.
+            informed = [s for s in survivors if item in s.epoch.record.policy.rollbacks]
+            yield _find_after_rollback(item, informed, survivors)
+    yield _find_unwithdrawn(head.cluster_id, policy, survivors, directives)
     # An earlier recovery may have lacked the disks that hold the model under a former identifier.
     for _, former in _list_former_heads(head, generations):
-        source = _find_head(survivors, former) or _find_newest(survivors, former.cluster_id)
+        source = _find_head(survivors, former) or _find_unwithdrawn(
+            former.cluster_id, policy, survivors, directives
+        )
         yield source if source and source[0] >= policy.min_version else None
+
+
+def _find_unwithdrawn(
+    cluster_id: str,
+    policy: Policy,
+    survivors: Sequence[Survivor],
+    directives: Mapping[int, LinkedDirective],
+) -> Source | None:
+    """Return the newest model, avoiding those that a signed rollback may have withdrawn.
+
+    A later rollback erases the outcome of a finished one, which then counts as committed.
+    """
+    rollbacks = {
+        sequence: linked.directive
+        for sequence, linked in directives.items()
+        if isinstance(linked.directive, Rollback) and linked.directive.cluster_id == cluster_id
+    }
+
+    def get_state(known: Policy, sequence: int) -> str:
+        if sequence >= known.change_count or not known.follows_chain(directives):
+            return "pending"
+        rollback = rollbacks[sequence]
+        if any(sequence < n < known.change_count and r == rollback for n, r in rollbacks.items()):
+            # `known` lists only the state of the repetition.
+            return "committed"
+        states = {(item.cluster_id, item.version): item.state for item in known.rollbacks}
+        return states.get((cluster_id, rollback.version), "committed")
+
+    for sequence in sorted(rollbacks, reverse=True):
+        states = [get_state(survivor.epoch.record.policy, sequence) for survivor in survivors]
+        if get_state(policy, sequence) == "committed" and "failed" not in states:
+            informed = [
+                s for s, state in zip(survivors, states, strict=True) if state == "committed"
+            ]
+            if source := _find_after_rollback(rollbacks[sequence], informed, survivors):
+                return source
+    return _find_newest(survivors, cluster_id)
+
+
+def _find_after_rollback(
+    rollback: Rollback, informed: Sequence[Survivor], survivors: Sequence[Survivor]
+) -> Source | None:
+    """`informed` holds the `survivors` whose epoch follows the commit of `rollback`."""
+    newest = _find_newest(informed, rollback.cluster_id)
+    if newest:
+        # A witness keeps withdrawn models. Versions up to an older disk's epoch precede the commit.
+        first_informed_epoch = min(survivor.epoch.number for survivor in informed)
+        if not any(newest[0] <= s.epoch.number < first_informed_epoch for s in survivors):
+            return newest
+    return _find_version(survivors, rollback.cluster_id, rollback.version) or newest
 
 
 def _list_former_heads(
@@ -65,13 +124,24 @@ def _find_origin(
     for source_epoch, former in _list_former_heads(head, generations):
         if versions := source_epoch.rollback_versions.get(former.cluster_id):
             sources = (_find_version(survivors, former.cluster_id, number) for number in versions)
-            return next(filter(None, sources), None)
+            source = next(filter(None, sources), None)
+            # Unless it is another saved version, the model of `head` may be one of `versions`.
+            if source or not _is_saved(survivors, former.cluster_id, head.model_hash):
+                return source
         source = _find_newest(survivors, former.cluster_id)
         if source and source[0] >= max(1, former.version, policy.min_version):
             return source
         if former.round:
             break
     return None
+
+
+def _is_saved(survivors: Sequence[Survivor], cluster_id: str, model_hash: bytes) -> bool:
+    return any(
+        (stored.version.cluster_id, stored.version.model_hash) == (cluster_id, model_hash)
+        for _, store in open_state_stores(survivors)
+        for stored in archive.list_versions(store)
+    )
 
 
 def _find_head(survivors: Sequence[Survivor], head: Version) -> Source | None:

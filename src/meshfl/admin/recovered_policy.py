@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from meshfl.protocol.directive_targets import resolve_directive
-from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, SetFrozen
+from meshfl.protocol.policy import LinkedDirective, Policy, SetFrozen
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.settings import FleetSettings
 
@@ -15,7 +15,6 @@ def recover_policy(
     directives: Mapping[int, LinkedDirective],
     settings: FleetSettings,
     first_epoch: int,
-    find_model: Callable[[str, int], bytes | None],
 ) -> Policy:
     """Return a policy that names the clusters as `previous` does."""
     policy = previous.record.policy
@@ -26,17 +25,16 @@ def recover_policy(
             break
         # A lost epoch may have renamed the clusters.
         renamed = resolve_directive(linked, previous.cluster_indexes)
-        earlier_policy = policy
         policy = policy.apply_directive(
             sequence, renamed, settings, previous.cluster_indexes, first_epoch
         )
-        if isinstance(rollback := renamed.directive, Rollback):
-            earlier = earlier_policy.get_rollback(rollback.cluster_id)
-            is_replaced = earlier is not None and earlier.state != "pending"
-            if is_replaced and not find_model(rollback.cluster_id, rollback.version):
-                # A rollback without a saved model fails, so the earlier one stays in effect.
-                policy = replace(policy, rollbacks=earlier_policy.rollbacks)
-    return policy
+    # A new rollback displaces a committed one, which still applies if no disk has the new model.
+    displaced = (
+        item
+        for item in previous.record.policy.rollbacks
+        if item.state == "committed" and item not in policy.rollbacks
+    )
+    return replace(policy, rollbacks=(*displaced, *policy.rollbacks))
 
 
 def list_rollback_versions(

@@ -131,7 +131,7 @@ def recover_fleet(
         directives = operator.registry.build_change_log().directives
         settings = operator.registry.nodes[0].config.settings
         find_model = partial(find_saved_model, survivors)
-        policy = recover_policy(newest_epoch, directives, settings, first_epoch, find_model)
+        policy = recover_policy(newest_epoch, directives, settings, first_epoch)
         targets = list_rollback_versions(policy, find_model)
         source = SourceEpoch(
             source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets
@@ -259,6 +259,7 @@ def build_first_epoch(
     # Otherwise a lost epoch has changed the horizon or the model.
     keeps_models = policy.min_version == previous.record.policy.min_version
     generations = operator.registry.generations
+    directives = operator.registry.build_change_log().directives
     entries, models, clusters = [], [], []
     cluster_ids = decode_partition(partition).cluster_ids
     roster = BitMap(index for devices in voters.values() for index in devices)
@@ -266,7 +267,9 @@ def build_first_epoch(
     for cluster_index, cluster_id in enumerate(cluster_ids):
         head = previous.record.clusters[cluster_index].head
         source_version, model_hash = None, b""
-        if keeps_models and (source := select_source(head, policy, survivors, generations)):
+        if keeps_models and (
+            source := select_source(head, policy, survivors, generations, directives)
+        ):
             source_version, model = source
             model_hash = compute_hash(model)
             models.append(model)

@@ -1,0 +1,115 @@
+"""`meshfl recover` respects a rollback that a later one has removed from the policy."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from meshfl.admin import recovered_models, recovered_policy
+from meshfl.admin.registry import Generation, SourceEpoch
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
+from meshfl.protocol.records import NO_EPOCH, ClusterEntry, Version, build_epoch
+from meshfl.protocol.settings import FleetSettings
+
+SETTINGS = FleetSettings(fleet_id="fleet")
+HEAD = Version("c1", 9, 8, b"9")
+
+
+@pytest.fixture(autouse=True)
+def replace_stores(monkeypatch):
+    """A store is a mapping from version to model, and each model is its own hash."""
+
+    def find_model(survivors, _, version):
+        return next((s.models[version] for s in survivors if version in s.models), None)
+
+    archive = SimpleNamespace(
+        read_model=lambda store, key: key if key in store.values() else None,
+        list_versions=lambda store: [
+            SimpleNamespace(version=Version("c1", number, 1, key)) for number, key in store.items()
+        ],
+    )
+    monkeypatch.setattr(recovered_models, "archive", archive)
+    monkeypatch.setattr(recovered_models, "find_saved_model", find_model)
+    monkeypatch.setattr(
+        recovered_models, "open_state_stores", lambda items: [(s, s.models) for s in items]
+    )
+
+
+def build_survivor(policy, *versions):
+    models = {version: b"%d" % version for version in versions}
+    number = 4 + 3 * policy.change_count
+    epoch = build_epoch(number, range(3), clusters=(ClusterEntry(HEAD, 3),), policy=policy)
+    newest_models = {"c1": max(models.items())} if models else {}
+    return SimpleNamespace(epoch=epoch, models=models, newest_models=newest_models)
+
+
+def apply_rollbacks(*outcomes):
+    """Return the directives, and the policies before the first and after each of `outcomes`."""
+    directives, policies = {}, [Policy()]
+    for sequence, (version, is_committed) in enumerate(outcomes):
+        rollback = Rollback("c1", version)
+        directives[sequence] = linked = LinkedDirective(rollback, 0, b"%d" % sequence)
+        policy = policies[-1].apply_directive(sequence, linked, SETTINGS, ["c1"], 9)
+        if is_committed is not None:
+            policy = policy.finish_rollback(rollback, is_committed=is_committed)
+        policies.append(policy)
+    return directives, policies
+
+
+def build_generation(rollback_versions):
+    source = SourceEpoch("old", 9, NO_EPOCH.record.lineage, (HEAD,), rollback_versions)
+    return Generation("new", 20, source)
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "versions_by_policy_index", "expected_version"),
+    [
+        pytest.param([(2, True), (1, False)], {}, 2, id="failed"),
+        pytest.param([(2, True), (1, None)], {}, 2, id="pending"),
+        pytest.param([(2, True), (2, False)], {}, 2, id="failed_repetition"),
+        pytest.param([(2, True), (3, True), (1, False)], {}, 3, id="two_committed"),
+        pytest.param([(2, True), (1, False)], {1: [7]}, 7, id="trained_since"),
+        pytest.param([(2, True)], {1: [4]}, 2, id="witness_of_withdrawn"),
+        pytest.param([(2, True), (1, False)], {2: [4]}, 2, id="witness_after_failure"),
+        pytest.param([(2, False)], {}, 4, id="only_failed"),
+        pytest.param([(2, False), (1, False)], {1: []}, 4, id="failure_on_older_disk"),
+    ],
+)
+def test_a_lost_head_is_not_replaced_by_a_withdrawn_model(
+    outcomes, versions_by_policy_index, expected_version
+):
+    directives, policies = apply_rollbacks(*outcomes)
+    disks = {0: [2, 3, 4], -1: []} | versions_by_policy_index
+    survivors = [build_survivor(policies[index], *versions) for index, versions in disks.items()]
+    source = recovered_models.select_source(HEAD, policies[-1], survivors, [], directives)
+    assert source[0] == expected_version
+
+
+def test_a_repeated_recovery_avoids_the_withdrawn_model_of_an_added_disk():
+    directives, policies = apply_rollbacks((2, True))
+    policy, survivors = Policy(change_count=1), [build_survivor(policies[0], 2, 4)]
+    source = recovered_models.select_source(
+        Version("gnew-1"), policy, survivors, [build_generation({})], directives
+    )
+    assert source == (2, b"2")
+
+
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_a_rollback_without_a_model_is_recorded_after_a_finished_one(is_committed):
+    directives, policies = apply_rollbacks((2, is_committed), (7, None))
+    epoch = build_survivor(policies[1]).epoch
+    policy = recovered_policy.recover_policy(epoch, directives, SETTINGS, 20)
+    assert recovered_policy.list_rollback_versions(policy, lambda *_: None) == {"c1": (7,)}
+
+
+@pytest.mark.parametrize(("first_model", "expected_source"), [(b"4", (9, b"9")), (b"7", None)])
+def test_only_a_rollback_that_had_a_model_excludes_the_added_head(first_model, expected_source):
+    head, survivors = Version("gnew-1", model_hash=first_model), [build_survivor(Policy(), 4, 9)]
+    generations = [build_generation({"c1": (7,)})]
+    assert recovered_models._find_origin(head, Policy(), survivors, generations) == expected_source
+
+
+@pytest.mark.xfail(strict=True, reason="journal/recover-takes-withdrawn-model-of-witness.md")
+def test_a_withdrawn_model_is_avoided_without_a_disk_from_before_the_rollback():
+    directives, policies = apply_rollbacks((2, True))
+    survivors = [build_survivor(policies[1], 2, 4)]
+    assert recovered_models.select_source(HEAD, policies[1], survivors, [], directives) == (2, b"2")
