@@ -2,10 +2,12 @@
 
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from meshfl.checker.capture import CAPTURE_SUFFIX
-from meshfl.checker.files import ENTRY_PREFIX, decode_entry
+from meshfl.checker.files import ENTRY_PREFIX, decode_entry, open_history
+from meshfl.client.results import has_foreign_content, is_results_archive
 from meshfl.client.status import format_names
 from meshfl.protocol.history import Boot
 from meshfl.protocol.mesh_messages import Reply
@@ -19,7 +21,7 @@ WAVE_MESSAGE_PREFIXES = frozenset(
 )
 
 
-@dataclass
+@dataclass(eq=False)
 class RecordedProcess:
     """A node process, from its Boot entry to its last entry."""
 
@@ -28,6 +30,9 @@ class RecordedProcess:
     capture_file: str
     start_time: float
     end_time: float
+
+    def overlaps_process(self, other: "RecordedProcess") -> bool:
+        return self.start_time <= other.end_time and other.start_time <= self.end_time
 
 
 def is_wave_message(payload: bytes) -> bool:
@@ -56,7 +61,7 @@ def list_missing_captures(files: Sequence[Path], uncaptured_devices: Collection[
 def find_uncaptured_processes(files: Sequence[Path]) -> list[RecordedProcess]:
     """Return the processes without a capture in `files` that ran while one with a capture did."""
     capture_files = {path.name for path in files if path.suffix == CAPTURE_SUFFIX}
-    processes = [process for path in sorted(files) for process in read_processes(path)]
+    processes = read_distinct_processes(files)
     captured = [process for process in processes if process.capture_file in capture_files]
     captured_nodes = {process.node for process in captured}
     first_start_time = min((process.start_time for process in captured), default=0.0)
@@ -66,23 +71,50 @@ def find_uncaptured_processes(files: Sequence[Path]) -> list[RecordedProcess]:
         is_earlier = process.start_time < first_start_time
         return is_earlier and not process.capture_file and process.node in captured_nodes
 
+    # By captured process, the next process of its node, if that one has no --capture.
+    successors = {
+        process: successor
+        for process, successor in pairwise(processes)
+        if process.node == successor.node
+        and process.capture_file in capture_files
+        and not successor.capture_file
+    }
+
+    def follows_rolling_restart(process: RecordedProcess) -> bool:
+        """Each process that still captured at the start of `process` was replaced while it ran."""
+        return process in successors.values() and all(
+            other in successors
+            and other.start_time <= process.start_time
+            and successors[other].start_time <= process.end_time
+            for other in filter(process.overlaps_process, captured)
+        )
+
     return [
         process
         for process in processes
         if process.capture_file not in capture_files
+        and any(map(process.overlaps_process, captured))
         and not precedes_rolling_restart(process)
-        and any(
-            process.start_time <= other.end_time and other.start_time <= process.end_time
-            for other in captured
-        )
+        and not follows_rolling_restart(process)
     ]
 
 
+def read_distinct_processes(files: Sequence[Path]) -> list[RecordedProcess]:
+    """Return the longest record of each process, ordered by node and start time."""
+    records = [process for path in sorted(files) for process in read_processes(path)]
+    records.sort(key=lambda process: process.end_time)
+    # Result archives round times to milliseconds.
+    processes = {(process.node, round(process.start_time * 1000)): process for process in records}
+    return [processes[key] for key in sorted(processes)]
+
+
 def read_processes(path: Path) -> list[RecordedProcess]:
-    """Return the processes of a history, or an empty list for any other file."""
+    """Return the processes of a history or result archive, or an empty list for other files."""
+    if is_results_archive(path) and has_foreign_content(path):
+        return []
     processes: list[RecordedProcess] = []
     current_processes: dict[str, RecordedProcess] = {}
-    with path.open("rb") as file:
+    with open_history(path) as file:
         if file.read(len(ENTRY_PREFIX)) != ENTRY_PREFIX:
             return []
         file.seek(0)

@@ -162,6 +162,17 @@ def is_results_archive(path: Path) -> bool:
     return path.suffix.lower() == RESULTS_SUFFIX
 
 
+def has_foreign_content(path: Path) -> bool:
+    """Return whether `path` is a readable xz stream of other data, such as a rotated log."""
+    first_key = msgspec.msgpack.encode(ArchiveHeader.__struct_fields__[0])
+    try:
+        with lzma.open(path) as file:
+            # The first byte is the header of the MessagePack map.
+            return file.read(1 + len(first_key))[1:] != first_key
+    except (lzma.LZMAError, EOFError):
+        return False
+
+
 def read_results(path: Path) -> NodeResults:
     try:
         encoded = lzma.decompress(path.read_bytes())
