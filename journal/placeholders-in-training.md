@@ -18,6 +18,8 @@ A placeholder of 0 has no such gap, and was still trained on. A device is now al
 repeats in one or two runs.
 
 **Cost.** One sort and a few passes over each window per signature, update and score. Zeros that lie mostly on a
-weekend stay, since a factory's first shutdown gives the same readings.
+weekend stay until the load has run at that time a week earlier or later. No rule can remove them sooner: ten days from
+a Monday, with 0 kW on Saturday from 02:00 to 08:00, come both from a dropout and from a plant with weekly maintenance,
+whose cluster must learn them. That case of `test_weekend_zeros_are_a_gap_in_updates` is expected to fail.
 
 **Test.** `tests/learning/test_training_faults.py`.

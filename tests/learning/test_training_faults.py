@@ -41,10 +41,26 @@ def test_a_first_weekend_shutdown_stays_in_updates():
     assert updates[0] != updates[1]
 
 
-@pytest.mark.xfail(strict=True, reason="a first weekend shutdown gives the same readings")
-def test_weekend_zeros_are_a_gap_in_updates():
-    loads, updates = generate_loads(1, days=10), []
+def test_two_weekend_shutdowns_stay_in_updates():
+    loads, updates = generate_loads(1, days=17), []
     for value in (0, np.nan):
-        loads[0, 5 * 96 + 8 :][:24] = value
+        loads[0, np.arange(17 * 96) // 96 % 7 >= 5] = value
+        updates += create_workload(create_buffer(loads.copy())).compute_updates([0], None, 1)
+    assert updates[0] != updates[1]
+
+
+FIRST_WEEKEND_XFAIL = pytest.mark.xfail(
+    strict=True, reason="a first weekend shutdown gives the same readings"
+)
+
+
+@pytest.mark.parametrize(
+    ("days", "fault_day"),
+    [pytest.param(10, 5, marks=FIRST_WEEKEND_XFAIL), (13, 5), (13, 12), (28, 20)],
+)
+def test_weekend_zeros_are_a_gap_in_updates(days, fault_day):
+    loads, updates = generate_loads(1, days), []
+    for value in (0, np.nan):
+        loads[0, fault_day * 96 + 8 :][:24] = value
         updates += create_workload(create_buffer(loads.copy())).compute_updates([0], None, 1)
     assert updates[0] == updates[1]

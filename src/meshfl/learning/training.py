@@ -35,8 +35,11 @@ def remove_batch_placeholders(batch: SeriesBatch, horizon: int) -> None:
     for row in np.union1d(high_rows, np.flatnonzero(is_dropout.any(axis=1))):
         calendar, values = build_batch_calendar(batch, horizon), batch.values[row]
         is_working_day = calendar.step_day_types[: len(values)] == 0
-        # A young cluster must learn its members' first weekend shutdown.
-        if row not in high_rows and is_working_day[is_dropout[row]].mean() < 0.5:
+        # A cluster must learn a weekend shutdown, unless the load runs a week earlier or later.
+        week_steps = 7 * calendar.slot_count
+        is_running = np.pad(~is_working_day & ~is_dropout[row] & (values == values), week_steps)
+        is_disproved = is_working_day | is_running[: len(values)] | is_running[2 * week_steps :]
+        if row not in high_rows and is_disproved[is_dropout[row]].mean() < 0.5:
             continue
         if np.isfinite(rounded := round_readings(values)).any():
             loads = remove_placeholders(rounded, calendar.slot_count, is_working_day)
