@@ -57,3 +57,10 @@ hour and 0.91 after two. It was removed:
 | A cap on a lone reading's evidence | A spike of 3 times the peak still moved the median household by 2.5 times its mean load |
 | No limit at the readings since the step | 3% more RMSE: a running appliance was taken for the base load |
 | Evidence from the size of the first jump, or thresholds from the device's history | No gain at equal error |
+
+## Why no rule is right for both
+
+A household that usually draws 0.5 kW from 18:00 to 21:00 draws 1.5 kW from 18:00 to 20:00. If its load has tripled, the next
+hour has 1.5 kW. If a 1 kW appliance ran for two hours, it has 0.5 kW. The readings up to 20:00 are the same, so no
+forecast is within 20% of both. A rule can only move the error to the appliance, which is the more frequent case.
+This does not apply to a step that has lasted for a day.

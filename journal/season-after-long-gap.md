@@ -31,3 +31,6 @@ A transform at long gaps alone was not measured.
 
 One day cannot decide in any case. A site with a solar peak of 100 kW resumes with a day of 20 kW. In winter its next
 day has 20 kW, and after a cloudy summer day 100 kW.
+The same pair exists for any number of days that an overcast spell can last: three days of 20 kW precede 20 kW in winter,
+and 100 kW after the spell. Only the date and the site's climate differ, and a device has no readings of the previous year.
+A prior from the gap's length could lower the mean error, but cannot be right for both.

@@ -28,6 +28,7 @@ from meshfl.learning.calendar import DAY_TYPE_COUNT, Calendar, count_slots
 from meshfl.learning.levels import compute_day_factors, find_episodes
 from meshfl.learning.placeholders import (
     count_required_runs,
+    find_rescaled_days,
     is_error_code,
     recurs_daily,
     recurs_weekly,
@@ -105,7 +106,10 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
     days = np.full((-(-HISTORY_STEPS // slot_count), slot_count), np.nan, np.float32)
     is_working_day = calendar.step_day_types[: len(values)] == 0
     days.flat[-len(values) :] = remove_placeholders(values, slot_count, is_working_day)
-    day_factors = compute_day_factors(days)
+    # The rest of a day in which a wrong scale starts or ends does not show that day's level.
+    is_rescaled = np.zeros(days.shape, np.bool_)
+    is_rescaled.ravel()[-len(values) :][find_rescaled_days(values, slot_count)] = True
+    day_factors = compute_day_factors(np.where(is_rescaled.any(axis=1)[:, None], np.nan, days))
     loads = (days * day_factors[:, None]).ravel()[-len(values) :]
     screened = _remove_faults(loads, _select_fault_multiple(loads, slot_count))
     loads = _restore_habits(screened, loads, np.zeros(len(loads), np.bool_), slot_count)
@@ -160,7 +164,8 @@ def _select_medians(days: Floats, reference: Floats) -> Floats:
     """Return the median of `days`, [day, slot].
 
     Of two readings, the lower one counts. As far as they differ more than in the adjacent two
-    hours, `reference` decides, shifted to their level in those hours.
+    hours, `reference` decides, shifted to their level in those hours. That level is also the limit
+    where it fits the higher readings twice as well as the shape of `reference` does.
     """
     medians, is_tie = select_ranked(days, 0.5), (days == days).sum(axis=0) == 2
     if not is_tie.any():
@@ -168,12 +173,21 @@ def _select_medians(days: Floats, reference: Floats) -> Floats:
     slot_count, highest = days.shape[1], np.fmax.reduce(days)
     radius = max(slot_count // 12, 1)
 
-    def select_adjacent(series: Floats, fraction: float) -> Floats:
+    def stack_adjacent(series: Floats) -> Floats:
         padded = series.take(range(-radius, slot_count + radius), axis=1, mode="wrap")
-        return select_ranked(stack_shifts(padded, 2 * radius + 1).reshape(-1, slot_count), fraction)
+        return stack_shifts(padded, 2 * radius + 1).reshape(-1, slot_count)
+
+    def select_adjacent(series: Floats, fraction: float) -> Floats:
+        return select_ranked(stack_adjacent(series), fraction)
+
+    def sum_deviations(series: Floats) -> Floats:
+        deviations = stack_adjacent(series[None]) - select_adjacent(series[None], 0.5)
+        return np.asarray(np.nansum(np.abs(deviations), axis=0))
 
     # A fraction under 0.5 selects the lower day's level if the days differ throughout.
     expected = reference + select_adjacent(days - reference, 0.4)
+    is_flat = 2 * sum_deviations(highest) < sum_deviations(highest - reference)
+    np.minimum(expected, select_adjacent(days, 0.4), out=expected, where=is_flat)
     limits = highest - select_adjacent((highest - medians)[None], 0.5)
     return np.where(is_tie, np.maximum(np.minimum(expected, limits), medians), medians)
 

@@ -10,11 +10,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from meshfl.learning.arrays import Floats, compute_median_of_three, count_steps, select_ranked
+from meshfl.learning.levels import MAX_FACTOR
 from meshfl.learning.shifts import MIN_STEP_RATIO
 
 # An error code, and under a day of readings at a wrong scale, exceed the others by this factor.
 _MIN_FAULT_RATIO = 3.0
 _WEEK_DAYS = 7
+# This many days outlast a weekend, and so show a device's level.
+_LEVEL_DAYS = 3
+# Days at a wrong scale have at least this correlation with the mean day before them.
+_MIN_SHAPE_CORRELATION = 0.9
+# Under this share of their readings has the earlier scale, and this many such readings end them.
+_MAX_VALID_SHARE = 0.1
+_MIN_VALID_COUNT = 2
 
 _Mask = NDArray[np.bool_]
 
@@ -26,15 +34,79 @@ def remove_placeholders(
 
     Without `is_working_day`, [step], under a day at a wrong scale is no fault.
     """
+    values = values.copy()
+    values[find_rescaled_days(values, slot_count)] = np.nan
     (steps,) = (values == values).nonzero()
     stop = np.flatnonzero(values[steps] != values[steps[-1]]).max(initial=-1) + 1
-    steps, values = steps[:stop], values.copy()
+    steps = steps[:stop]
     if is_working_day is None:
         is_working_day = np.zeros(len(values), np.bool_)
     while (is_fault := _find_fault(values, steps, slot_count, is_working_day)) is not None:
         values[steps[is_fault]] = np.nan
         steps = steps[~is_fault]
     return values
+
+
+def has_suspect_level(values: Floats, slot_count: int) -> bool:
+    """Return whether the mean of the newest days of `values` is far above the oldest days' peak."""
+    lasting = _list_lasting_magnitudes(values)
+    newest = lasting[-_LEVEL_DAYS * slot_count :]
+    return bool(newest.sum() > len(newest) * _compute_fault_threshold(lasting, slot_count))
+
+
+def has_ended_fault(values: Floats, slot_count: int) -> bool:
+    """Return whether remove_placeholders removes a level over MAX_FACTOR times the rest."""
+    peak, screened_peak = (
+        _list_lasting_magnitudes(series).max(initial=0)
+        for series in (values, remove_placeholders(values, slot_count))
+    )
+    return bool(peak > MAX_FACTOR * screened_peak)
+
+
+def _list_lasting_magnitudes(values: Floats) -> Floats:
+    return compute_median_of_three(np.abs(values[None, values == values]))[0, 2:]
+
+
+def _compute_fault_threshold(magnitudes: Floats, slot_count: int) -> float:
+    """Return a multiple of the peak in the oldest quarter, or at least days, of `magnitudes`."""
+    oldest = magnitudes[: max(len(magnitudes) // 4, _LEVEL_DAYS * slot_count)]
+    return _MIN_FAULT_RATIO * float(oldest.max(initial=0))
+
+
+def find_rescaled_days(values: Floats, slot_count: int) -> slice:
+    """Return an ended range of over a day that repeats the earlier days at a far higher scale.
+
+    If a load reaches 0 each day, its magnitudes alone show such a range as a daily habit.
+    """
+    magnitudes = np.abs(values)
+    threshold = _compute_fault_threshold(magnitudes[values == values], slot_count)
+    (high_steps,) = (magnitudes > threshold).nonzero()
+    if not len(high_steps) or np.ptp(high_steps) < slot_count:
+        return slice(0)
+    steps = slice(high_steps[0], high_steps[-1] + 1)
+    usual = _compute_mean_day(magnitudes, slice(steps.start), slot_count)
+    scaled = _compute_mean_day(magnitudes, steps, slot_count)
+    covariance = np.mean((usual - usual.mean()) * (scaled - scaled.mean()))
+    if (
+        scaled.mean() < MAX_FACTOR * usual.mean()
+        or covariance <= _MIN_SHAPE_CORRELATION * usual.std() * scaled.std()
+    ):
+        return slice(0)
+    # An idle load does not show its scale, so only the hours above the daily mean count.
+    expected = np.resize(usual, len(values))
+    is_active = (expected > usual.mean()) & (magnitudes > expected / _MIN_FAULT_RATIO)
+    is_valid = is_active & (magnitudes <= threshold)
+    is_unbroken = is_valid[steps].sum() < _MAX_VALID_SHARE * is_active[steps].sum()
+    has_ended = is_valid[steps.stop :].sum() >= _MIN_VALID_COUNT
+    return steps if is_unbroken and has_ended else slice(0)
+
+
+def _compute_mean_day(values: Floats, steps: slice, slot_count: int) -> Floats:
+    """Return the mean of `values[steps]` for each slot, or 0 for a slot without readings."""
+    indexes = np.arange(len(values))[steps][np.isfinite(values[steps])]
+    sums = np.bincount(indexes % slot_count, values[indexes], slot_count)
+    counts = np.bincount(indexes % slot_count, minlength=slot_count)
+    return np.asarray(sums / np.maximum(counts, 1), np.float32)
 
 
 def find_suspect_rows(values: Floats) -> NDArray[np.intp]:
