@@ -21,3 +21,14 @@ shown it.
 
 **Test.** `tests/learning/test_forecast_properties.py`, and `test_a_timer_load_that_starts_early_is_no_step`
 in `tests/learning/test_forecast_faults.py`.
+
+## Replay against 0.3.0
+
+[The table](../docs/serving.md#replay-of-real-meters) was measured on ac976e6 with the fixes for
+[ended faults](fit-outlasts-placeholder.md), weekend zeros and flat weekends. It preceded only the rule for the
+[first and last day at a wrong scale](wrong-scale-on-idle-loads.md). A scan of every twelfth step found no such range in either data set.
+No error is over 0.5% higher than in 0.3.0. The buildings' coverage is 0.8 points lower on days 1 and 2, and 1.0 points
+(1.3% of its value) lower on days 3 to 10.
+
+Against ac976e6, two of the households' 2.5 million forecasts are worse by over 10% of the device's peak, and two better. The worst is
+up to 10 kW for 0.2 kW, instead of 1.8 kW, on a sensor's eighth day.
