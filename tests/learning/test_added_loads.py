@@ -67,7 +67,7 @@ def test_a_transfer_on_the_second_weekend_adds_no_schedule():
 def test_a_working_day_does_not_confirm_the_first_hour_of_a_weekend_transfer():
     loads = generate_office(96)[: 13 * 96 + 72]
     loads[int(12.7 * 96) :] += 40
-    # The fit of device 0 ends before Sunday's daytime, with two readings for the transfer's first hour.
+    # The fit of device 0 has two readings for the transfer's first hour.
     np.testing.assert_allclose(forecast_histories([loads], "local")[0, 0], 60, rtol=0.2)
 
 
