@@ -109,7 +109,9 @@ def fit_band(values: Floats, calendar: Calendar) -> Records:
     # The rest of a day in which a wrong scale starts or ends does not show that day's level.
     is_rescaled = np.zeros(days.shape, np.bool_)
     is_rescaled.ravel()[-len(values) :][find_rescaled_days(values, slot_count)] = True
-    day_factors = compute_day_factors(np.where(is_rescaled.any(axis=1)[:, None], np.nan, days))
+    day_factors = compute_day_factors(
+        np.where(is_rescaled.any(axis=1, keepdims=True), np.nan, days)
+    )
     loads = (days * day_factors[:, None]).ravel()[-len(values) :]
     screened = _remove_faults(loads, _select_fault_multiple(loads, slot_count))
     loads = _restore_habits(screened, loads, np.zeros(len(loads), np.bool_), slot_count)
