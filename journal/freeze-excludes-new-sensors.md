@@ -1,16 +1,14 @@
-# A freeze kept new sensors out of their own cluster
+# A freeze keeps new sensors out of their own cluster
 
-**Found by** an independent test of freezes: `freeze_sends_new_sensors_to_wrong_cluster`.
+**Open.** Found by an independent test of freezes: `freeze_sends_new_sensors_to_wrong_cluster`.
 
 **Symptom.** Six of 16 new sensors stayed in a cluster of another kind for the whole freeze of their own.
 
 **Cause.** A signature of two days is often an outlier, which a frozen cluster excludes. The sensor was then an established member elsewhere.
 
-**Fix.** It stays a default member while any other cluster is frozen, and enters one once a signature fits.
+**Undone attempt.** It stayed a default member while any other cluster was frozen, and entered one once a signature fitted. An independent test of
+clustering then found that a whole cluster of such members dissolved when it returned from a cut, which ended its chain.
 
 **Failed attempt.** Keeping that state only while the nearest cluster is carried left all six misplaced, presumably since a repartition gives their new clusters landmarks near them.
 
-**Cost.** Until then, it trains and forecasts in another cluster: 6 sensors at 2.25 days, 2 at 4 days and none at 8.
-A sensor that starts during a freeze may drift into the frozen cluster.
-
-**Test.** `test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits` in `tests/simulator/test_drifting_clusters.py`.
+**Test.** `test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits` in `tests/simulator/test_drifting_clusters.py` is an expected failure.

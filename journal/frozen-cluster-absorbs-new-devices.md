@@ -7,10 +7,14 @@ the majority of a cluster that was cut off, and took its chain.
 
 **Cause.** Only a device that had started without a signature was tested for its fit. Any other was an established member at once.
 
-**Fix.** An uncounted outlier ignores the landmarks of carried clusters, like a member with its first signature.
+**Fix.** An uncounted device that joins a frozen cluster is treated like one with its first signature: it leaves if it is an outlier.
 
-**Failed attempt.** Testing the fit after the join is too late for an absent cluster, to which the joiners have given a majority by then.
+**Still open** for an absent cluster, also if the new sensors have no history yet. Testing the fit after the join is too late, because the joiners have
+given it a majority by then. Keeping outliers out was tried and undone: an independent test of clustering found that a new district of the same kind
+then formed its own cluster, whose identifier won the merge and ended the older chain.
 
-**Cost.** A new device of that cluster's kind joins another while it is an outlier. Another kind within the outlier radius still enters.
+**Cost.** An outlier spends one epoch in the frozen cluster. A new device of that cluster's kind leaves too if the kind has drifted
+beyond the frozen landmarks' outlier radius, and another kind within that radius stays until the resume.
 
-**Test.** `test_a_carried_cluster_gets_only_the_new_members_that_fit_it` in `tests/simulator/test_drifting_clusters.py`.
+**Test.** `test_a_carried_cluster_gets_only_the_new_members_that_fit_it` in `tests/simulator/test_drifting_clusters.py`. Its cases without a
+freeze, and `test_sensors_without_history_take_no_absent_chain`, are expected failures.

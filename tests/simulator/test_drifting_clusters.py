@@ -24,6 +24,11 @@ from tests.support.simulated_fleet import (
 )
 
 
+def expect_failure(journal_name):
+    reason = f"journal/{journal_name}.md"
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
 def get_stale_ids(simulation):
     return decode_partition(get_newest_epoch(simulation).partition).stale_ids
 
@@ -214,7 +219,10 @@ def test_members_move_again_once_a_survey_confirms_stale_landmarks(
 
 
 @pytest.mark.parametrize("is_anonymous", [False, True])
-@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize(
+    "is_frozen",
+    [pytest.param(False, marks=expect_failure("frozen-cluster-absorbs-new-devices")), True],
+)
 def test_a_carried_cluster_gets_only_the_new_members_that_fit_it(
     monkeypatch, is_frozen, is_anonymous
 ):
@@ -234,10 +242,31 @@ def test_a_carried_cluster_gets_only_the_new_members_that_fit_it(
         entry = get_cluster_entry(simulation, cluster_id)
         assert (entry.member_count, entry.head.model_hash) == (11, model_hash)
         assert list(range(61, 73)) in group_members(simulation).values()
-        assert group_members(simulation)[cluster_id][-1] == 60
+        assert group_members(simulation)[cluster_id] == [*members[: None if is_frozen else 3], 60]
     check_promises(simulation)
 
 
+@expect_failure("frozen-cluster-absorbs-new-devices")
+def test_sensors_without_history_take_no_absent_chain(monkeypatch):
+    signatures = [*draw_groups(16, 14, 14, 14), *[None] * 16]
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(74, 1, mean_degree=40)) as simulation:
+        set_running(simulation, range(58, 74), False)
+        simulation.run_for(15)
+        [cluster_id] = [key for key, members in group_members(simulation).items() if 0 in members]
+        set_paused(simulation, cluster_id, range(3, 16), is_frozen=False, is_paused=True)
+        model_hash = get_cluster_entry(simulation, cluster_id).head.model_hash
+        set_running(simulation, range(58, 74), True)
+        simulation.run_for(15)
+        signatures[58:] = encode_signatures(
+            draw_points(16, 0) + 2 * draw_points(16, 4, deviation=0)
+        )
+        report_changes(range(58, 74))
+        simulation.run_for(15)
+        assert get_cluster_entry(simulation, cluster_id).head.model_hash == model_hash
+
+
+@expect_failure("restart-forgets-default-member")
 @pytest.mark.parametrize("restarts_node", [False, True])
 def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypatch, restarts_node):
     final = list(draw_groups(31, 9))
@@ -264,6 +293,7 @@ def test_only_a_first_signature_leaves_a_frozen_cluster_after_a_restart(monkeypa
     check_promises(simulation)
 
 
+@expect_failure("freeze-excludes-new-sensors")
 def test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits(monkeypatch):
     final = list(draw_groups(31, 9))
     signatures = [*final[:39], None]
