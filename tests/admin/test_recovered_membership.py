@@ -1,0 +1,42 @@
+"""The cluster of a drifted member of a frozen cluster after `meshfl recover`."""
+
+import pytest
+from pyroaring import BitMap
+
+from meshfl.admin.recovery import _restrict_member_table
+from meshfl.clustering.assignment import assign_cluster
+from meshfl.clustering.membership import Membership
+from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.protocol.policy import Policy
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch
+from tests.clustering.point_clouds import draw_groups, summarize_fleet
+
+EXPECTED_FAILURE = pytest.mark.xfail(
+    strict=True, reason="journal/recover-excludes-lost-members-of-frozen-cluster.md"
+)
+
+
+@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=EXPECTED_FAILURE)])
+def test_a_frozen_cluster_keeps_a_drifted_member(is_lost):
+    partition = plan_partition(summarize_fleet(draw_groups(100, 100)), None)
+    cluster_ids, [signature] = decode_partition(partition).cluster_ids, draw_groups(0, 0, 1)
+    frozen_id, is_outlier = assign_cluster(partition, signature, None)
+    assert is_outlier
+    frozen_index = cluster_ids.index(frozen_id)
+    roster = BitMap(range(int(is_lost), 200))
+    table = _restrict_member_table(bytes([frozen_index, 1 - frozen_index] * 100), roster)
+    entries = tuple(
+        ClusterEntry(Version(cluster_id), table.count(index), answered_count=table.count(index))
+        for index, cluster_id in enumerate(cluster_ids)
+    )
+    policy = Policy(freeze_exceptions=(frozen_id,))
+    epoch = build_epoch(5, roster, partition, entries, policy=policy, member_table=table)
+    membership = Membership(0, None, epoch)
+    membership.set_signature(signature)
+    membership.apply_rule(epoch)
+    assert membership.cluster_id == frozen_id
+    # The next epoch counts the device.
+    table = bytes([frozen_index]) + table[1:]
+    epoch = build_epoch(6, range(200), partition, entries, policy=policy, member_table=table)
+    membership.apply_rule(epoch)
+    assert membership.choose_target(epoch) is None
