@@ -12,7 +12,8 @@ at those posts, in spite of current ones.
 **Failed attempt.** Comparing the file's end with the time of the node's last post erred both ways. A slow clock with a late post and a gap was taken for a
 corrected file. An independent test of forecasts found that a file corrected hours after the last post was taken for a slow clock.
 Comparing only the ends then took a corrected file that had grown for the former one, as another independent test found. Requiring both signs
-hid the posts of a slow clock again. The node now notices when the file ends earlier, and stores that with its next post.
+hid the posts of a slow clock again. So did remembering that the file once ended earlier, after one poll during a rewrite. Now the rule
+for a corrected clock applies: the device's own new, current load resets the stored end.
 
 **Cost.** One more read of the log per lookup of the usable range, for a device whose file ended within a week, and one more row per future post.
 
@@ -20,7 +21,7 @@ hid the posts of a slow clock again. The node now notices when the file ends ear
 forecasts are stale. A slow clock that has passed the file's end and then stored a late post has the same file, log and clock. Setting them aside hid acknowledged
 readings with `stale: false`, which is worse.
 
-That notice is also lost if the node restarts without any post, after the corrected file has grown past its former end
+They are also used if the corrected file reaches its former end before the device posts a current load
 (`test_a_corrected_file_is_remembered_without_a_post`).
 
 **Tests.** `test_a_corrected_history_file_sets_future_posts_aside`, `test_a_slow_clock_is_not_taken_for_a_corrected_file`.

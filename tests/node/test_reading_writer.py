@@ -509,6 +509,8 @@ async def test_a_file_that_grows_under_a_slow_clock_hides_no_post(tmp_path, monk
     async with ReadingNode(tmp_path / "store") as node:
         await node.post_readings(0, [FIRST_TIMESTAMP + DAY], [1])
         grown = Series(FIRST_TIMESTAMP // 900 - 959, HISTORIES[0].values)
+        # One poll reads the file while it is rewritten.
+        node.buffer.replace_histories({"0": grown._replace(values=grown.values[:500])})
         node.buffer.replace_histories({"0": grown})
         now = FIRST_TIMESTAMP + 3600
         await node.post_readings(1, [FIRST_TIMESTAMP - DAY], [1])

@@ -88,8 +88,6 @@ class ReadingLog:
         self._submitted_newest_us: dict[int, int] = {}
         # By slot.
         self._admitting_history_ends: dict[int, int] = {}
-        # The slots whose rows the next post resets.
-        self._replaced_history_slots: set[int] = set()
         for prefix in (_CLOCK_KEY, _ADMISSION_KEY):
             self.add_clock_rows(dict(store.scan_prefix(prefix)) if store else {})
         # The journal rows whose entries were added and which are not deleted yet.
@@ -123,20 +121,12 @@ class ReadingLog:
         value = _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)
         return {_CLOCK_KEY + slot.to_bytes(4): value}
 
-    def check_admitting_history(self, device: int, history_end: int) -> bool:
-        """Return whether the device's history admitted a future reading, and has only grown since.
+    @property
+    def has_admission_rows(self) -> bool:
+        return bool(self._admitting_history_ends)
 
-        An earlier `history_end` is remembered, because a corrected history grows too.
-        """
-        slot = self._get_slot(device)
-        admitting_end = self._admitting_history_ends.get(slot, 0)
-        if admitting_end and 0 <= history_end < admitting_end:
-            self._replaced_history_slots.add(slot)
-        return 0 < admitting_end <= history_end and slot not in self._replaced_history_slots
-
-    def build_replaced_history_rows(self) -> dict[bytes, bytes]:
-        slots = self._replaced_history_slots
-        return {_ADMISSION_KEY + slot.to_bytes(4): bytes(8) for slot in slots}
+    def get_admitting_history_end(self, device: int) -> int:
+        return self._admitting_history_ends.get(self._get_slot(device), 0)
 
     def build_admission_row(self, device: int, history_end: int) -> dict[bytes, bytes]:
         """Record that a history which ends at `history_end` has admitted a future reading."""
@@ -148,7 +138,6 @@ class ReadingLog:
             if key.startswith(_ADMISSION_KEY):
                 slot = int.from_bytes(key.removeprefix(_ADMISSION_KEY))
                 self._admitting_history_ends[slot] = int.from_bytes(value)
-                self._replaced_history_slots.discard(slot)
             elif slot_bytes := key.removeprefix(_CLOCK_KEY):
                 # Earlier rows can have a third field.
                 correction = ClockCorrection(*_CORRECTION_FORMAT.unpack_from(value))

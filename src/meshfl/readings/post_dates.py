@@ -62,7 +62,7 @@ def find_logged_range(
 
     gap_start_us = now_us
     if not is_set_back:
-        is_same_file = log.check_admitting_history(device, history_end)
+        is_same_file = 0 < log.get_admitting_history_end(device) <= history_end
         if is_same_file or accepted == usable or not has_reading(usable.stop, accepted.stop):
             return accepted
         # A former file may have admitted those readings. Earlier ones show only a sender's skew.
@@ -75,19 +75,36 @@ def find_logged_range(
 
 
 def build_admission_rows(
-    log: ReadingLog, entries: Entries, get_history_end: Callable[[int], int], now: float
+    log: ReadingLog,
+    entries: Entries,
+    get_history_end: Callable[[int], int],
+    step_seconds: int,
+    now: float,
 ) -> dict[bytes, bytes]:
     """Return a row for each device whose `entries` only a history that ends after `now` admits.
 
-    Also return the rows of such histories that have since been replaced.
+    A new, current load shows that the history was wrong and not the clock, and resets the row.
     """
-    limit = now + MAX_CLOCK_SKEW_SECONDS
-    is_future = entries["timestamp_us"] > limit * MICROSECONDS_PER_SECOND
-    rows = log.build_replaced_history_rows()
-    for device in set(entries["device"][is_future & ~np.isnan(entries["load_kw"])].tolist()):
+    limit, current = now + MAX_CLOCK_SKEW_SECONDS, _compute_current_range(step_seconds, now)
+    loads = entries[~np.isnan(entries["load_kw"])]
+    rows: dict[bytes, bytes] = {}
+    for device, records in split_entries(loads) if log.has_admission_rows else ():
+        readings = np.frombuffer(records, READING_TYPE)
+        if log.get_admitting_history_end(device) and _follows_clock(
+            log, device, readings, current, now
+        ):
+            rows |= log.build_admission_row(device, 0)
+    for device in set(loads["device"][loads["timestamp_us"] >= current.stop].tolist()):
         if (history_end := get_history_end(device)) > limit:
             rows |= log.build_admission_row(device, int(history_end))
     return rows
+
+
+def _compute_current_range(step_seconds: int, now: float) -> range:
+    return range(
+        int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
+        int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1,
+    )
 
 
 def build_clock_rows(
@@ -98,10 +115,7 @@ def build_clock_rows(
         return build_clock_row(now)
     rows: dict[bytes, bytes] = {}
     is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
-    current = range(
-        int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
-        int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1,
-    )
+    current = _compute_current_range(step_seconds, now)
     for device, records in split_entries(entries[~np.isnan(entries["load_kw"])]):
         if not ((correction := log.get_clock_correction(device)) or is_set_back):
             continue

@@ -61,7 +61,9 @@ class ReadingWriter:
         if self._count_excess_readings() > MAX_BACKLOG_READINGS:
             await self.wait_for_compaction()
         clock_rows = build_clock_rows(self._log, entries, self._buffer.step_seconds, now)
-        clock_rows |= build_admission_rows(self._log, entries, self._buffer.get_history_end, now)
+        clock_rows |= build_admission_rows(
+            self._log, entries, self._buffer.get_history_end, self._buffer.step_seconds, now
+        )
         journal_entries = self._log.build_journal_entries(entries)
         rows = clock_rows | {build_journal_key(self._next_sequence): journal_entries.tobytes()}
         self._next_sequence += 1
