@@ -196,6 +196,8 @@ def test_an_export_title_with_further_fields_needs_a_flag(tmp_path, title):
         "Generated: January 20, 2025",
         "Exported: 20.01.2025 08:15",
         "Export vom 13.01.2025",
+        "Exported 20.01.2025 14.30.05",
+        "Generated 2025-01-20, Version 3.2.1",
         "PV: none",
         "Load in kW (negative = export)",
         "Tariff: Solar export",

@@ -44,8 +44,9 @@ _METER_EXPORT = re.compile(r"(?i)(meter|lastgang)[\W_]*export")
 # As in "Generated on 2025-01-20". With a second date, the line may state the period of the values.
 _CREATION_LABEL = re.compile(
     r"(?i)^\W*((generated|produced|exported|exportiert|erzeugt)\b|export vom\b)"
-    r"(?=\W*((on|at|am) +)?(\d+[./-]\d+[./-]\d++|\d\d?\.? \w+ 20\d\d|\w+ \d\d?, 20\d\d)"
-    r"(?!.*(\d[./-]\d+[./-]|\b20\d\d)))"
+    r"(?=\W*((on|at|am) +)?(\d+[./-]\d+[./-]\d++(-\d\d\b)*+|"
+    r"\d\d?\.? \w+ 20\d\d|\w+ \d\d?, 20\d\d)"
+    r"(?!.*((-|\u2013|\bto|\bbis) *\d+[./-]\d+[./-]|\b20\d\d)))"
 )
 _SIGN_CONVENTION = re.compile(r"(?i)\b(negative?|minus)( values| werte)? *[=:][^=:;,|\t()]*")
 _VERSION_WORDS = r"firmware\w*|software|fw|sw|\w*version|ver|revision|release|build"
