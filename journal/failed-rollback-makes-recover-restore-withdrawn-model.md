@@ -9,8 +9,10 @@ withdrawn one from an older disk.
 
 **Fix.** If the head's model is lost, `recover` considers every signed rollback of the cluster, newest first, also under a former
 identifier. It skips those that a disk records as failed. A model that an older disk shows to precede the rollback yields to its target.
+A further independent test found that two rollbacks to one version compared equal, so a disk must also know the later one's change.
 
 **Cost.** A failed rollback counts as committed if a later one erased its outcome on every surviving disk. Its target can then be
-selected, but only if the head's model is lost.
+selected, but only if the head's model is lost. The disks are the same as after a committed one, so the safer reading applies
+(`test_a_rollback_that_failed_twice_selects_no_model` is an expected failure).
 
 **Test.** `tests/admin/test_displaced_rollbacks.py`.

@@ -70,6 +70,7 @@ def build_generation(rollback_versions):
         pytest.param([(2, True), (1, False)], {1: [7]}, 7, id="trained_since"),
         pytest.param([(2, True)], {1: [4]}, 2, id="witness_of_withdrawn"),
         pytest.param([(2, True), (1, False)], {2: [4]}, 2, id="witness_after_failure"),
+        pytest.param([(2, True), (2, True)], {1: [7]}, 2, id="committed_twice"),
         pytest.param([(2, False)], {}, 4, id="only_failed"),
         pytest.param([(2, False), (1, False)], {1: []}, 4, id="failure_on_older_disk"),
     ],
@@ -106,6 +107,13 @@ def test_only_a_rollback_that_had_a_model_excludes_the_added_head(first_model, e
     head, survivors = Version("gnew-1", model_hash=first_model), [build_survivor(Policy(), 4, 9)]
     generations = [build_generation({"c1": (7,)})]
     assert recovered_models._find_origin(head, Policy(), survivors, generations) == expected_source
+
+
+@pytest.mark.xfail(strict=True, reason="a committed rollback whose repetition fails looks the same")
+def test_a_rollback_that_failed_twice_selects_no_model():
+    directives, policies = apply_rollbacks((2, False), (2, False))
+    survivors = [build_survivor(policies[0], 2, 3, 4), build_survivor(policies[-1])]
+    assert recovered_models.select_source(HEAD, policies[-1], survivors, [], directives)[0] == 4
 
 
 @pytest.mark.xfail(strict=True, reason="journal/recover-takes-withdrawn-model-of-witness.md")

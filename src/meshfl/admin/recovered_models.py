@@ -43,7 +43,15 @@ def _list_sources(
     for item in reversed(policy.rollbacks):
         if item.cluster_id == head.cluster_id and item.state == "committed":
             # The newest model of an older disk may be the one that the operator has withdrawn.
-            informed = [s for s in survivors if item in s.epoch.record.policy.rollbacks]
+            directive = Rollback(item.cluster_id, item.version)
+            sequences = [n for n, linked in directives.items() if linked.directive == directive]
+            sequence = max((n for n in sequences if n < policy.change_count), default=-1)
+            informed = [
+                survivor
+                for survivor in survivors
+                if item in (known := survivor.epoch.record.policy).rollbacks
+                and known.change_count > sequence
+            ]
             yield _find_after_rollback(item, informed, survivors)
     yield _find_unwithdrawn(head.cluster_id, policy, survivors, directives)
     # An earlier recovery may have lacked the disks that hold the model under a former identifier.
