@@ -74,6 +74,13 @@ def test_only_a_complete_rolling_restart_ends_the_capture(
     assert start_times == expected_start_times
 
 
+@pytest.mark.xfail(strict=True, reason="only the direct successor of a captured process is exempt")
+def test_a_crash_during_the_removal_of_captures_is_exempt(tmp_path):
+    crashed = [(10, 14, True), (15, 17, False), (18, 30, False)]
+    files = write_histories(tmp_path, [crashed, [(10, 20, True), (21, 30, False)]], [".jsonl"])
+    assert find_uncaptured_processes(files) == []
+
+
 @pytest.mark.parametrize("content", [b"", b"a line of a rotated log\n"])
 def test_a_compressed_log_is_no_archive(tmp_path, content):
     path = tmp_path / "node.log.1.xz"

@@ -8,6 +8,7 @@ import pytest
 
 from meshfl.faults.actions import NodeConditions, SetConditions, SetDeviceRunning
 from meshfl.protocol.history import Save, WaveEnd
+from meshfl.protocol.policy import Rollback, SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import plan_fleet
@@ -187,3 +188,23 @@ def test_rounds_stop_waiting_for_a_cluster_whose_slow_disks_fill_up_or_freeze(co
         counts = count_saved_versions(simulation, 100)
         assert counts[cluster_id] == 0 and max(counts.values()) >= 99
     check_promises(simulation)
+
+
+FROZEN_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/cluster-on-slow-disks.md"
+)
+
+
+@pytest.mark.parametrize("write_seconds", [0, pytest.param(0.5, marks=FROZEN_XFAIL)])
+def test_a_frozen_cluster_on_slow_disks_commits_a_rollback(write_seconds):
+    with start_simulation(SMALL_NODE_FLEET) as simulation:
+        simulation.run_for(4)
+        saves = [entry.event for entry in collect_entries(simulation, 3.5, Save)]
+        cluster_id, nodes = find_nodes_of_cluster_majority(simulation)
+        version = min(save.version for save in saves if save.cluster_id == cluster_id)
+        simulation.issue_directive(0, SetFrozen(True, cluster_id))
+        simulation.run_for(5)
+        set_conditions(simulation, nodes, write_delay_seconds=write_seconds)
+        simulation.run_for(5)
+        simulation.issue_directive(0, Rollback(cluster_id, version))
+        assert count_saved_versions(simulation, 30)[cluster_id] >= 1

@@ -309,3 +309,25 @@ def test_an_excluded_new_sensor_enters_a_frozen_cluster_once_it_fits(monkeypatch
             simulation.run_for(5)
             assert (39 in group_members(simulation)[cluster_id]) == is_member
     check_promises(simulation)
+
+
+@pytest.mark.parametrize(
+    "is_late",
+    [False, pytest.param(True, marks=expect_failure("late-readings-dissolve-frozen-cluster"))],
+)
+def test_late_readings_keep_a_frozen_cluster(monkeypatch, is_late):
+    signatures = list(draw_groups(31, 9))
+    report_changes = control_signatures(monkeypatch, signatures)
+    with start_simulation(LightFleet(40, 1)) as simulation:
+        simulation.run_for(4)
+        cluster_id, members = find_smallest_cluster(simulation)
+        set_paused(simulation, cluster_id, [], is_frozen=True, is_paused=True)
+        set_running(simulation, [39], False)
+        signatures[39] = None if is_late else signatures[0]
+        simulation.run_for(1)
+        set_running(simulation, [39], True)
+        simulation.run_for(5)
+        signatures[39] = signatures[0]
+        report_changes([39])
+        simulation.run_for(10)
+        assert sorted(group_members(simulation)[cluster_id]) == members
