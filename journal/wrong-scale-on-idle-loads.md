@@ -16,5 +16,7 @@ that were off by over 200 kW still are, and all of those at 10 times. Irregular 
 If the fault ends while the load is 0, the readings equal those of a lasting step until its next start.
 
 **Cost.** A real load of 20 times the size, with the same daily shape, is forgotten once the earlier load returns.
+An independent test of forecasts found that this included a new daily load with shorter hours, so the end must now lie in hours in
+which both are active. A new weekday load is still forgotten after its first weekend, until the next fit after Monday's start.
 
 **Test.** `tests/learning/test_ended_faults.py`. The case of 10 times is expected to fail.

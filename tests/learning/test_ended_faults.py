@@ -44,6 +44,18 @@ def test_an_idle_load_does_not_end_a_step():
     np.testing.assert_array_equal(remove_placeholders(loads, 96), loads)
 
 
+FIRST_WEEKEND_XFAIL = pytest.mark.xfail(strict=True, reason="an ended fault has the same readings")
+
+
+@pytest.mark.parametrize("day_count", [7, pytest.param(5, marks=FIRST_WEEKEND_XFAIL)])
+def test_a_large_new_load_is_no_wrong_scale(day_count):
+    hours = np.arange(96) / 4
+    days = np.tile(np.where((hours >= 8) & (hours < 18), 2.5, 1), (35, 1))
+    days[28 : 28 + day_count, (hours >= 8) & (hours < 17.5)] += 100
+    loads = np.float32(days.ravel() * np.random.default_rng(0).normal(1, 0.02, days.size))
+    np.testing.assert_array_equal(remove_placeholders(loads, 96), loads)
+
+
 def test_the_cached_fit_changes_no_forecast_at_the_end_of_a_fault():
     loads, fault_stop = np.float32(generate_lighting()), 32 * 96
     loads[28 * 96 : fault_stop] *= 1000

@@ -97,6 +97,8 @@ def find_rescaled_days(values: Floats, slot_count: int) -> slice:
     is_active = (expected > usual.mean()) & (magnitudes > expected / _MIN_FAULT_RATIO)
     is_valid = is_active & (magnitudes <= threshold)
     is_unbroken = is_valid[steps].sum() < _MAX_VALID_SHARE * is_active[steps].sum()
+    # An added load with shorter hours leaves the earlier one visible each day.
+    is_valid &= np.resize(scaled > scaled.mean(), len(values))
     has_ended = is_valid[steps.stop :].sum() >= _MIN_VALID_COUNT
     return steps if is_unbroken and has_ended else slice(0)
 
