@@ -67,7 +67,7 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
     def count_contact(contact, neighbor):
         link = contact._port.index, neighbor
         contact_counts[link] += 1
-        initial_counts[link] += simulation.time < loss_times.get(PARTS[link[0]], math.inf) + 120
+        initial_counts[link] += simulation.time <= loss_times.get(PARTS[link[0]], math.inf) + 120
         contact_neighbor(contact, neighbor)
 
     def record_loss(exchange, source, target, *arguments):
@@ -78,6 +78,7 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
     with create_simulation(0, round_seconds=round_seconds) as simulation:
         for _ in range(2):
             wait_until_served(simulation, max(list_served_rounds(simulation)) + 2, 600)
+            contact_counts.clear()
             loss_times, initial_counts = {}, Counter()
             cut_mesh(simulation, monkeypatch, has_bridge=False)
             monkeypatch.setattr(NeighborContact, "_contact_neighbor", count_contact)
@@ -85,8 +86,13 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
             monkeypatch.setattr(PacketExchange, "_send_packet", record_loss)
             # Idle links are silent, so each part's 120 s begin with its first lost packet. They
             # cover the detection of the cut, the elections and the backoff of the passes.
-            while simulation.time < max(loss_times.values(), default=math.inf) + 120:
-                simulation.run_for(1)
+            simulation.run_for(round_seconds)
+            assert loss_times.keys() == set(PARTS)
+            last_loss_time = max(loss_times.values())
+            simulation.run_for(last_loss_time + 120 - simulation.time)
+            for link, count in (contact_counts - initial_counts).items():
+                lead_seconds = last_loss_time - loss_times[PARTS[link[0]]]
+                assert count <= math.ceil(lead_seconds / pass_seconds)
             contact_counts.clear()
             simulation.run_for(480)
             monkeypatch.undo()
