@@ -16,8 +16,9 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks import radio
 from benchmarks.radio_faults import FAULTS, set_running
-from meshfl.device import cluster_validation, validation
-from meshfl.device.tasks import delegation
+from meshfl.cluster_trees import delegation_task as delegation
+from meshfl.cluster_trees import validation_driver as cluster_validation
+from meshfl.device import validation
 from meshfl.mesh.cadence import WARM_UP_ROUND_COUNT
 from meshfl.protocol.history import Candidate
 from meshfl.rounds.candidates import build_candidate_sets

@@ -20,9 +20,9 @@ import numpy as np
 from msgspec import json
 from threadpoolctl import threadpool_limits
 
-from meshfl.clustering import table_updates
 from meshfl.device import choice, epoch_builder
 from meshfl.faults.schedule import Outage, get_target_groups
+from meshfl.membership import table_updates
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.light_fleet import compute_signature_pool

@@ -18,13 +18,13 @@ import psutil
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
+from meshfl.archive.layout import ARCHIVE_PREFIXES, list_versions
 from meshfl.client.schema import Reading
-from meshfl.host.archive import ARCHIVE_PREFIXES, list_versions
 from meshfl.node.config import read_provisioning
-from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE
 from meshfl.node.storage.export import open_snapshot
-from meshfl.node.storage.store import SqliteStore
 from meshfl.readings.log import READING_TYPE, ReadingLog
+from meshfl.storage.data_directory import READINGS_FILE, STATE_FILE
+from meshfl.storage.store import SqliteStore
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until
 

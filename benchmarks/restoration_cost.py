@@ -11,14 +11,14 @@ import logging
 from collections import Counter
 from unittest.mock import patch
 
-from meshfl.device.device import Device
-from meshfl.faults.actions import StartNode, StopNode
-from meshfl.protocol.archive_messages import (
+from meshfl.archive.wire.messages import (
     MAX_LISTED_COUNT,
     MAX_VERSION,
     ArchiveMessage,
     VersionQuery,
 )
+from meshfl.device.device import Device
+from meshfl.faults.actions import StartNode, StopNode
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.history import Save
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet

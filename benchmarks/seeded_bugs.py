@@ -34,14 +34,12 @@ BUGS = {
         "consensus/test_scenarios.py",
     ),
     "forgotten_promise": Bug(
-        "host/archive.py", "row.promised,", "row.accepted_ballot,", "host/test_restart_state.py"
+        "archive/layout.py", "row.promised,", "row.accepted_ballot,", "host/test_restart_state.py"
     ),
     "forgotten_acceptance": Bug(
-        "host/archive.py", "if row.accepted_hash is None", "if True", "host/test_restart_state.py"
+        "archive/layout.py", "if row.accepted_hash is None", "if True", "host/test_restart_state.py"
     ),
-    "no_fsync_per_commit": Bug(
-        "node/storage/store.py", '"FULL"', '"NORMAL"', "node/test_store_sync.py"
-    ),
+    "no_fsync_per_commit": Bug("storage/store.py", '"FULL"', '"NORMAL"', "node/test_store_sync.py"),
     "refused_seal_applied": Bug(
         "host/sealing.py",
         "if message.step is SealStep.VOUCHED:",
@@ -79,13 +77,13 @@ BUGS = {
         "simulator/test_quorum_rules.py",
     ),
     "counted_after_missed_repartition": Bug(
-        "clustering/membership.py",
+        "membership/membership.py",
         " and counted_id in (partition_id, *carried_ids)",
         "",
         "simulator/test_membership.py",
     ),
     "forgotten_blank_disk": Bug(
-        "host/archive.py", "row.is_empty,", "False,", "host/test_restart_state.py"
+        "archive/layout.py", "row.is_empty,", "False,", "host/test_restart_state.py"
     ),
 }
 

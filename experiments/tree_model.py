@@ -19,10 +19,11 @@ from benchmarks.forecast_accuracy import load_workload
 from meshfl.admin.placement import plan_placement
 from meshfl.host.router import ENVELOPE_BYTES
 from meshfl.mesh.load import CHILD_LOAD, MAX_LOAD, MIN_CHILD_COUNT
-from meshfl.protocol.answers import ClusterSum, CollectAnswer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.round_messages import ModelTransfer
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.fleet_run import choose_node_count
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.radio import Radios

@@ -14,10 +14,10 @@ import msgspec
 
 from benchmarks.promise_check.record import Exchange
 from meshfl.node.config import read_config
-from meshfl.node.storage.data_directory import READINGS_FILE
 from meshfl.node.storage.export import open_snapshot
 from meshfl.node.storage.reading_owners import read_slots
 from meshfl.readings.log import ReadingLog
+from meshfl.storage.data_directory import READINGS_FILE
 
 
 def record_stored_readings(log_directory, config_path, data_directory):

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
+from meshfl.archive.layout import list_versions
 from meshfl.errors import InputError
-from meshfl.host.archive import list_versions
 from meshfl.node.storage.export import open_snapshot
 from tests.operations.test_staged_rollout import check_roster, start_nodes, write_device_ids
 from tests.support.commands import run_json

@@ -4,11 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from meshfl.archive.layout import read_newest_epoch
 from meshfl.errors import InputError
-from meshfl.host.archive import read_newest_epoch
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.config import read_config, read_node_list
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.store import SqliteStore
 from meshfl.synthetic.generator import generate_fleet
 from tests.support.commands import run_command
 

@@ -5,8 +5,8 @@ from pyroaring import BitMap
 
 from meshfl.admin.recovery import _restrict_member_table
 from meshfl.clustering.assignment import assign_cluster
-from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition, plan_partition
+from meshfl.membership.membership import Membership
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet

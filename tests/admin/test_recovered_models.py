@@ -6,12 +6,17 @@ from collections import Counter
 import pytest
 
 from meshfl import api
+from meshfl.archive.layout import (
+    ARCHIVE_PREFIXES,
+    build_version_name,
+    read_model,
+    read_newest_epoch,
+)
 from meshfl.errors import MeshflError
-from meshfl.host.archive import ARCHIVE_PREFIXES, build_version_name, read_model, read_newest_epoch
-from meshfl.node.storage.data_directory import STATE_FILE, read_identity
 from meshfl.node.storage.export import open_snapshot
-from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.records import compute_hash
+from meshfl.storage.data_directory import STATE_FILE, read_identity
+from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
 from tests.support.running_fleet import post_next_reading
 from tests.support.waiting import wait_until
@@ -38,7 +43,7 @@ def test_a_rolled_back_model_is_taken_from_an_older_disk(
         shutil.rmtree(directory)
     # Node 0 stands for a member of another cluster.
     monkeypatch.setattr(
-        "meshfl.host.archive.read_model",
+        "meshfl.archive.layout.read_model",
         lambda store, key: (
             None if read_identity(store).node == "node-0" else read_model(store, key)
         ),

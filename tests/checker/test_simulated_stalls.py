@@ -5,9 +5,9 @@ import pytest
 from meshfl.checker.verify import verify_entries
 from meshfl.device.validation import ValidationDriver
 from meshfl.faults.schedule import DeviceChurn, FaultSchedule
-from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.history import WaveEnd
 from meshfl.rounds.trainer import Trainer
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from tests.checker.scripted_history import get_rules
 from tests.support.simulated_fleet import set_running, start_simulation

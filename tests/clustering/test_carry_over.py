@@ -4,10 +4,10 @@ import pytest
 
 from benchmarks.cluster_pipeline import assign_devices
 from meshfl.clustering.carry_over import keep_clusters, plan_repartition
-from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
 from meshfl.device.epoch_builder import EpochBuilder
+from meshfl.membership.membership import Membership
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet

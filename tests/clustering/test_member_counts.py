@@ -3,9 +3,9 @@ from random import Random
 import pytest
 from pyroaring import BitMap
 
-from meshfl.clustering.member_counts import Attendance, MemberCounter
-from meshfl.clustering.member_entries import plan_members
 from meshfl.consensus.majority import lacks_majority, may_regain_majority
+from meshfl.membership.member_counts import Attendance, MemberCounter
+from meshfl.membership.member_entries import plan_members
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, encode_indexes
 

@@ -3,9 +3,9 @@
 import pytest
 from pyroaring import BitMap
 
-from meshfl.clustering.membership import Membership
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
-from meshfl.clustering.partition_ids import add_carried_devices, set_partition_nonce
+from meshfl.membership.membership import Membership
+from meshfl.membership.partition_ids import add_carried_devices, set_partition_nonce
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from meshfl.simulator.light_fleet import compute_signature_pool

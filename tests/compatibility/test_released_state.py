@@ -12,10 +12,10 @@ import msgspec
 import pytest
 
 from meshfl.node.addresses import allocate_ports
-from meshfl.node.storage.data_directory import READINGS_FILE, STATE_FILE
 from meshfl.node.storage.export import open_snapshot
 from meshfl.node.storage.reading_owners import read_slots
 from meshfl.readings.log import ReadingLog
+from meshfl.storage.data_directory import READINGS_FILE, STATE_FILE
 from tests.support.commands import run_command
 from tests.support.process_fleet import ProcessFleet
 from tests.support.waiting import wait_until

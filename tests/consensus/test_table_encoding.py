@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec import msgpack
 
-from meshfl.clustering.table_updates import FIELD_ROLL_CALL_COUNT
+from meshfl.membership.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN, compress_table, expand_table
 
 DEVICE_COUNT = 400_000

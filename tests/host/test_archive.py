@@ -1,7 +1,7 @@
 import pytest
 
+from meshfl.archive.layout import list_versions
 from meshfl.faults.random_schedule import draw_schedule
-from meshfl.host.archive import list_versions
 from meshfl.simulator.campaign import run_case
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions

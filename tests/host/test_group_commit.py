@@ -1,13 +1,13 @@
 import pytest
 from msgspec.structs import replace
 
-from meshfl.host import archive
+from meshfl.archive import layout
+from meshfl.archive.wire.messages import ArchivedVersion, RestoreRequest
+from meshfl.archive.wire.reports import SavedHeads
+from meshfl.archive.wire.witness_filter import may_contain
 from meshfl.host.group_commit import RETRY_SECONDS, SNAPSHOT_INTERVAL, GroupCommit
-from meshfl.protocol.answers import SavedHeads
-from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, open_model
-from meshfl.protocol.witness_filter import may_contain
 from meshfl.simulator.store import MemoryStore
 
 
@@ -23,7 +23,7 @@ def build_saved_state(witnesses):
 
 def open_storage():
     store = MemoryStore()
-    archive.format_store(store, range(3), build_epoch(0, range(3)))
+    layout.format_store(store, range(3), build_epoch(0, range(3)))
     return store, GroupCommit(store)
 
 
@@ -38,9 +38,9 @@ def test_snapshots_bound_the_log_and_keep_every_version_and_state():
     for number in range(1, count + 1):
         storage.queue_state(0, build_state(number))
         write_queued_states(store, storage)
-    for prefix in (archive.STATE_PREFIX, archive.PART_PREFIX):
+    for prefix in (layout.STATE_PREFIX, layout.PART_PREFIX):
         assert len(list(store.scan_prefix(prefix))) <= SNAPSHOT_INTERVAL
-    models = [archive.read_model(store, v.version.model_hash) for v in archive.list_versions(store)]
+    models = [layout.read_model(store, v.version.model_hash) for v in layout.list_versions(store)]
     assert models == [b"model %d" % number for number in range(1, count + 1)]
     reopened = GroupCommit(store)
     assert [reopened.get_durable_state(i).head.number for i in range(4)] == [count, 0, 0, -1]
@@ -49,7 +49,7 @@ def test_snapshots_bound_the_log_and_keep_every_version_and_state():
 @pytest.mark.parametrize("device_count", [1, 2])
 def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witness(device_count):
     store, count = MemoryStore(), 2 * SNAPSHOT_INTERVAL
-    archive.format_store(store, range(device_count), build_epoch(0, range(3)))
+    layout.format_store(store, range(device_count), build_epoch(0, range(3)))
     storage = GroupCommit(store)
     for number in range(1, count + 1):
         state = build_state(number)
@@ -61,7 +61,7 @@ def test_only_a_node_with_several_devices_keeps_versions_that_it_does_not_witnes
         storage.queue_state(0, state)
         write_queued_states(store, storage)
     expected = [7] if device_count == 1 else list(range(1, count + 1))
-    assert [stored.version.version for stored in archive.list_versions(store)] == expected
+    assert [stored.version.version for stored in layout.list_versions(store)] == expected
     models = {value for key, value in store.scan_prefix(b"host/") if b"/model/" in key}
     assert models == {b"rejected %d" % count, *(b"model %d" % n for n in [*expected, count])}
     assert GroupCommit(store).get_durable_state(0).models == state.models
@@ -72,7 +72,7 @@ def test_a_replaced_state_still_archives_its_saved_version():
     storage.queue_state(0, build_saved_state("abc"))
     storage.queue_state(0, build_state(2))
     write_queued_states(store, storage)
-    assert [v.witnesses for v in archive.list_versions(store)] == [("a", "b", "c"), ()]
+    assert [v.witnesses for v in layout.list_versions(store)] == [("a", "b", "c"), ()]
 
 
 @pytest.mark.parametrize("case", ["same_batch", "next_batch", "restart", "restored"])
@@ -84,7 +84,7 @@ def test_the_witnesses_of_both_certifications_can_restore_a_version(case):
     if case == "restart":
         storage = GroupCommit(store)
     if case == "restored":
-        version = archive.list_versions(store)[0].version
+        version = layout.list_versions(store)[0].version
         storage.archive.add_versions([ArchivedVersion(version, tuple("abe"), None, b"model 1")])
     storage.queue_state(0, build_state(2) if case == "restored" else build_saved_state("abe"))
     write_queued_states(store, storage)
@@ -104,7 +104,7 @@ def test_disks_agree_on_many_witnesses_whatever_the_order_of_the_certifications(
         for start in starts:
             storage.queue_state(0, build_saved_state(device_ids[start : start + 3]))
             write_queued_states(store, storage)
-        [stored] = archive.list_versions(store)
+        [stored] = layout.list_versions(store)
         assert list(stored.witnesses) == device_ids
         digests.append(set(storage.archive.build_digests("d30", 100)))
     assert digests[0] == digests[1]
@@ -118,7 +118,7 @@ def test_a_failed_write_is_not_durable_and_is_retried():
     assert storage.get_durable_state(0).head.number == 0
     assert storage.take_batch(0.0) is None
     write_queued_states(store, storage, RETRY_SECONDS)
-    assert archive.read_newest_epoch(store).number == 1
+    assert layout.read_newest_epoch(store).number == 1
 
 
 @pytest.mark.parametrize("replacement_time", ["before_write", "during_write", "after_failure"])

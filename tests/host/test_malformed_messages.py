@@ -3,27 +3,24 @@
 import numpy as np
 import pytest
 
+from meshfl.archive.wire.messages import RestoreRequest, WitnessGroup
 from meshfl.device.message_checks import check_message
 from meshfl.errors import ProtocolError
 from meshfl.host.host import Host
 from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.codec import NO_MODEL_TAG, encode_updates, get_model_tag
 from meshfl.learning.registry import load_model
-from meshfl.protocol.answers import ClusterSum, CollectAnswer, Survey
-from meshfl.protocol.archive_messages import RestoreRequest, WitnessGroup
+from meshfl.membership.wire.messages import JoinRetry, Signature
+from meshfl.membership.wire.reports import Survey
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.messages import ForkNotice
 from meshfl.protocol.records import Bundle
-from meshfl.protocol.round_messages import (
-    HeadTransfer,
-    JoinRetry,
-    ModelTransfer,
-    ProposalPart,
-    Signature,
-)
+from meshfl.protocol.round_messages import HeadTransfer, ModelTransfer, ProposalPart
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.votes import Votes
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import UPDATE_BYTES, LightAggregation, LightWorkload
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, plan_fleet, wait_until_served

@@ -1,9 +1,9 @@
 """A replica that boots from its store answers as it did before the restart."""
 
+from meshfl.archive.layout import format_store
 from meshfl.consensus.events import Accept, Poll, Prepare
 from meshfl.consensus.quorum import count_votes
 from meshfl.consensus.replica import ReplicaCore
-from meshfl.host.archive import format_store
 from meshfl.host.group_commit import GroupCommit
 from meshfl.protocol.records import build_epoch
 from meshfl.protocol.votes import Votes

@@ -5,10 +5,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshfl.host import witness_index
-from meshfl.host.archive import INDEX_PREFIX
-from meshfl.host.witness_archive import WitnessArchive
-from meshfl.protocol.archive_messages import MAX_VERSION, ArchivedVersion, RestoreRequest
+from meshfl.archive import witness_index
+from meshfl.archive.layout import INDEX_PREFIX
+from meshfl.archive.wire.messages import MAX_VERSION, ArchivedVersion, RestoreRequest
+from meshfl.archive.witness_archive import WitnessArchive
 from meshfl.protocol.records import Version, compute_hash
 from meshfl.simulator.store import MemoryStore
 

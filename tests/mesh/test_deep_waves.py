@@ -7,8 +7,9 @@ import pytest
 from meshfl.mesh.reply_queue import MIN_PROBING_DEVICE_COUNT, ReplyQueue
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.answers import ClusterSum, CollectAnswer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.mesh_messages import Flush, Probe, Reply
+from meshfl.rounds.wire.reports import ClusterSum
 
 PARENT, CHILD, NEW_PARENT, WAVE_ID = 1, 2, 3, 7
 HOP_SECONDS = 0.065

@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from benchmarks.many_machines import gaps, schedule
 from benchmarks.many_machines.simulate import SimulatedRun, measure_tree
+from meshfl.archive.witnesses import has_enough_witnesses
 from meshfl.faults.actions import SetPaused
 from meshfl.mesh.runner import MIN_TIMEOUT_SECONDS
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.history import Decide, Entry, HeadSummary, Propose, Save, WaveEnd
 from meshfl.protocol.round_messages import Collect
 from meshfl.protocol.round_messages import Propose as ProposeRequest
-from meshfl.rounds.witnesses import has_enough_witnesses
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
@@ -173,7 +173,7 @@ def test_a_new_root_retries_the_certification_of_its_first_head(monkeypatch):
         set_running(simulation, list_roots(simulation)[0], False)
         start_time, outcomes = simulation.time, [False, False]
         monkeypatch.setattr(
-            "meshfl.device.certification.has_enough_witnesses",
+            "meshfl.archive.certification.has_enough_witnesses",
             lambda *arguments: outcomes.pop() if outcomes else has_enough_witnesses(*arguments),
         )
         simulation.run_for(2)

@@ -9,10 +9,10 @@ import pytest
 from meshfl.admin.uplinks import NO_UPLINK
 from meshfl.checker.verify import verify_entries
 from meshfl.device.device import Device
-from meshfl.device.join_retry import JoinRelay
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.voting import CensusTask
 from meshfl.host.packet_exchange import PacketExchange
+from meshfl.membership.join_retry import JoinRelay
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.history import Commit, Serve, WaveEnd
 from meshfl.protocol.round_messages import FreshnessReply

@@ -8,12 +8,13 @@ from msgspec import structs
 from pyroaring import BitMap
 
 from meshfl.admin.placement import Placement
+from meshfl.archive.wire.messages import Certification
 from meshfl.faults.actions import SetCuts
 from meshfl.host.packet_exchange import PacketExchange
 from meshfl.mesh.pacing import PACKET_RANGE_COUNT, choose_absent_ranges
 from meshfl.protocol.frames import decode_message
 from meshfl.protocol.history import WaveEnd
-from meshfl.protocol.round_messages import Certification, CommitNotice, ModelPush
+from meshfl.protocol.round_messages import CommitNotice, ModelPush
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import (

@@ -3,7 +3,7 @@ from msgspec import msgpack
 
 from meshfl.errors import InputError
 from meshfl.node.storage.change_store import CHANGE_KEY_PREFIX, ChangeStore
-from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
+from meshfl.storage.store import SqliteStore, UnavailableStoreError
 
 CHANGES = [b"first", b"second", b"third"]
 

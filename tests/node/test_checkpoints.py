@@ -14,10 +14,10 @@ from itertools import chain
 import numpy as np
 import pytest
 
-from meshfl.node.storage.data_directory import READINGS_FILE, READINGS_LOG_BYTES, open_directory
-from meshfl.node.storage.pages import PAGE_BYTES
-from meshfl.node.storage.store import SqliteStore, UnavailableStoreError, UncertainWriteError
 from meshfl.readings.log import MAX_CHUNK_READINGS, READING_TYPE, ReadingLog
+from meshfl.storage.data_directory import READINGS_FILE, READINGS_LOG_BYTES, open_directory
+from meshfl.storage.pages import PAGE_BYTES
+from meshfl.storage.store import SqliteStore, UnavailableStoreError, UncertainWriteError
 from tests.node.test_store_crashes import (
     SECTOR_BYTES,
     apply_batch,
@@ -41,7 +41,7 @@ from tests.support.tracing import require_strace
 
 WRITER = """
 import os, pathlib, sys
-from meshfl.node.storage.data_directory import Identity, open_directory
+from meshfl.storage.data_directory import Identity, open_directory
 with open_directory(pathlib.Path(sys.argv[1]), Identity("fleet", "node-0")) as stores:
     for number in range(61):
         getattr(stores, sys.argv[2]).write_batch({b"row/%d" % number: b"value"})

@@ -3,11 +3,11 @@
 import pytest
 
 from meshfl.errors import CorruptStoreError
-from meshfl.node.storage.data_directory import open_directory
-from meshfl.node.storage.key_counts import KeyCounts
-from meshfl.node.storage.pages import INDEX_INTERIOR, INDEX_LEAF, PAGE_BYTES
 from meshfl.readings.log import MAX_CHUNK_READINGS, ReadingLog
 from meshfl.readings.posted import build_entries
+from meshfl.storage.data_directory import open_directory
+from meshfl.storage.key_counts import KeyCounts
+from meshfl.storage.pages import INDEX_INTERIOR, INDEX_LEAF, PAGE_BYTES
 from tests.node.test_write_ahead_log import IDENTITY, flip_bit
 from tests.readings.files import START
 

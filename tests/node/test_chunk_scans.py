@@ -4,8 +4,8 @@ from unittest.mock import patch
 
 import numpy as np
 
-from meshfl.node.storage.store import SqliteStore
 from meshfl.readings.log import READING_TYPE, ReadingLog
+from meshfl.storage.store import SqliteStore
 
 
 def test_a_thousand_chunks_are_read_in_few_scans(tmp_path):

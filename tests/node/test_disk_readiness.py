@@ -10,7 +10,7 @@ from meshfl.client.node import NodeError
 from meshfl.faults.actions import NodeConditions
 from meshfl.host.disk_health import DiskHealth
 from meshfl.launcher.fault_commands import ApplyConditions
-from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.storage.store_writer import StoreWriter
 from tests.support.running_fleet import post_next_reading
 from tests.support.waiting import wait_until
 
@@ -50,5 +50,5 @@ def test_a_lagging_event_loop_is_no_stalled_write(monkeypatch):
         health.start_write(0)
         assert health.check_failure(600) and health.describe_problem(700) is None
 
-    monkeypatch.setattr("meshfl.node.storage.store_writer.STALLED_COMMIT_SECONDS", 0)
+    monkeypatch.setattr("meshfl.storage.store_writer.STALLED_COMMIT_SECONDS", 0)
     asyncio.run(check_finished_commit())

@@ -6,9 +6,9 @@ import random
 
 import pytest
 
-from meshfl.node.storage.backup import back_up_directory
-from meshfl.node.storage.data_directory import READINGS_FILE, open_directory
-from meshfl.node.storage.store import UnavailableStoreError
+from meshfl.storage.backup import back_up_directory
+from meshfl.storage.data_directory import READINGS_FILE, open_directory
+from meshfl.storage.store import UnavailableStoreError
 from tests.node.test_store_crashes import (
     apply_batch,
     draw_batch,

@@ -7,11 +7,11 @@ from contextlib import suppress
 import pytest
 
 from meshfl.errors import CorruptStoreError
-from meshfl.node.storage import pages
-from meshfl.node.storage.data_directory import READINGS_FILE, open_directory, open_store
-from meshfl.node.storage.pages import PAGE_BYTES, PageImage
-from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
+from meshfl.storage import pages
+from meshfl.storage.data_directory import READINGS_FILE, open_directory, open_store
+from meshfl.storage.pages import PAGE_BYTES, PageImage
+from meshfl.storage.store import SqliteStore
+from meshfl.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
 from tests.node.test_store_crashes import apply_batch, draw_batch, read_files, restore_files
 from tests.node.test_write_ahead_log import IDENTITY, LOG_NAME, flip_bit, list_frame_offsets
 

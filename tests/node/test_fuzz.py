@@ -14,11 +14,11 @@ from meshfl.learning.workload import ForecastWorkload
 from meshfl.node.changes import DeviceRevocation, open_change, sign_change
 from meshfl.node.config import read_config, read_provisioning
 from meshfl.node.credentials import Credentials
-from meshfl.node.storage.store import SqliteStore
 from meshfl.node.transport.connection import FrameDecoder, FrameKind, encode_frame
 from meshfl.protocol.messages import LinkDown
 from meshfl.readings.buffer import load_buffer
 from meshfl.simulator.store import MemoryStore
+from meshfl.storage.store import SqliteStore
 
 
 def mutate_bytes(data, generator):

@@ -7,8 +7,8 @@ from contextlib import suppress
 import pytest
 
 from meshfl.errors import CorruptStoreError
-from meshfl.node.storage.data_directory import open_directory
-from meshfl.node.storage.pages import INDEX_INTERIOR, INDEX_LEAF, INDEX_ROOT_PAGE, PAGE_BYTES
+from meshfl.storage.data_directory import open_directory
+from meshfl.storage.pages import INDEX_INTERIOR, INDEX_LEAF, INDEX_ROOT_PAGE, PAGE_BYTES
 from tests.node.test_store_crashes import apply_batch
 from tests.node.test_write_ahead_log import IDENTITY, flip_bit
 

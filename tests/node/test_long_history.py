@@ -4,11 +4,11 @@ import json
 
 from msgspec.structs import replace
 
-from meshfl.host.archive import encode_version, list_versions
-from meshfl.node.storage.data_directory import STATE_FILE
-from meshfl.node.storage.store import SqliteStore
-from meshfl.protocol.archive_messages import ArchivedVersion
+from meshfl.archive.layout import encode_version, list_versions
+from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.protocol.records import compute_hash
+from meshfl.storage.data_directory import STATE_FILE
+from meshfl.storage.store import SqliteStore
 from tests.node.test_post_flood import read_peak_bytes
 from tests.support.commands import run_command
 from tests.support.waiting import wait_until

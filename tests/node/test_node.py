@@ -24,10 +24,10 @@ from meshfl.launcher.fault_commands import (
     StopDevices,
 )
 from meshfl.node.config import read_config, read_provisioning, write_config
-from meshfl.node.files import write_file
 from meshfl.node.options import ExitCode
-from meshfl.node.storage.data_directory import read_identity
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.data_directory import read_identity
+from meshfl.storage.files import write_file
+from meshfl.storage.store import SqliteStore
 from tests.readings.files import format_series, write_fleet
 from tests.support.running_fleet import get_metric, post_next_reading
 from tests.support.waiting import wait_until

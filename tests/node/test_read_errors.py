@@ -8,9 +8,9 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.errors import CorruptStoreError, StorageError
-from meshfl.node.storage.checkpointer import Checkpointer
-from meshfl.node.storage.data_directory import open_directory
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.checkpointer import Checkpointer
+from meshfl.storage.data_directory import open_directory
+from meshfl.storage.store import SqliteStore
 from tests.node.test_reading_writer import FIRST_TIMESTAMP, ReadingNode, run_async
 from tests.node.test_write_ahead_log import IDENTITY, read_rows
 

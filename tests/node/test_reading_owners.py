@@ -11,13 +11,13 @@ from meshfl.client.node import NodeError
 from meshfl.client.schema import Reading
 from meshfl.errors import StorageError
 from meshfl.node.forecasting import Forecasting
-from meshfl.node.storage.data_directory import open_store
-from meshfl.node.storage.pages import PAGE_BYTES
 from meshfl.node.storage.reading_owners import COPY_COUNT, OWNERS_PREFIX, read_slots
-from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
 from meshfl.readings.posted import build_entries
+from meshfl.storage.data_directory import open_store
+from meshfl.storage.pages import PAGE_BYTES
+from meshfl.storage.store import SqliteStore
+from meshfl.storage.store_writer import StoreWriter
 from tests.node.test_reading_writer import CountingStore, run_async
 from tests.node.test_write_ahead_log import IDENTITY
 from tests.operations.test_change_conflicts import copy_state, list_device_ids, run_device_command

@@ -17,13 +17,13 @@ from numpy.testing import assert_array_equal
 from meshfl.errors import StorageError
 from meshfl.node.storage.reading_migration import migrate_readings
 from meshfl.node.storage.reading_writer import ReadingWriter
-from meshfl.node.storage.store import SqliteStore, UncertainWriteError
-from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import MAX_WINDOW_STEPS, ReadingBuffer
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.posted import StepTotals, build_entries
 from meshfl.readings.series import EMPTY_SERIES, Series
 from meshfl.readings.window import build_window
+from meshfl.storage.store import SqliteStore, UncertainWriteError
+from meshfl.storage.store_writer import StoreWriter
 from tests.readings.files import DAY, START
 
 ZONE = "Europe/Berlin"

@@ -4,9 +4,9 @@ import asyncio
 import time
 from unittest.mock import MagicMock
 
+from meshfl.archive.wire.messages import VersionQuery
 from meshfl.node.http import metrics
 from meshfl.node.http.versions import MAX_MESH_QUERY_COUNT, VersionHandlers
-from meshfl.protocol.archive_messages import VersionQuery
 
 
 def test_the_metrics_let_the_node_run_between_slow_sensors(monkeypatch):

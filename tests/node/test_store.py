@@ -7,23 +7,23 @@ from itertools import islice
 import pytest
 from msgspec import msgpack
 
+from meshfl.archive.layout import encode_version, list_versions, read_model, read_newest_epoch
+from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import encode_version, list_versions, read_model, read_newest_epoch
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.versions import NodeQuery, iterate_version_pages
 from meshfl.node.request_gate import RequestGate
-from meshfl.node.storage.data_directory import (
+from meshfl.protocol.history import Stop
+from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
+from meshfl.storage.data_directory import (
     SCRUB_PAUSE_STEPS,
     Identity,
     format_directory,
     open_directory,
     scrub_store,
 )
-from meshfl.node.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
-from meshfl.node.storage.store_writer import StoreWriter
-from meshfl.protocol.archive_messages import ArchivedVersion
-from meshfl.protocol.history import Stop
-from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
+from meshfl.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
+from meshfl.storage.store_writer import StoreWriter
 
 IDENTITY = Identity("fleet", "node-0")
 

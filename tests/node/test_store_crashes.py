@@ -10,15 +10,15 @@ from contextlib import contextmanager, suppress
 
 import pytest
 
+from meshfl.archive.layout import read_states
 from meshfl.errors import CorruptStoreError
-from meshfl.host.archive import read_states
 from meshfl.node.options import ExitCode
-from meshfl.node.storage.backup import back_up_directory
-from meshfl.node.storage.data_directory import READINGS_FILE, open_directory
 from meshfl.node.storage.export import open_snapshot
-from meshfl.node.storage.pages import PAGE_BYTES
-from meshfl.node.storage.store import UnavailableStoreError
-from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
+from meshfl.storage.backup import back_up_directory
+from meshfl.storage.data_directory import READINGS_FILE, open_directory
+from meshfl.storage.pages import PAGE_BYTES
+from meshfl.storage.store import UnavailableStoreError
+from meshfl.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
 from tests.node.test_write_ahead_log import (
     COUNT_NAME,
     IDENTITY,
@@ -272,7 +272,7 @@ def test_a_damaged_counter_of_the_state_is_reported_once(tmp_path, caplog):
 
 FAILING_WRITER = """
 import os, pathlib, sys
-from meshfl.node.storage.data_directory import Identity, open_directory
+from meshfl.storage.data_directory import Identity, open_directory
 with open_directory(pathlib.Path(sys.argv[1]), Identity("fleet", "node-0")) as stores:
     try:
         stores.readings.write_batch({b"row/new": b"value"})

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from meshfl.node.storage.data_directory import READINGS_FILE, open_directory
+from meshfl.storage.data_directory import READINGS_FILE, open_directory
 from tests.node.test_write_ahead_log import COUNT_NAME, IDENTITY, flip_bit, read_rows
 
 NODE_OWNER = 65534, 65534

@@ -4,13 +4,13 @@ import sqlite3
 import subprocess
 import sys
 
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.store import SqliteStore
 from tests.support.tracing import require_strace
 
 SYNCHRONOUS_FULL = 2
 WRITER = """
 import os, pathlib, sys
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.store import SqliteStore
 with SqliteStore(pathlib.Path(sys.argv[1])) as store:
     for number in range(6):
         store.write_batch({b"key": bytes([number])})

@@ -4,19 +4,19 @@ import shutil
 
 import pytest
 
+from meshfl.archive.layout import encode_version, list_versions, read_model, read_newest_epoch
+from meshfl.archive.wire.messages import ArchivedVersion
 from meshfl.errors import CorruptStoreError
-from meshfl.host.archive import encode_version, list_versions, read_model, read_newest_epoch
-from meshfl.node.storage.backup import back_up_directory
-from meshfl.node.storage.data_directory import (
+from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
+from meshfl.storage.backup import back_up_directory
+from meshfl.storage.data_directory import (
     READINGS_FILE,
     STATE_FILE,
     Identity,
     format_directory,
     open_directory,
 )
-from meshfl.node.storage.export import open_snapshot
-from meshfl.protocol.archive_messages import ArchivedVersion
-from meshfl.protocol.records import NO_EPOCH, Version, build_epoch, compute_hash
 from tests.node.test_write_ahead_log import skip_checkpoints
 
 IDENTITY = Identity("fleet", "node-0")

@@ -10,9 +10,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from meshfl.node.storage.data_directory import READINGS_FILE
-from meshfl.node.storage.pages import PAGE_BYTES, TABLE_LEAF
-from meshfl.node.storage.unreadable_pages import copy_readable_pages
+from meshfl.storage.data_directory import READINGS_FILE
+from meshfl.storage.pages import PAGE_BYTES, TABLE_LEAF
+from meshfl.storage.unreadable_pages import copy_readable_pages
 from tests.node.test_store_crashes import read_files
 from tests.node.test_write_ahead_log import COUNT_NAME, LOG_NAME, read_rows, write_killed_directory
 
@@ -20,7 +20,7 @@ from tests.node.test_write_ahead_log import COUNT_NAME, LOG_NAME, read_rows, wri
 READER = """
 import pathlib, sys
 from meshfl.node.storage import unreadable_pages
-from meshfl.node.storage.data_directory import READINGS_FILE, Identity, open_store
+from meshfl.storage.data_directory import READINGS_FILE, Identity, open_store
 from meshfl.node.storage.export import open_snapshot
 unreadable_pages.RETRY_DELAYS_SECONDS = [0]
 directory = pathlib.Path(sys.argv[1])

@@ -6,11 +6,11 @@ from pathlib import Path
 
 import pytest
 
+from meshfl.archive.layout import read_model, read_newest_epoch
 from meshfl.errors import StorageError
-from meshfl.host.archive import read_model, read_newest_epoch
-from meshfl.node.storage.data_directory import Identity, format_directory, open_directory
-from meshfl.node.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
 from meshfl.protocol.records import build_epoch, compute_hash
+from meshfl.storage.data_directory import Identity, format_directory, open_directory
+from meshfl.storage.write_ahead_log import FRAME_BYTES, LOG_HEADER_BYTES
 
 IDENTITY = Identity("fleet", "node-0")
 LOG_NAME = "readings.sqlite-wal"

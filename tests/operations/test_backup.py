@@ -4,9 +4,9 @@ from datetime import timedelta
 import pytest
 
 from meshfl.errors import CorruptStoreError, InputError
-from meshfl.node.storage.backup import back_up_directory, copy_database, is_being_copied
-from meshfl.node.storage.data_directory import open_directory
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.backup import back_up_directory, copy_database, is_being_copied
+from meshfl.storage.data_directory import open_directory
+from meshfl.storage.store import SqliteStore
 from tests.node.test_write_ahead_log import IDENTITY, LOG_NAME, flip_bit, read_rows
 from tests.support.commands import run_command
 from tests.support.running_fleet import post_next_reading

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from meshfl.api import roll_back_cluster
-from meshfl.host.archive import list_versions
+from meshfl.archive.layout import list_versions
 from meshfl.launcher.fault_commands import BlockPeers
 from meshfl.node.addresses import allocate_ports
 from meshfl.node.config import read_config, read_provisioning, write_config

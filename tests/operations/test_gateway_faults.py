@@ -15,7 +15,7 @@ from meshfl.errors import MeshflError
 from meshfl.faults.actions import NodeConditions
 from meshfl.launcher.fault_commands import ApplyConditions
 from meshfl.node.options import ExitCode
-from meshfl.node.storage.data_directory import READINGS_FILE
+from meshfl.storage.data_directory import READINGS_FILE
 from tests.node.test_write_ahead_log import flip_bit
 from tests.support.commands import run_command, run_json
 from tests.support.waiting import wait_until

@@ -13,9 +13,9 @@ from meshfl.api import InputError, MeshflError, connect_fleet, read_report
 from meshfl.checker.files import read_history
 from meshfl.checker.verify import verify_histories
 from meshfl.client.results import encode_results, read_results
-from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.history import Persist, Serve, Traffic
 from meshfl.protocol.settings import FleetSettings
+from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
 from tests.support.directories import read_tree
 from tests.support.process_fleet import ProcessFleet

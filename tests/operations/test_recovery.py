@@ -8,11 +8,11 @@ import pytest
 
 from meshfl.admin.recovery import compute_first_epoch
 from meshfl.api import InputError
-from meshfl.host.archive import read_newest_epoch
+from meshfl.archive.layout import read_newest_epoch
 from meshfl.node.config import read_config, read_provisioning
-from meshfl.node.storage.data_directory import Identity, open_directory
 from meshfl.node.storage.export import open_snapshot
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.data_directory import Identity, open_directory
+from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
 from tests.support.directories import read_tree
 from tests.support.running_fleet import post_next_reading

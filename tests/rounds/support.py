@@ -2,8 +2,8 @@ from dataclasses import replace
 
 from msgspec import structs
 
+from meshfl.archive.layout import list_versions, read_model
 from meshfl.faults.actions import StartNode, StopNode
-from meshfl.host.archive import list_versions, read_model
 from meshfl.protocol.history import Save
 from meshfl.protocol.records import compute_hash
 from meshfl.simulator.light_fleet import plan_light_fleet

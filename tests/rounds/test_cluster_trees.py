@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from meshfl.cluster_trees.wire.messages import SumReply
 from meshfl.device.device import Device
 from meshfl.host.port import DevicePort
-from meshfl.protocol.cluster_messages import SumReply
 from meshfl.protocol.history import Candidate, Decide, WaveEnd
 from meshfl.protocol.mesh_messages import Flush, Reply
 from meshfl.protocol.round_messages import ModelPush

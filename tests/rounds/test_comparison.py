@@ -162,7 +162,7 @@ def test_the_best_version_survives_the_state_of_all_members_and_the_proposer(pro
 def test_a_cluster_trains_although_no_disk_has_its_best_model(monkeypatch):
     with create_simulation(LightFleet(40, 5, 1)) as simulation:
         simulation.run_for(5.5)
-        monkeypatch.setattr("meshfl.host.archive.read_model", lambda *_: None)
+        monkeypatch.setattr("meshfl.archive.layout.read_model", lambda *_: None)
         for host in simulation.get_hosts().values():
             for device in host._devices.values():
                 del device.models.models[host.newest_epoch.record.clusters[0].best_hash]

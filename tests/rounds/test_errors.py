@@ -5,11 +5,11 @@ from collections import Counter
 import pytest
 
 from meshfl.host.jobs import JobQueue
-from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.effects import UpdateJob
 from meshfl.protocol.history import Start
 from meshfl.protocol.workload import JobError, describe_error
 from meshfl.rounds.sums import merge_sums
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from tests.learning.support import create_buffer, create_workload, generate_loads
 from tests.rounds.support import create_simulation, get_rounds, list_events, run_to_round

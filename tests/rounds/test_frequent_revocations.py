@@ -4,10 +4,10 @@ from unittest.mock import Mock
 
 from pyroaring import BitMap
 
-from meshfl.host.witness_archive import WitnessArchive
-from meshfl.protocol.archive_messages import ArchivedVersion, PolledDevice, RestoreReply
+from meshfl.archive.wire.messages import ArchivedVersion, PolledDevice, RestoreReply
+from meshfl.archive.witness_archive import WitnessArchive
+from meshfl.archive.witness_succession import WitnessSuccession
 from meshfl.protocol.records import Version, compute_hash
-from meshfl.rounds.witness_succession import WitnessSuccession
 from meshfl.simulator.store import MemoryStore
 
 

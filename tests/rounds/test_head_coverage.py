@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from meshfl.archive.certification import Certifier
+from meshfl.archive.cluster_ending import MAX_DEFERRED_EPOCH_COUNT
 from meshfl.clustering.encoding import encode_signatures
-from meshfl.device.certification import Certifier
-from meshfl.device.cluster_ending import MAX_DEFERRED_EPOCH_COUNT
 from meshfl.faults.actions import SetCuts, SetDeviceRunning, StartNode, StopNode
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet
@@ -38,7 +38,7 @@ LATE_NODE = 1
 @pytest.fixture
 def immediate_ending(monkeypatch):
     """A cluster ends without another certification, as it does if its members stay absent."""
-    monkeypatch.setattr("meshfl.device.cluster_ending.MAX_DEFERRED_EPOCH_COUNT", 0)
+    monkeypatch.setattr("meshfl.archive.cluster_ending.MAX_DEFERRED_EPOCH_COUNT", 0)
 
 
 def save_head_on_new_witnesses(simulation):
@@ -190,7 +190,7 @@ def test_corrected_identifiers_defer_the_end_of_an_uncertified_head(monkeypatch,
         heads = commit_uncertified_heads(simulation, monkeypatch)
         [head] = [head for head in heads if head.cluster_id == cluster_id]
         if exhausts_deferral:
-            monkeypatch.setattr("meshfl.device.cluster_ending.has_round", lambda *_: False)
+            monkeypatch.setattr("meshfl.archive.cluster_ending.has_round", lambda *_: False)
         simulation.run_for(5000)
         wipe_and_restore_device(simulation, 28)
         deferred_count = MAX_DEFERRED_EPOCH_COUNT if exhausts_deferral else 1
@@ -203,7 +203,7 @@ def test_corrected_identifiers_defer_the_end_of_an_uncertified_head(monkeypatch,
 def test_a_new_horizon_applies_after_the_deferral_limit(monkeypatch, profile):
     with start_simulation(FLEET, profile) as simulation:
         simulation.run_for(200)
-        monkeypatch.setattr("meshfl.device.cluster_ending.has_round", lambda *_: False)
+        monkeypatch.setattr("meshfl.archive.cluster_ending.has_round", lambda *_: False)
         [entry] = get_newest_epoch(simulation).record.clusters
         simulation.issue_directive(0, SetSettings((("horizon", 8),)))
         simulation.run_for(300)

@@ -5,13 +5,13 @@ from types import SimpleNamespace
 
 import pytest
 
+from meshfl.archive.layout import format_store
 from meshfl.faults.actions import SetDeviceRunning, StopNode
-from meshfl.host.archive import format_store
-from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.member_table import UNCOUNTED
 from meshfl.protocol.policy import Policy, SetFrozen
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
 from meshfl.rounds.head_recovery import HeadRecovery
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet
 from tests.rounds.support import restart_node, run_to_round, run_until_ready
 from tests.support.simulated_fleet import (

@@ -6,10 +6,11 @@ from meshfl.errors import InputError, ProtocolError
 from meshfl.host.stream_router import StreamRouter
 from meshfl.learning.registry import check_new_model
 from meshfl.protocol import frames
-from meshfl.protocol.answers import ClusterSum, CollectAnswer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.mesh_messages import Reply, Wake
 from meshfl.protocol.messages import LinkUp
 from meshfl.protocol.settings import FleetSettings
+from meshfl.rounds.wire.reports import ClusterSum
 from tests.host.test_router import create_router
 
 

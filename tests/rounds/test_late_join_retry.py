@@ -6,12 +6,12 @@ import pytest
 from pyroaring import BitMap
 
 from meshfl.device.device import Device
-from meshfl.device.join_retry import RetriedJoins
 from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.validation import ValidationDriver
+from meshfl.membership.join_retry import RetriedJoins
+from meshfl.membership.wire.messages import JoinRetry
 from meshfl.protocol.history import Candidate, Decide, Save, WaveEnd
 from meshfl.protocol.index_runs import encode_runs
-from meshfl.protocol.round_messages import JoinRetry
 from meshfl.simulator.light_fleet import LightFleet
 from tests.mesh.support import run_to_round
 from tests.rounds.test_collect_retry import FLEET, count_collect_waves

@@ -2,8 +2,8 @@
 
 import pytest
 
+from meshfl.archive.layout import list_versions
 from meshfl.faults.actions import SetCuts
-from meshfl.host.archive import list_versions
 from meshfl.protocol.history import Save
 from meshfl.protocol.policy import SetFrozen, SetSettings
 from meshfl.simulator.light_fleet import LightFleet
@@ -25,7 +25,7 @@ def drop_next_announcement(simulation, monkeypatch):
     """Return the unannounced Save, and the nodes of its witnesses."""
     run_to_round(simulation, 3)
     simulation.run_for(10)
-    monkeypatch.setattr("meshfl.device.certification.SavedHeads", lambda *_: None)
+    monkeypatch.setattr("meshfl.archive.certification.SavedHeads", lambda *_: None)
     save_count = len(list_events(simulation, Save))
     assert simulation.run_until(lambda: len(list_events(simulation, Save)) > save_count, 100)
     simulation.run_for(5)
@@ -78,7 +78,7 @@ def test_an_ended_head_is_listed_once_a_successor_replaces_its_absent_witness(
         cut_off_nodes(simulation, set(nodes[1:]))
         simulation.issue_directive(nodes[0], SetSettings((("horizon", 8),)))
         with monkeypatch.context() as patch:
-            patch.setattr("meshfl.device.certification.SavedHeads", lambda *_: None)
+            patch.setattr("meshfl.archive.certification.SavedHeads", lambda *_: None)
             simulation.run_for(130)
         cut_off_nodes(simulation, {nodes[2]})
         simulation.run_for(400)

@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from meshfl.device.tasks.partial_answers import MAX_PART_BYTES, is_worth_sending, split_answer
-from meshfl.protocol.answers import ClusterSum, CollectAnswer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.votes import Votes
+from meshfl.rounds.wire.reports import ClusterSum
 
 
 def build_sums(update_sizes):

@@ -8,29 +8,29 @@ from unittest.mock import Mock
 import pytest
 from pyroaring import BitMap
 
-from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
-from meshfl.host.archive import (
+from meshfl.archive import restore_pass
+from meshfl.archive.holder_routes import HolderRoutes
+from meshfl.archive.layout import (
     encode_version,
     format_store,
     list_keys_after,
     list_versions,
     read_model,
 )
-from meshfl.host.group_commit import GroupCommit
-from meshfl.host.witness_archive import WitnessArchive
-from meshfl.protocol import witness_digests as digests
-from meshfl.protocol.archive_messages import (
+from meshfl.archive.search import ArchiveSearch
+from meshfl.archive.wire import witness_digests as digests
+from meshfl.archive.wire.messages import (
     MAX_VERSION,
     ArchivedVersion,
     RestoreReply,
     RestoreRequest,
 )
+from meshfl.archive.wire.witness_filter import FILTER_BYTES
+from meshfl.archive.witness_archive import WitnessArchive
+from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
+from meshfl.host.group_commit import GroupCommit
 from meshfl.protocol.history import Save
 from meshfl.protocol.records import Version, build_epoch, compute_hash
-from meshfl.protocol.witness_filter import FILTER_BYTES
-from meshfl.rounds import restore_pass
-from meshfl.rounds.archive_search import ArchiveSearch
-from meshfl.rounds.holder_routes import HolderRoutes
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.store import MemoryStore
@@ -226,7 +226,7 @@ def test_another_node_supplies_the_versions_that_all_witnesses_lost(
     monkeypatch, is_saturated, is_holder_late
 ):
     if is_saturated:
-        monkeypatch.setattr("meshfl.rounds.restoration.MAX_FALSE_POSITIVE_COUNT", 0)
+        monkeypatch.setattr("meshfl.archive.restoration.MAX_FALSE_POSITIVE_COUNT", 0)
     with create_simulation(LightFleet(32, 16, 1, mean_degree=24)) as simulation:
         run_to_round(simulation, 6)
         saves = list_saves(simulation, 5)

@@ -11,7 +11,7 @@ from tests.support.simulated_fleet import start_simulation
 
 
 def test_a_paused_restoration_follows_a_shorter_round_interval(monkeypatch):
-    monkeypatch.setattr("meshfl.rounds.restore_pass.FIELD_BUDGET_BYTES", 1000)
+    monkeypatch.setattr("meshfl.archive.restore_pass.FIELD_BUDGET_BYTES", 1000)
     fleet = LightFleet(5, 5, 1, mean_degree=4, round_interval_seconds=3600)
     with start_simulation(fleet, "wisun-150") as simulation:
         simulation.run_for(40 * 3600 + 100)

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.history import Candidate, Save, Train
 from meshfl.protocol.settings import AggregationMode
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation

@@ -11,14 +11,15 @@ import pytest
 
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.faults.schedule import FaultSchedule, LossyLinks
-from meshfl.protocol.answers import ClusterSum
+from meshfl.membership.wire.messages import Signature
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
-from meshfl.protocol.round_messages import Gossip, HandOver, Signature
+from meshfl.protocol.round_messages import Gossip, HandOver
 from meshfl.protocol.settings import FleetSettings
 from meshfl.rounds.candidates import RoundInputs, build_candidate_sets
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.sums import merge_sums
+from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
 from tests.rounds.support import create_simulation, list_events, run_to_round
 

@@ -1,10 +1,12 @@
 import pytest
 
-from meshfl.protocol.answers import ClusterSum, Comparison, ValidationResult, Witness
+from meshfl.archive.wire.reports import Witness
+from meshfl.archive.witnesses import has_enough_witnesses, select_witnesses
+from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.records import ClusterEntry, Version
 from meshfl.protocol.round_messages import ValidationScope
 from meshfl.rounds.selection import CandidateSet
-from meshfl.rounds.witnesses import has_enough_witnesses, select_witnesses
+from meshfl.rounds.wire.reports import ClusterSum, Comparison
 
 
 def test_non_members_add_failure_domains_but_do_not_replace_members():

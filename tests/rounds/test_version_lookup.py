@@ -4,13 +4,13 @@ from random import Random
 
 import pytest
 
-from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts, StartNode, StopNode
-from meshfl.protocol.archive_messages import (
+from meshfl.archive.wire.messages import (
     MAX_LISTED_COUNT,
     MAX_VERSION,
     QUERY_TIMEOUT_SECONDS,
     VersionQuery,
 )
+from meshfl.faults.actions import NodeConditions, SetConditions, SetCuts, StartNode, StopNode
 from meshfl.protocol.history import Save
 from meshfl.protocol.policy import SetSettings
 from meshfl.simulator.light_fleet import LightFleet

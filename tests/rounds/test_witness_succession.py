@@ -7,15 +7,15 @@ import numpy as np
 import pytest
 from pyroaring import BitMap
 
+from meshfl.archive import witness_succession
+from meshfl.archive.layout import INDEX_PREFIX, encode_version
+from meshfl.archive.wire.messages import ArchivedVersion, PolledDevice, RestoreReply
+from meshfl.archive.wire.round_coverage import encode_coverage, list_final_rounds
+from meshfl.archive.wire.witness_filter import may_contain
+from meshfl.archive.witness_archive import WitnessArchive
 from meshfl.faults.actions import SetCuts, SnapshotDisk, StartNode, StopNode
-from meshfl.host.archive import INDEX_PREFIX, encode_version
-from meshfl.host.witness_archive import WitnessArchive
-from meshfl.protocol.archive_messages import ArchivedVersion, PolledDevice, RestoreReply
 from meshfl.protocol.policy import SetFrozen, SetSettings
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
-from meshfl.protocol.round_coverage import encode_coverage, list_final_rounds
-from meshfl.protocol.witness_filter import may_contain
-from meshfl.rounds import witness_succession
 from meshfl.simulator.light_fleet import LightFleet, plan_light_fleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.simulation import Simulation
@@ -78,7 +78,7 @@ def test_witnesses_span_the_nodes_within_failure_domains(node_count, nodes_per_d
 def test_versions_survive_disk_replacements_after_their_witnesses_were_revoked(
     monkeypatch, fleet, profile, kept_count, is_frozen
 ):
-    monkeypatch.setattr("meshfl.host.witness_archive.SUCCESSOR_BATCH_SIZE", 2)
+    monkeypatch.setattr("meshfl.archive.witness_archive.SUCCESSOR_BATCH_SIZE", 2)
     with start_simulation(fleet, profile) as simulation:
         run_to_round(simulation, 3)
         simulation.issue_directive(0, SetFrozen(is_frozen))

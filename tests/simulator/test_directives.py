@@ -2,9 +2,9 @@
 
 import pytest
 
+from meshfl.archive.version_lookup import VersionLookup
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
 from meshfl.protocol.policy import Rollback, SetFrozen, SetSettings
-from meshfl.rounds.version_lookup import VersionLookup
 from meshfl.simulator.light_fleet import LightFleet
 from tests.mesh.support import list_roots, run_to_round
 from tests.rounds.support import list_saves

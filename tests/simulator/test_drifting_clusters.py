@@ -5,9 +5,9 @@ from functools import partial
 import numpy as np
 import pytest
 
-from meshfl.clustering.drift import DriftMonitor
 from meshfl.clustering.encoding import encode_signatures
 from meshfl.clustering.partition import decode_partition
+from meshfl.membership.drift import DriftMonitor
 from meshfl.protocol.policy import SetFrozen
 from meshfl.simulator.light_fleet import LightFleet
 from tests.clustering.point_clouds import draw_groups, draw_points

@@ -7,10 +7,10 @@ import pytest
 from msgspec import structs
 
 from benchmarks.fault_campaign import limit_roll_calls
-from meshfl.clustering.choices import apply_choices
-from meshfl.clustering.member_entries import count_serving_members
 from meshfl.clustering.partition import decode_partition
 from meshfl.faults.actions import SetDeviceRunning
+from meshfl.membership.choices import apply_choices
+from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Decide, Serve
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.simulator.campaign import run_seed

@@ -4,9 +4,9 @@ import pytest
 from pyroaring import BitMap
 
 from benchmarks.fault_campaign import limit_roll_calls
-from meshfl.clustering.member_counts import MemberCounter
 from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
+from meshfl.membership.member_counts import MemberCounter
 from meshfl.protocol.history import Choose
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import SetSettings
@@ -173,7 +173,7 @@ def seed_counts_that_follow_silence(monkeypatch):
     monkeypatch.setattr(MemberCounter, "count_members", count_answers)
     # A table without labels neither raises nor limits those counts.
     unlabeled = {UNKNOWN: BitMap(range(1000))}
-    monkeypatch.setattr("meshfl.clustering.member_entries.group_by_label", lambda table: unlabeled)
+    monkeypatch.setattr("meshfl.membership.member_entries.group_by_label", lambda table: unlabeled)
 
 
 def test_the_minority_check_follows_absent_members_through_a_rename(monkeypatch):
@@ -193,7 +193,7 @@ def test_the_minority_check_follows_absent_members_through_a_rename(monkeypatch)
 
 def test_the_minority_check_makes_no_allowance_for_moves_that_were_counted(monkeypatch):
     # Without a repartition, the drifting devices move into an existing cluster.
-    monkeypatch.setattr("meshfl.clustering.drift.may_repartition", lambda *_: False)
+    monkeypatch.setattr("meshfl.membership.drift.may_repartition", lambda *_: False)
     with start_simulation(LightFleet(200, 4, 5, drift_epoch=5)) as simulation:
         check = MinorityCheck(simulation)
         simulation.run_for(0.9)
@@ -215,7 +215,7 @@ def test_a_member_that_missed_a_repartition_reports_its_last_epoch_as_a_member(
     has_member_table, monkeypatch
 ):
     # As for a device that has missed more partitions than the newest one lists.
-    monkeypatch.setattr("meshfl.clustering.membership.list_carried_partitions", lambda *_: [])
+    monkeypatch.setattr("meshfl.membership.membership.list_carried_partitions", lambda *_: [])
     with start_simulation(LightFleet(200, 20, 2, drift_epoch=8)) as simulation:
         simulation.run_for(2.5)
         host = simulation.get_hosts()[0]

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.fault_campaign import limit_roll_calls
-from meshfl.clustering.choices import apply_choices
-from meshfl.clustering.member_entries import count_serving_members
 from meshfl.device.device import Device
+from meshfl.membership.choices import apply_choices
+from meshfl.membership.member_entries import count_serving_members
 from meshfl.protocol.history import Save, WaveEnd
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.records import encode_indexes

@@ -5,8 +5,8 @@ from random import Random
 import pytest
 
 from meshfl.errors import StorageError
-from meshfl.node.storage.store import SqliteStore
 from meshfl.simulator.store import MemoryStore
+from meshfl.storage.store import SqliteStore
 
 
 @pytest.fixture(params=["memory", "sqlite"])

@@ -10,16 +10,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from meshfl.admin.compaction import merge_entries, reduce_persist_events, sum_traffic
+from meshfl.archive.layout import list_versions, read_model, read_newest_epoch
 from meshfl.checker.files import read_history
 from meshfl.client.results import encode_results
 from meshfl.errors import InputError
-from meshfl.host.archive import list_versions, read_model, read_newest_epoch
 from meshfl.node.config import NodeConfig
-from meshfl.node.storage.data_directory import read_earlier_fleet_ids, read_identity
 from meshfl.node.storage.export import open_snapshot
 from meshfl.protocol.history import Boot, Entry, Serve
 from meshfl.protocol.records import Version
 from meshfl.protocol.settings import FleetSettings
+from meshfl.storage.data_directory import read_earlier_fleet_ids, read_identity
 
 # The time to model depends on the first rounds.
 FIRST_ROUND_COUNT = 3

@@ -12,14 +12,14 @@ from pyroaring import AbstractBitMap
 from meshfl.admin.recovered_models import format_cluster_prefix
 from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.admin.survivors import Survivor
+from meshfl.archive import layout
 from meshfl.client.status import format_names
 from meshfl.consensus.forks import ForkState, assess_fork, is_conflicting
 from meshfl.errors import InputError
-from meshfl.host import archive
-from meshfl.node.files import sync_directory, sync_trees
-from meshfl.node.storage.backup import copy_database
-from meshfl.node.storage.data_directory import STATE_FILE, open_store
 from meshfl.protocol.records import Epoch, Version, get_cluster_number
+from meshfl.storage.backup import copy_database
+from meshfl.storage.data_directory import STATE_FILE, open_store
+from meshfl.storage.files import sync_directory, sync_trees
 
 COPY_PREFIX = "forked-"
 
@@ -87,7 +87,7 @@ def discard_forked_chain(survivor: Survivor, generations: Sequence[Generation]) 
     sync_trees([copy_directory])
     sync_directory(data_directory)
     with open_store(data_directory / STATE_FILE, survivor.identities[STATE_FILE]) as store:
-        store.write_batch(dict.fromkeys(archive.list_keys_after(store, max_valid_version)))
+        store.write_batch(dict.fromkeys(layout.list_keys_after(store, max_valid_version)))
     logger.warning("the versions of the forked chain are kept in %s", copy_directory)
 
 

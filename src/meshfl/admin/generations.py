@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from meshfl.admin.registry import Generation, OperatorState
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig
-from meshfl.node.files import sync_directory, write_file
+from meshfl.storage.files import sync_directory, write_file
 
 GENERATIONS_FILE = "generations.json"
 

@@ -53,10 +53,10 @@ from meshfl.node.changes import (
     split_change,
 )
 from meshfl.node.config import NodeEntry, Provisioning
-from meshfl.node.files import write_file
 from meshfl.protocol.records import encode_indexes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT, DeviceSpec
 from meshfl.readings.identifiers import normalize_identifier
+from meshfl.storage.files import write_file
 
 # In Base64, a change must fit into the 8 MiB of an HTTP request. This is about 25,000 enrollments.
 MAX_CHANGE_BYTES = 6_000_000

@@ -17,9 +17,9 @@ from meshfl.node.config import (
     ProvisioningHeader,
     build_first_roster,
 )
-from meshfl.node.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
-from meshfl.node.storage.data_directory import STATE_FILE, Identity, encode_first_state
 from meshfl.protocol.records import build_epoch
+from meshfl.storage.data_directory import STATE_FILE, Identity, encode_first_state
+from meshfl.storage.files import PRIVATE_DIRECTORY_MODE, create_file, sync_trees
 
 # A task takes about a second, which is also the time to start a worker process.
 NODES_PER_TASK = 500

@@ -30,7 +30,11 @@ from meshfl.admin.tokens import ensure_token
 from meshfl.errors import InputError
 from meshfl.node import config as files
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, TransportName
-from meshfl.node.files import (
+from meshfl.protocol.records import build_epoch
+from meshfl.protocol.settings import FleetSettings
+from meshfl.readings.forked_workers import map_in_forks
+from meshfl.storage.data_directory import Identity, format_directory
+from meshfl.storage.files import (
     PRIVATE_DIRECTORY_MODE,
     PRIVATE_FILE_MODE,
     lock_directory,
@@ -38,10 +42,6 @@ from meshfl.node.files import (
     sync_trees,
     write_file,
 )
-from meshfl.node.storage.data_directory import Identity, format_directory
-from meshfl.protocol.records import build_epoch
-from meshfl.protocol.settings import FleetSettings
-from meshfl.readings.forked_workers import map_in_forks
 
 # Encoding this many specs takes about ten times as long as a fork.
 MIN_DEVICES_PER_WORKER = 50_000

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from meshfl.admin.registry import Generation, SourceEpoch
 from meshfl.admin.survivors import Survivor, find_saved_model, open_state_stores
-from meshfl.host import archive
+from meshfl.archive import layout
 from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
 from meshfl.protocol.records import Version, get_cluster_number
 
@@ -148,13 +148,13 @@ def _is_saved(survivors: Sequence[Survivor], cluster_id: str, model_hash: bytes)
     return any(
         (stored.version.cluster_id, stored.version.model_hash) == (cluster_id, model_hash)
         for _, store in open_state_stores(survivors)
-        for stored in archive.list_versions(store)
+        for stored in layout.list_versions(store)
     )
 
 
 def _find_head(survivors: Sequence[Survivor], head: Version) -> Source | None:
     for _, store in open_state_stores(survivors if head.model_hash else ()):
-        if model := archive.read_model(store, head.model_hash):
+        if model := layout.read_model(store, head.model_hash):
             return head.version, model
     return None
 

@@ -52,9 +52,10 @@ from meshfl.admin.survivors import (
     list_devices,
     read_survivors,
 )
+from meshfl.archive.wire.messages import MAX_VERSION
+from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
-from meshfl.protocol.archive_messages import MAX_VERSION
 from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import (
@@ -64,7 +65,6 @@ from meshfl.protocol.records import (
     build_epoch,
     compute_hash,
 )
-from meshfl.protocol.round_coverage import list_final_rounds
 
 # More epoch numbers than a generation can use: 31 years at 1,000 epochs a second, or a million
 # fleet-wide restarts, each of which skips up to a million numbers.

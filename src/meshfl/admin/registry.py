@@ -32,15 +32,15 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.changes import open_change, skip_verification
 from meshfl.node.config import EncodedProvisioning, NodeConfig, NodeEntry, decode_file
 from meshfl.node.credentials import KEY_SERIAL_BITS
-from meshfl.node.files import (
+from meshfl.protocol.lineage import Lineage
+from meshfl.protocol.records import Version
+from meshfl.storage.files import (
     PRIVATE_FILE_MODE,
     create_file,
     lock_directory,
     sync_directory,
     write_file,
 )
-from meshfl.protocol.lineage import Lineage
-from meshfl.protocol.records import Version
 
 AUTHORITY_KEY_FILE = "ca.key"
 REGISTRY_FILE = "registry.msgpack"

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 
 from meshfl.errors import InputError
 from meshfl.node.config import NodeConfig, decode_file, read_config
-from meshfl.node.files import is_locked, sync_directory, write_file
 from meshfl.protocol.policy import find_exceeded_limits
 from meshfl.protocol.settings import FleetSettings
+from meshfl.storage.files import is_locked, sync_directory, write_file
 
 if TYPE_CHECKING:
     from meshfl.readings.fleet import Fleet

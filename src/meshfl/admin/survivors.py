@@ -12,21 +12,23 @@ from msgspec import json, msgpack
 
 from meshfl.admin.registry import OperatorState, Registry
 from meshfl.admin.replay import adopt_changes
+from meshfl.archive import layout
+from meshfl.archive.witness_index import build_final_round_rows, read_final_rounds
 from meshfl.errors import InputError, StorageError
-from meshfl.host import archive
-from meshfl.host.store import Store
-from meshfl.host.witness_index import build_final_round_rows, read_final_rounds
 from meshfl.node.branch_revocations import list_discarded_revocations
 from meshfl.node.changes import list_chain_hashes, open_change, skip_verification
 from meshfl.node.config import DATA_DIRECTORY
-from meshfl.node.files import lock_directory
 from meshfl.node.storage.change_store import (
     build_replacement_batch,
     build_revocation_rows,
     read_branch_revocations,
     read_stored_changes,
 )
-from meshfl.node.storage.data_directory import (
+from meshfl.node.storage.export import open_snapshot
+from meshfl.protocol.records import NO_EPOCH, Epoch
+from meshfl.protocol.settings import DeviceSpec
+from meshfl.protocol.store import Store
+from meshfl.storage.data_directory import (
     GENERATIONS_KEY,
     READINGS_FILE,
     STATE_FILE,
@@ -35,10 +37,8 @@ from meshfl.node.storage.data_directory import (
     read_identity,
     write_identity,
 )
-from meshfl.node.storage.export import open_snapshot
-from meshfl.node.storage.store import SqliteStore
-from meshfl.protocol.records import NO_EPOCH, Epoch
-from meshfl.protocol.settings import DeviceSpec
+from meshfl.storage.files import lock_directory
+from meshfl.storage.store import SqliteStore
 
 # Followed by a fleet_id: the protocol state of that generation, which no node reads again.
 RETIRED_KEY_PREFIX = b"retired/"
@@ -139,7 +139,7 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
         with open_snapshot(path) as store:
             # A damaged store can still supply models.
             with suppress(StorageError):
-                epoch = archive.read_newest_epoch(store)
+                epoch = layout.read_newest_epoch(store)
                 rivals = read_rivals(store)
             models = read_newest_models(store, epoch)
     node = next(iter(identities.values())).node
@@ -148,7 +148,7 @@ def read_survivor(path: Path, fleet_ids: Container[str], *, is_explicit: bool) -
 
 def read_rivals(store: Store) -> dict[Epoch, int]:
     rivals: dict[Epoch, int] = {}
-    for state in set(archive.read_states(store)[0].values()):
+    for state in set(layout.read_states(store)[0].values()):
         if state.rival is not None:
             number = state.head.record.lineage.find_common_number(state.rival.record.lineage)
             rivals[state.rival] = min(number, rivals.get(state.rival, number))
@@ -167,13 +167,13 @@ def limit_models(survivor: Survivor, max_version: int | None) -> Survivor:
 def read_newest_models(
     store: Store, epoch: Epoch, max_version: float = math.inf
 ) -> dict[str, tuple[int, bytes]]:
-    versions = [stored.version for stored in archive.list_versions(store)]
+    versions = [stored.version for stored in layout.list_versions(store)]
     versions += [entry.head for entry in epoch.record.clusters]
     models = {}
     for version in sorted(versions, key=lambda version: -version.version):
         if version.cluster_id in models or version.version > max_version:
             continue
-        if model := archive.read_model(store, version.model_hash):
+        if model := layout.read_model(store, version.model_hash):
             models[version.cluster_id] = version.version, model
     return models
 
@@ -182,12 +182,12 @@ def find_saved_model(survivors: Sequence[Survivor], cluster_id: str, version: in
     # A higher version than a survivor's newest one is superseded.
     holders = [s for s in survivors if s.newest_models.get(cluster_id, (0,))[0] >= version]
     for _, store in open_state_stores(holders):
-        for stored in archive.list_versions(store):
+        for stored in layout.list_versions(store):
             is_requested = (stored.version.cluster_id, stored.version.version) == (
                 cluster_id,
                 version,
             )
-            if is_requested and (model := archive.read_model(store, stored.version.model_hash)):
+            if is_requested and (model := layout.read_model(store, stored.version.model_hash)):
                 return model
     return None
 
@@ -292,7 +292,7 @@ def build_rows(
     ):
         write_identity(store, identity)
         if voters:
-            archive.format_store(store, voters, epoch, models)
+            layout.format_store(store, voters, epoch, models)
         return dict(store.scan_prefix(b""))
 
 
@@ -300,7 +300,7 @@ def retire_protocol_state(store: Store, fleet_id: str) -> dict[bytes, bytes | No
     """Return the batch that renames the host's keys, except those of versions and models."""
     batch: dict[bytes, bytes | None] = {}
     for key, value in store.scan_prefix(b"host/"):
-        if not key.startswith(archive.ARCHIVE_PREFIXES):
+        if not key.startswith(layout.ARCHIVE_PREFIXES):
             batch[key] = None
             batch[RETIRED_KEY_PREFIX + fleet_id.encode() + b"/" + key] = value
     return batch

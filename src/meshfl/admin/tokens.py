@@ -5,7 +5,7 @@ from pathlib import Path
 
 from meshfl.client.node import read_token
 from meshfl.node.config import hash_token
-from meshfl.node.files import PRIVATE_FILE_MODE, write_file
+from meshfl.storage.files import PRIVATE_FILE_MODE, write_file
 
 TOKEN_BYTES = 32
 

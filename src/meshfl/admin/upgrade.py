@@ -11,7 +11,7 @@ from meshfl.admin.registry import open_operator_state
 from meshfl.admin.tokens import ensure_token
 from meshfl.node import config as files
 from meshfl.node.config import NodeConfig, TransportName
-from meshfl.node.files import sync_directory, write_file
+from meshfl.storage.files import sync_directory, write_file
 
 
 class UpgradeResult(NamedTuple):

@@ -131,7 +131,7 @@ def find_own_device_ids(path: Path) -> Container[str]:
     """Return a node's devices if `path` is one of the files in which it keeps their readings."""
     from meshfl.node.assembly import CACHE_DIRECTORY
     from meshfl.node.config import CONFIG_FILE, read_provisioning
-    from meshfl.node.storage.data_directory import READINGS_FILE
+    from meshfl.storage.data_directory import READINGS_FILE
 
     path = path.resolve()
     for directory in path.parents:

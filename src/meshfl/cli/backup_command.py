@@ -21,7 +21,7 @@ def run_backup(
 
     The copy holds raw readings. To restore it, make it the stopped node's data directory.
     """
-    from meshfl.node.storage.backup import back_up_directory
+    from meshfl.storage.backup import back_up_directory
 
     name = read_config(config).name
     data_directory = data_directory or config.with_name(DATA_DIRECTORY)

@@ -9,7 +9,7 @@ from meshfl.admin.settings import read_run_config, read_run_end_time
 from meshfl.client.results import RESULTS_SUFFIX, is_results_archive
 from meshfl.errors import InputError
 from meshfl.node.config import DATA_DIRECTORY
-from meshfl.node.files import write_file
+from meshfl.storage.files import write_file
 
 
 def run_collect(

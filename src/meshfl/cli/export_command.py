@@ -9,14 +9,14 @@ from urllib.parse import quote
 import typer
 from msgspec.structs import asdict
 
+from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.cli import client_options as options
 from meshfl.client.node import DEFAULT_TIMEOUT_SECONDS
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionCatalog, VersionSelection
 from meshfl.errors import InputError, MeshflError, StorageError
-from meshfl.node.files import write_file
 from meshfl.node.storage.export import VersionReader, open_snapshot
-from meshfl.protocol.archive_messages import MAX_VERSION
+from meshfl.storage.files import write_file
 
 MODEL_SUFFIX = ".safetensors"
 GAP_REMEDY = "start or reconnect the other nodes"

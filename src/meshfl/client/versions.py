@@ -10,11 +10,11 @@ from copy import copy
 from itertools import count
 from typing import NamedTuple
 
+from meshfl.archive.wire.messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
 from meshfl.client.fleet import FleetClient, sort_by_epoch
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import count_voters, format_names
-from meshfl.protocol.archive_messages import MAX_LISTED_COUNT, QUERY_TIMEOUT_SECONDS
 from meshfl.protocol.records import Version
 from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 

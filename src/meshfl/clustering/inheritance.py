@@ -12,7 +12,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from meshfl.clustering.partition import decode_record, inherit_numbers
-from meshfl.protocol.answers import Move
+from meshfl.membership.wire.reports import Move
 
 
 def correct_identifiers(

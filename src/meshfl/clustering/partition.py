@@ -42,7 +42,7 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     landmarks: bytes
     labels: Annotated[bytes, Meta(min_length=1, max_length=MAX_LANDMARK_COUNT)]
     radii: bytes
-    # See meshfl.clustering.partition_ids. Releases up to 0.3.0 stored neither field.
+    # See meshfl.membership.partition_ids. Releases up to 0.3.0 stored neither field.
     nonce: int = 0
     # Identifiers of earlier partitions, each with the unlabeled devices that have not chosen since.
     carried: tuple[tuple[bytes, bytes], ...] = ()

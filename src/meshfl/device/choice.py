@@ -4,21 +4,22 @@ from collections.abc import Callable
 
 from pyroaring import AbstractBitMap
 
-from meshfl.clustering.choices import apply_choices, is_choice_anonymous, merge_choices
 from meshfl.clustering.inheritance import correct_identifiers
-from meshfl.clustering.partition_ids import compute_partition_id
-from meshfl.clustering.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import decode_vote_set
 from meshfl.device.collect_retry import MAX_RETRY_COUNT
 from meshfl.device.epoch_builder import list_carried_clusters
+from meshfl.membership.choices import apply_choices, is_choice_anonymous, merge_choices
+from meshfl.membership.partition_ids import compute_partition_id
+from meshfl.membership.table_updates import FIELD_ROLL_CALL_COUNT
+from meshfl.membership.wire.messages import ChoiceRequest
+from meshfl.membership.wire.reports import ChoiceAnswer
 from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
-from meshfl.protocol.answers import Answer, ChoiceAnswer
+from meshfl.protocol.answers import Answer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import Choose
 from meshfl.protocol.records import compute_hash, encode_indexes
-from meshfl.protocol.round_messages import ChoiceRequest
 
 # A surveyed device whose choice is missing may have to join by its index, in a later record. The
 # wave is repeated if over this share are missing, or more than a record on field links lists.

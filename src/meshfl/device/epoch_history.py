@@ -3,7 +3,7 @@
 import numpy as np
 from pyroaring import AbstractBitMap
 
-from meshfl.clustering.table_updates import select_labeled
+from meshfl.membership.table_updates import select_labeled
 from meshfl.protocol.history import Collect, Decide, HeadSummary, Propose
 from meshfl.protocol.member_table import UNKNOWN
 from meshfl.protocol.policy import MODEL_SETTINGS

@@ -11,20 +11,22 @@ from msgspec import DecodeError, Struct
 from msgspec.structs import astuple
 from pyroaring import BitMap64
 
+from meshfl.archive.wire.messages import ArchivedVersion, RestoreRequest
 from meshfl.clustering.encoding import check_signature
 from meshfl.clustering.partition import decode_record
 from meshfl.clustering.summary import decode_summary
 from meshfl.consensus.quorum import decode_vote_set
 from meshfl.errors import ProtocolError
-from meshfl.protocol.answers import ClusterSum, Survey
-from meshfl.protocol.archive_messages import ArchivedVersion, RestoreRequest
+from meshfl.membership.wire.messages import ChoiceRequest, JoinRetry, Signature
+from meshfl.membership.wire.reports import Survey
 from meshfl.protocol.index_runs import decode_runs
 from meshfl.protocol.messages import ForkNotice, Message
 from meshfl.protocol.records import NO_EPOCH, Bundle, compute_hash, decode_indexes, open_bundle
-from meshfl.protocol.round_messages import ChoiceRequest, Gossip, JoinRetry, Signature
+from meshfl.protocol.round_messages import Gossip
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.protocol.votes import Votes
 from meshfl.protocol.workload import Aggregation
+from meshfl.rounds.wire.reports import ClusterSum
 
 _SCALAR_TYPES = frozenset((type(None), bool, int, float, str, bytes))
 

@@ -4,36 +4,31 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
-from meshfl.clustering.membership import Membership
-from meshfl.clustering.survey import Surveyor
+from meshfl.archive.restoration import Restorer
+from meshfl.archive.wire.messages import Certification
+from meshfl.archive.witnesses import route_certification
+from meshfl.cluster_trees.delegation_task import DelegationTask
+from meshfl.cluster_trees.trees import ClusterTrees
 from meshfl.device.chain_peer import ChainPeer
-from meshfl.device.cluster_trees import ClusterTrees
 from meshfl.device.proposal_parts import ProposalRelay
 from meshfl.device.tasks.base import WaveTask
 from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.choice import ChoiceTask
 from meshfl.device.tasks.collect import CollectTask
-from meshfl.device.tasks.delegation import DelegationTask
 from meshfl.device.tasks.sweep import create_sweep_task
 from meshfl.device.tasks.validation import ValidationTask
 from meshfl.device.tasks.voting import CensusTask, ProposeTask, VotingTask
+from meshfl.membership.membership import Membership
+from meshfl.membership.survey import Surveyor
+from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.protocol import round_messages
 from meshfl.protocol.answers import CollectAnswer
-from meshfl.protocol.round_messages import (
-    Census,
-    Certification,
-    Collect,
-    Propose,
-    Request,
-    Validation,
-)
+from meshfl.protocol.round_messages import Census, Collect, Propose, Request, Validation
 from meshfl.protocol.workload import Platform
 from meshfl.rounds.member_distances import Distances
 from meshfl.rounds.models import ModelCache
-from meshfl.rounds.restoration import Restorer
 from meshfl.rounds.trainer import Trainer
 from meshfl.rounds.validation import route_validation
-from meshfl.rounds.witnesses import route_certification
 
 
 class WaveParticipant(ChainPeer):
@@ -106,7 +101,7 @@ class WaveParticipant(ChainPeer):
         self._member_distances = task.distances
         self._start_task(source, task)
 
-    def _handle_choice(self, source: int, request: round_messages.ChoiceRequest) -> None:
+    def _handle_choice(self, source: int, request: ChoiceRequest) -> None:
         if self.tree.admit_wave(source, request.header):
             task = ChoiceTask(
                 request=request,

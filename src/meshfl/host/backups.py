@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from meshfl.host import archive
+from meshfl.archive import layout
 from meshfl.host.group_commit import group_devices
-from meshfl.host.store import Store
+from meshfl.protocol.store import Store
 
 
 def mark_backup(store: Store) -> None:
@@ -13,11 +13,11 @@ def mark_backup(store: Store) -> None:
     A backup lacks the votes that were cast after it, as a blank disk does. A quorum without a
     confirmed majority then has other disks for over half of the roster.
     """
-    states, sequences = archive.read_states(store)
+    states, sequences = layout.read_states(store)
     batch: dict[bytes, bytes | None] = {}
     if states:
         groups = group_devices({i: replace(state, is_empty=True) for i, state in states.items()})
-        batch |= archive.encode_states(sequences[-1] + 1, groups)
-    if seal := archive.read_seal(store):
-        batch |= dict.fromkeys(archive.encode_seal(seal))
+        batch |= layout.encode_states(sequences[-1] + 1, groups)
+    if seal := layout.read_seal(store):
+        batch |= dict.fromkeys(layout.encode_seal(seal))
     store.write_batch(batch)

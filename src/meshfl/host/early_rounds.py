@@ -9,9 +9,9 @@ import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
+from meshfl.archive.search import TIMEOUT_HOP_COUNT
 from meshfl.consensus.majority import lacks_majority
 from meshfl.device.device import Device
-from meshfl.rounds.archive_search import TIMEOUT_HOP_COUNT
 
 # A device asks under this many heads, so one that no round helps causes a bounded number of rounds.
 # They are the head on its disk, the fleet's, those that confirm and admit it, and one spare.

@@ -8,13 +8,13 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from meshfl.archive import layout
+from meshfl.archive.witness_archive import WitnessArchive
 from meshfl.consensus.seals import Seal
-from meshfl.host import archive
 from meshfl.host.disk_health import DiskHealth
-from meshfl.host.store import Store, WriteBatch
-from meshfl.host.witness_archive import WitnessArchive
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.records import NO_EPOCH
+from meshfl.protocol.store import Store, WriteBatch
 
 SNAPSHOT_INTERVAL = 128
 RETRY_SECONDS = 0.5
@@ -42,8 +42,8 @@ class Write:
 
 class GroupCommit:
     def __init__(self, store: Store) -> None:
-        self._durable, self._sequences = archive.read_states(store)
-        self._blob_keys = {key for key, _ in store.scan_prefix(archive.PART_PREFIX)}
+        self._durable, self._sequences = layout.read_states(store)
+        self._blob_keys = {key for key, _ in store.scan_prefix(layout.PART_PREFIX)}
         self.archive = WitnessArchive(store)
         self._queued: dict[int, DurableState] = {}
         # By device, the state of its newest wipe.
@@ -54,7 +54,7 @@ class GroupCommit:
         # When to try again after a failed write; None while writes succeed.
         self.retry_time: float | None = None
         self.health = DiskHealth()
-        self.stored_seal = archive.read_seal(store)
+        self.stored_seal = layout.read_seal(store)
         self.unwritten_seal: Seal | None = None
         self._is_sealing = False
         heads = {state.head for state in self._durable.values()}
@@ -120,7 +120,7 @@ class GroupCommit:
         # Several devices share the cost of a complete chain. A field device cannot afford it.
         has_several_devices = max(len(self._durable), len(states)) > 1
         state_blobs = [
-            archive.list_blobs(state, archives_all_heads=has_several_devices)
+            layout.list_blobs(state, archives_all_heads=has_several_devices)
             for state in self._superseded | rows
         ]
         for blob_rows in state_blobs:
@@ -130,13 +130,13 @@ class GroupCommit:
             key: blobs[key] for key in sorted(blobs.keys() - self._blob_keys)
         }
         sequence = self._sequences[-1] + 1 if self._sequences else 0
-        batch |= archive.encode_states(sequence, rows)
+        batch |= layout.encode_states(sequence, rows)
         if seal := self.unwritten_seal:
-            batch |= archive.encode_seal(seal)
+            batch |= layout.encode_seal(seal)
         if is_snapshot:
             unreferenced = sorted(self._blob_keys - blobs.keys())
-            batch |= {key: None for key in unreferenced if key.startswith(archive.PART_PREFIX)}
-            batch |= dict.fromkeys(map(archive.build_state_key, self._sequences))
+            batch |= {key: None for key in unreferenced if key.startswith(layout.PART_PREFIX)}
+            batch |= dict.fromkeys(map(layout.build_state_key, self._sequences))
             # A write that reports failure may still have been applied.
             self._blob_keys.intersection_update(blobs)
         sequences = [sequence] if is_snapshot else [*self._sequences, sequence]

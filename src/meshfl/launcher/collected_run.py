@@ -13,12 +13,12 @@ from meshfl.client.results import is_results_archive, read_results
 from meshfl.errors import InputError
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import CONFIG_FILE
-from meshfl.node.storage.data_directory import STATE_FILE
 from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Vote
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader
+from meshfl.storage.data_directory import STATE_FILE
 
 # Archives date entries slightly late, which must not move the last round after the shutdown.
 FINAL_STOP_DELAY_SECONDS = 0.25

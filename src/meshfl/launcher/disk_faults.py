@@ -8,10 +8,10 @@ from meshfl.errors import CorruptStoreError
 from meshfl.faults.actions import StartNode
 from meshfl.faults.schedule import SNAPSHOT_DISKS
 from meshfl.host.backups import mark_backup
-from meshfl.node.storage.backup import copy_database
-from meshfl.node.storage.data_directory import STATE_FILE
-from meshfl.node.storage.pages import PAGE_BYTES
-from meshfl.node.storage.store import SqliteStore
+from meshfl.storage.backup import copy_database
+from meshfl.storage.data_directory import STATE_FILE
+from meshfl.storage.pages import PAGE_BYTES
+from meshfl.storage.store import SqliteStore
 
 CORRUPTED_PAGE_STRIDE = 3
 CORRUPTED_BYTES_PER_PAGE = 16

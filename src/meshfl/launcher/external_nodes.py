@@ -6,8 +6,8 @@ from pathlib import Path
 
 from meshfl.errors import InputError
 from meshfl.node.config import NODE_LIST_FILE, NodeEntry, read_node_list
-from meshfl.node.files import is_locked
 from meshfl.node.history_file import get_history_path
+from meshfl.storage.files import is_locked
 
 
 class ExternalNodes:

@@ -23,7 +23,6 @@ from meshfl.faults.churn import Churn
 from meshfl.faults.clock import SkewedClock
 from meshfl.faults.links import FaultyLinks
 from meshfl.faults.replay import Replay
-from meshfl.host.store import Store, WriteBatch
 from meshfl.launcher.fault_commands import (
     ApplyConditions,
     BlockPeers,
@@ -34,6 +33,7 @@ from meshfl.launcher.fault_commands import (
 )
 from meshfl.node.assembly import Node
 from meshfl.node.driver import DriverHooks
+from meshfl.protocol.store import Store, WriteBatch
 
 READ_SIZE_BYTES = 1 << 16
 

@@ -21,7 +21,6 @@ from meshfl.launcher.node_process import NodeProcess
 from meshfl.launcher.preloading import PreloadedProcesses
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry, read_node_list
-from meshfl.node.files import lock_directory
 from meshfl.node.options import ExitCode
 from meshfl.protocol.history import Entry, Start
 from meshfl.protocol.settings import FleetSettings
@@ -30,6 +29,7 @@ from meshfl.readings.fleet import Fleet
 from meshfl.readings.parallel_decoding import decode_fleet_file
 from meshfl.report.observer import RunObserver
 from meshfl.report.served import ModelReader
+from meshfl.storage.files import lock_directory
 
 # A node that has not exited this long after SIGTERM is killed.
 STOP_TIMEOUT_SECONDS = 60.0

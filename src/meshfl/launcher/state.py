@@ -30,9 +30,9 @@ from meshfl.node.config import (
     read_node_list,
     read_provisioning,
 )
-from meshfl.node.files import lock_directory
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
+from meshfl.storage.files import lock_directory
 
 # A saved version needs three failure domains to survive the loss of two nodes.
 MIN_DEFAULT_NODE_COUNT = 3

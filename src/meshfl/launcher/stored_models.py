@@ -3,9 +3,9 @@
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from meshfl.host import archive
-from meshfl.node.storage.data_directory import STATE_FILE
+from meshfl.archive import layout
 from meshfl.node.storage.export import open_snapshot
+from meshfl.storage.data_directory import STATE_FILE
 
 
 class StoredModels:
@@ -29,9 +29,9 @@ class StoredModels:
 
 def _read_models(data_directory: Path) -> dict[str, bytes]:
     with open_snapshot(data_directory) as store:
-        model_hashes = [stored.version.model_hash for stored in archive.list_versions(store)]
+        model_hashes = [stored.version.model_hash for stored in layout.list_versions(store)]
         return {
             model_hash.hex(): model
             for model_hash in model_hashes
-            if (model := archive.read_model(store, model_hash))
+            if (model := layout.read_model(store, model_hash))
         }

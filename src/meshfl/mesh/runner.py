@@ -11,11 +11,12 @@ from collections.abc import Callable
 from enum import StrEnum
 from functools import partial
 
+from meshfl.archive.wire.reports import CertificationAnswer, SavedHeads
 from meshfl.consensus.quorum import NO_DEVICES, count_votes
 from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.tree import Tree
 from meshfl.mesh.waves import FORWARDED_LATE_RATIO, MIN_REPAIR_SECONDS, Waves
-from meshfl.protocol.answers import Answer, CertificationAnswer, SavedHeads, ValidationAnswer
+from meshfl.protocol.answers import Answer, ValidationAnswer
 from meshfl.protocol.effects import Port
 from meshfl.protocol.history import WaveEnd
 from meshfl.protocol.mesh_messages import CensusPlan, Flush, WaveHeader

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 from meshfl.client.node import is_loopback
 from meshfl.errors import InputError
-from meshfl.node.files import PRIVATE_FILE_MODE
+from meshfl.storage.files import PRIVATE_FILE_MODE
 
 LOOPBACK_HOST = "127.0.0.1"
 ANY_IPV4_HOST = "0.0.0.0"

@@ -10,13 +10,13 @@ from typing import Any
 
 from msgspec import json
 
+from meshfl.archive.layout import read_model, read_newest_epoch
 from meshfl.errors import InputError
-from meshfl.host.archive import read_model, read_newest_epoch
 from meshfl.learning.codec import decode_model
 from meshfl.learning.registry import load_model
 from meshfl.node.config import read_provisioning_header
-from meshfl.node.storage.store import SqliteStore
 from meshfl.protocol.settings import FleetSettings
+from meshfl.storage.store import SqliteStore
 
 # Stored models and signatures have a meaning only under the values that produced them.
 FIXED_SETTINGS = ("seed", "step_seconds", "time_zone", "horizon", "model")

@@ -36,15 +36,15 @@ from meshfl.node.forecasting import Forecasting
 from meshfl.node.history_file import HistoryFile
 from meshfl.node.http.staleness import find_stale_causes
 from meshfl.node.options import NodeOptions, RevokedError, WorkloadFactory
-from meshfl.node.storage.backup import is_being_copied
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
-from meshfl.node.storage.data_directory import Stores, scrub_store
-from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.change_driver import describe_conflict
 from meshfl.node.transport.selection import create_transport
 from meshfl.protocol.settings import DeviceSpec
 from meshfl.protocol.status import CURRENT_STATES, DeviceStatus
 from meshfl.protocol.workload import Workload
+from meshfl.storage.backup import is_being_copied
+from meshfl.storage.data_directory import Stores, scrub_store
+from meshfl.storage.store_writer import StoreWriter
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 CACHE_DIRECTORY = "cache"

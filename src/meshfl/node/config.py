@@ -13,8 +13,8 @@ from pyroaring import BitMap
 
 from meshfl.errors import InputError
 from meshfl.node.addresses import parse_address
-from meshfl.node.files import write_file
 from meshfl.protocol.settings import DeviceSpec, FleetSettings
+from meshfl.storage.files import write_file
 
 # In a state directory.
 NODE_LIST_FILE = "nodes.json"

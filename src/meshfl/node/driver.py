@@ -9,7 +9,7 @@ from meshfl.host.host import SLICE_EVENT_COUNT, Host
 from meshfl.host.sealing import SEAL_TIMEOUT_SECONDS
 from meshfl.node.event_loop import IO_BUDGET_SECONDS, yield_until_idle
 from meshfl.node.request_gate import RequestGate
-from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.storage.store_writer import StoreWriter
 
 # A forecast request waits for about one such slice, 6 ms. Fewer events add system calls and frames.
 PACED_EVENT_COUNT = 300

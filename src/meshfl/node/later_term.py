@@ -10,10 +10,10 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, read_provisioning_header
 from meshfl.node.credentials import Credentials
 from meshfl.node.storage.change_store import ChangeStore, is_directory_discarded
-from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.node.transport.base import Transport
 from meshfl.node.transport.selection import create_transport
+from meshfl.storage.store import SqliteStore
+from meshfl.storage.store_writer import StoreWriter
 
 # Peers on the node's own term refuse its key, so only a timeout ends the wait for them.
 CONTACT_TIMEOUT_SECONDS = 5.0

@@ -27,9 +27,9 @@ from meshfl.node.later_term import fetch_later_term
 from meshfl.node.neighbor_contact import contact_neighbors
 from meshfl.node.options import ExitCode, NodeOptions, RevokedError, WorkloadFactory
 from meshfl.node.speed_monitor import monitor_speed
-from meshfl.node.storage.data_directory import Identity, Stores, open_directory
 from meshfl.node.transport.selection import open_mesh_listener
 from meshfl.stop_signals import catch_stop_signals
+from meshfl.storage.data_directory import Identity, Stores, open_directory
 
 __all__ = ["ExitCode", "NodeOptions", "WorkloadFactory", "run_node"]
 

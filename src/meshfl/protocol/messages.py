@@ -7,8 +7,8 @@ Tags are unique. New ones: 20 to 39 in mesh_messages, 40 to 59 in round_messages
 and 80 and up in cluster_messages.
 """
 
-from meshfl.protocol.archive_messages import ArchiveMessage
-from meshfl.protocol.cluster_messages import ClusterMessage
+from meshfl.archive.wire.messages import ArchiveMessage
+from meshfl.cluster_trees.wire.messages import ClusterMessage
 from meshfl.protocol.mesh_messages import MeshMessage
 from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import RoundMessage

@@ -11,7 +11,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from meshfl.protocol.archive_messages import Archive
+from meshfl.archive.wire.messages import Archive
 from meshfl.protocol.boots import NodeBoot
 from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings
 from meshfl.protocol.settings import FleetSettings

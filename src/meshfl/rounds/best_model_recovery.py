@@ -8,11 +8,11 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from meshfl.protocol.answers import ClusterSum
-from meshfl.protocol.archive_messages import ArchivedVersion, VersionQuery
+from meshfl.archive.version_lookup import VersionLookup
+from meshfl.archive.wire.messages import ArchivedVersion, VersionQuery
 from meshfl.protocol.records import Epoch
 from meshfl.rounds.models import ModelCache
-from meshfl.rounds.version_lookup import VersionLookup
+from meshfl.rounds.wire.reports import ClusterSum
 
 # Under churn, the lookup of a lost model may always miss some holder, and so never end.
 MAX_SKIPPED_EPOCH_COUNT = 2

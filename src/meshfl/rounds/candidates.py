@@ -6,13 +6,13 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 from meshfl.consensus.majority import count_required_members
-from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
 from meshfl.protocol.workload import Aggregation, Platform, describe_error
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet
 from meshfl.rounds.sums import count_required_updates
+from meshfl.rounds.wire.reports import ClusterSum
 
 _logger = logging.getLogger(__name__)
 

@@ -4,7 +4,7 @@ Members hold both models already, and their losses travel with the collect wave'
 sample can come from the whole mesh without a transfer or a wave of its own.
 """
 
-from meshfl.protocol.answers import Comparison
+from meshfl.rounds.wire.reports import Comparison
 
 # No version's loss may exceed the best earlier one's by this factor. A lower one would reject
 # sound candidates for the noise of a small sample.

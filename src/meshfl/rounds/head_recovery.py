@@ -7,12 +7,12 @@ older model or the initial parameters, and no validation could compare the resul
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from meshfl.protocol.answers import ClusterSum
-from meshfl.protocol.archive_messages import ArchivedVersion, VersionQuery
+from meshfl.archive.version_lookup import VersionLookup
+from meshfl.archive.wire.messages import ArchivedVersion, VersionQuery
 from meshfl.protocol.records import Epoch, Version
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.sums import count_required_updates
-from meshfl.rounds.version_lookup import VersionLookup
+from meshfl.rounds.wire.reports import ClusterSum
 
 
 class HeadRecovery:

@@ -4,8 +4,8 @@ With a training stride of n, each member trains once in each cycle of n epochs, 
 is drawn anew for every cycle. The other members still vote, count towards the majority and serve.
 """
 
-from meshfl.protocol.answers import ClusterSum
 from meshfl.protocol.draws import draw_integer
+from meshfl.rounds.wire.reports import ClusterSum
 
 # The size of a sample varies. With a smaller mean, over 1 in 2,000 would have under 3 members.
 MIN_SAMPLE_SIZE = 12

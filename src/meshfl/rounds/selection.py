@@ -10,14 +10,16 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from meshfl.protocol.answers import ClusterSum, Comparison, ValidationResult, Witness
+from meshfl.archive.wire.reports import Witness
+from meshfl.archive.witnesses import has_enough_witnesses
+from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, compute_hash
 from meshfl.protocol.round_messages import ValidationGroup, ValidationScope
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.sums import count_eligible_members
-from meshfl.rounds.witnesses import has_enough_witnesses
+from meshfl.rounds.wire.reports import ClusterSum, Comparison
 
 # Members that validate each candidate. More cost a longer validation wave.
 SAMPLE_SIZE = 12

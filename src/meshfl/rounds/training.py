@@ -13,13 +13,13 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from meshfl.protocol.answers import Comparison
 from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import Port, UpdateJob
 from meshfl.protocol.round_messages import Gossip
 from meshfl.protocol.wire import NO_DEVICE
 from meshfl.protocol.workload import Aggregation, JobError, describe_error
 from meshfl.rounds.comparison import build_comparison
+from meshfl.rounds.wire.reports import Comparison
 
 _logger = logging.getLogger(__name__)
 

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
+from meshfl.archive.witnesses import select_witnesses
 from meshfl.protocol.answers import ValidationResult
 from meshfl.protocol.locations import list_domains, select_locations
 from meshfl.protocol.mesh_messages import Beacon, Reply
@@ -15,7 +16,6 @@ from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.round_messages import Validation, ValidationScope
 from meshfl.protocol.tree_view import Children
 from meshfl.rounds.member_distances import Distances, divide_quotas
-from meshfl.rounds.witnesses import select_witnesses
 
 
 def route_validation(

@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
+from meshfl.archive.layout import ARCHIVE_PREFIXES
 from meshfl.faults.actions import StartNode
 from meshfl.faults.schedule import SNAPSHOT_DISKS
-from meshfl.host.archive import ARCHIVE_PREFIXES
 from meshfl.host.backups import mark_backup
 from meshfl.simulator.store import MemoryStore
 

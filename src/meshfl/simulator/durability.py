@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from meshfl.admin.placement import format_node_name
-from meshfl.host.archive import list_versions, read_model
+from meshfl.archive.layout import list_versions, read_model
 from meshfl.protocol.history import Entry, Propose, Provision, Save
 from meshfl.protocol.records import compute_hash
 from meshfl.simulator.disk import DiskImage

@@ -14,9 +14,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from meshfl.admin.placement import format_node_name
+from meshfl.archive.layout import format_store
 from meshfl.checker.capture import CaptureWriter
 from meshfl.faults.actions import SetPaused, SnapshotDisk, StartNode, StopMode, StopNode
-from meshfl.host.archive import format_store
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback, Recorder

@@ -13,8 +13,8 @@ from meshfl.faults.links import FaultyLinks
 from meshfl.host.host import Host
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.host.recorder import RecordCallback
-from meshfl.host.store import WriteBatch
 from meshfl.protocol import history
+from meshfl.protocol.store import WriteBatch
 from meshfl.protocol.workload import Workload
 from meshfl.simulator.changes import StreamChanges
 from meshfl.simulator.channel import Channel

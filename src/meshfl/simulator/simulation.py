@@ -15,9 +15,9 @@ from typing import Self
 from pyroaring import BitMap
 
 from meshfl.admin.placement import format_node_name
+from meshfl.archive.layout import read_model
 from meshfl.faults.actions import Action, ReplaceDevice, SetCuts, SetPaused, StartNode, StopNode
 from meshfl.faults.injector import FaultInjector
-from meshfl.host.archive import read_model
 from meshfl.host.host import Host
 from meshfl.node.changes import CertificateRevocation, PolicyChange
 from meshfl.protocol.history import Entry

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from meshfl.errors import StorageError
-from meshfl.host.store import WriteBatch
+from meshfl.protocol.store import WriteBatch
 
 
 class MemoryStore:

@@ -4,10 +4,10 @@ from collections.abc import Iterator
 
 from msgspec import field
 
+from meshfl.archive.wire.messages import Archive, ArchivedVersion, Certification
+from meshfl.archive.wire.reports import CertificationAnswer, Witness
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
-from meshfl.protocol.answers import Answer, CertificationAnswer, Witness
-from meshfl.protocol.archive_messages import Archive, ArchivedVersion
-from meshfl.protocol.round_messages import Certification
+from meshfl.protocol.answers import Answer
 from meshfl.rounds.models import ModelCache
 
 

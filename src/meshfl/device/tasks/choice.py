@@ -2,13 +2,14 @@
 
 from collections.abc import Sequence
 
-from meshfl.clustering.choices import build_choice, merge_choices
-from meshfl.clustering.membership import Membership
-from meshfl.clustering.partition_ids import compute_partition_id
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
-from meshfl.protocol.answers import Answer, ChoiceAnswer
+from meshfl.membership.choices import build_choice, merge_choices
+from meshfl.membership.membership import Membership
+from meshfl.membership.partition_ids import compute_partition_id
+from meshfl.membership.wire.messages import ChoiceRequest
+from meshfl.membership.wire.reports import ChoiceAnswer
+from meshfl.protocol.answers import Answer
 from meshfl.protocol.history import ClusterChoice
-from meshfl.protocol.round_messages import ChoiceRequest
 
 
 class ChoiceTask(WaveTask[ChoiceRequest], kw_only=True):

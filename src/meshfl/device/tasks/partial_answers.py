@@ -8,8 +8,9 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from meshfl.protocol.answers import ClusterSum, CollectAnswer
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import MAX_PART_BYTES, encode_message
+from meshfl.rounds.wire.reports import ClusterSum
 
 
 def is_worth_sending(cluster_parts: Iterable[Sequence[ClusterSum]]) -> bool:

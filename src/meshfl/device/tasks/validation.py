@@ -1,8 +1,9 @@
 """The task of the validation wave: fetch the models, store them, and score the own cluster's."""
 
-from meshfl.clustering.membership import Membership
+from meshfl.archive.wire.reports import Witness
 from meshfl.device.tasks.base import ANSWER_TAKEN, ANSWERING_STATES, TRANSITIONS, WaveTask
-from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult, Witness
+from meshfl.membership.membership import Membership
+from meshfl.protocol.answers import Answer, ValidationAnswer, ValidationResult
 from meshfl.protocol.draws import draw_integer
 from meshfl.protocol.effects import ScoreJob
 from meshfl.protocol.round_messages import Validation

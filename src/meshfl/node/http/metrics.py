@@ -12,7 +12,7 @@ from prometheus_client.registry import Collector
 
 from meshfl.client.schema import NodeSummary
 from meshfl.client.status import is_health_outdated, lacks_quorum
-from meshfl.clustering.member_entries import count_serving_members
+from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.assembly import Node
 from meshfl.node.http.staleness import StaleCause, find_stale_causes
 from meshfl.node.http.views import build_fleet_info

@@ -9,21 +9,21 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from meshfl.client.schema import SavedVersion
-from meshfl.errors import CorruptStoreError
-from meshfl.host.archive import StoredVersion, build_version_name, read_version_page
-from meshfl.host.store import Store
-from meshfl.node.assembly import Node
-from meshfl.node.http.requests import build_json, parse_query
-from meshfl.node.request_gate import RequestGate
-from meshfl.node.storage.export import build_saved_version
-from meshfl.protocol.archive_messages import (
+from meshfl.archive.layout import StoredVersion, build_version_name, read_version_page
+from meshfl.archive.wire.messages import (
     MAX_LISTED_COUNT,
     MAX_VERSION,
     QUERY_TIMEOUT_SECONDS,
     ArchivedVersion,
     VersionQuery,
 )
+from meshfl.client.schema import SavedVersion
+from meshfl.errors import CorruptStoreError
+from meshfl.node.assembly import Node
+from meshfl.node.http.requests import build_json, parse_query
+from meshfl.node.request_gate import RequestGate
+from meshfl.node.storage.export import build_saved_version
+from meshfl.protocol.store import Store
 
 # Each page takes a few milliseconds at most.
 VERSION_PAGE_SIZE = 100

@@ -11,8 +11,8 @@ import msgspec
 from pyroaring import BitMap
 
 from meshfl.client import schema
-from meshfl.clustering.member_entries import count_serving_members
 from meshfl.clustering.partition import decode_partition, has_former_clusters
+from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import describe_version
 from meshfl.protocol.health import CAUSES, COUNT_NAMES, STATES

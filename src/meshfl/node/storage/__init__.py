@@ -1,1 +1,1 @@
-"""A node's data directory and its stores."""
+"""What a node keeps in its stores beside the devices' states: changes, readings and exports."""

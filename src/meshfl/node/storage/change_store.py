@@ -10,14 +10,14 @@ from pathlib import Path
 from msgspec import MsgspecError, msgpack
 
 from meshfl.errors import CorruptStoreError, InputError
-from meshfl.host.store import Store
 from meshfl.node.branch_revocations import BranchRevocation, decode_branch_revocation
 from meshfl.node.change_chain import ChangeChain
 from meshfl.node.changes import list_chain_hashes
 from meshfl.node.config import CHANGES_FILE, read_provisioning_header
 from meshfl.node.heap import trim_heap
-from meshfl.node.storage.store import SqliteStore, UnavailableStoreError
-from meshfl.node.storage.store_writer import StoreWriter
+from meshfl.protocol.store import Store
+from meshfl.storage.store import SqliteStore, UnavailableStoreError
+from meshfl.storage.store_writer import StoreWriter
 
 CHANGE_KEY_PREFIX = b"node/change/"
 BRANCH_REVOCATION_KEY_PREFIX = b"node/branch-revocation/"

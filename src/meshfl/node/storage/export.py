@@ -7,18 +7,18 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from meshfl.archive.layout import StoredVersion, list_versions, read_model, read_newest_epoch
 from meshfl.client.schema import SavedVersion
 from meshfl.client.versions import VersionListing, VersionSelection
 from meshfl.errors import CorruptStoreError, InputError, StorageError
-from meshfl.host.archive import StoredVersion, list_versions, read_model, read_newest_epoch
-from meshfl.host.store import Store
-from meshfl.node.storage.backup import copy_database
-from meshfl.node.storage.data_directory import STATE_FILE
-from meshfl.node.storage.repair import find_current_file, open_intact_store, write_store
-from meshfl.node.storage.salvage import salvage_rows
-from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.write_ahead_log import is_database_empty
 from meshfl.protocol.records import Version, compute_hash
+from meshfl.protocol.store import Store
+from meshfl.storage.backup import copy_database
+from meshfl.storage.data_directory import STATE_FILE
+from meshfl.storage.repair import find_current_file, open_intact_store, write_store
+from meshfl.storage.salvage import salvage_rows
+from meshfl.storage.store import SqliteStore
+from meshfl.storage.write_ahead_log import is_database_empty
 
 logger = logging.getLogger(__name__)
 

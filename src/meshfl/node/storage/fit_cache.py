@@ -16,8 +16,8 @@ from msgspec import DecodeError, msgpack
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.learning.fits import Fit, decode_fit
-from meshfl.node.storage.store import SqliteStore
-from meshfl.node.storage.write_ahead_log import get_log_path
+from meshfl.storage.store import SqliteStore
+from meshfl.storage.write_ahead_log import get_log_path
 
 FITS_FILE = "fits.sqlite"
 # A crash loses the fits of this interval.

@@ -9,9 +9,9 @@ import logging
 
 import numpy as np
 
-from meshfl.node.storage.store import KEY_SUFFIX_BOUND, SqliteStore
 from meshfl.readings.log import READING_TYPE, ReadingLog, split_entries
 from meshfl.readings.posted import build_entries
+from meshfl.storage.store import KEY_SUFFIX_BOUND, SqliteStore
 
 # Followed by the device index, the row's earliest timestamp and a digest.
 OLD_KEY_PREFIX = b"readings/v1/"

@@ -15,9 +15,9 @@ from itertools import count
 
 from msgspec import msgpack
 
-from meshfl.node.storage.pages import compute_padding_bytes
 from meshfl.protocol.settings import MAX_DEVICE_COUNT
 from meshfl.readings.log import ReadingLog, RowReader
+from meshfl.storage.pages import compute_padding_bytes
 
 OWNERS_PREFIX = b"readings/owners/"
 # With a single copy, one damaged page would detach all readings of its devices. The padding keeps

@@ -7,10 +7,10 @@ from functools import partial
 
 from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.node.event_loop import yield_until_idle
-from meshfl.node.storage.store_writer import StoreWriter
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import Entries, ReadingLog, build_journal_key
 from meshfl.readings.post_dates import build_admission_rows, build_clock_rows
+from meshfl.storage.store_writer import StoreWriter
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
 # when the journal takes at most 2 kB per device, but not below the minimum for the node.

@@ -1,0 +1,130 @@
+"""Tracks which children lead to holders: the witnesses, and the custodians of nodes with copies.
+
+A device tells its parent the holders in its subtree whenever they or the parent change, so routes
+follow each repair without a wave. A holder that leaves the tree may be about to join it elsewhere.
+The root therefore still expects it for a settling time, during which a search reports it as missed.
+"""
+
+import math
+
+from pyroaring import BitMap, FrozenBitMap
+
+from meshfl.archive.wire.messages import HolderRoute, SearchRequest, VersionQuery, WitnessPoll
+from meshfl.archive.wire.witness_filter import may_contain
+from meshfl.protocol.effects import Port
+from meshfl.protocol.records import decode_indexes, encode_indexes
+from meshfl.protocol.tree_view import TreeView
+from meshfl.protocol.wire import NO_DEVICE
+from meshfl.protocol.workload import Platform
+
+# Both ends of a stream link notice its failure within the default peer timeout of 3 s.
+STREAM_SETTLING_SECONDS = 5.0
+# On field links, an orphan may notice only at the end of the round interval, and then repairs.
+FIELD_SETTLING_SECONDS = 30.0
+_NO_HOLDERS = FrozenBitMap()
+
+
+class HolderRoutes:
+    __slots__ = (
+        "_filters",
+        "_holders",
+        "_informed_parent",
+        "_loss_times",
+        "_platform",
+        "_port",
+        "_root_time",
+        "_tree",
+        "by_child",
+        "is_holder",
+    )
+
+    def __init__(self, port: Port, platform: Platform, tree: TreeView) -> None:
+        self._port = port
+        self._platform = platform
+        self._tree = tree
+        self.is_holder = False
+        self.by_child: dict[int, FrozenBitMap] = {}
+        # On field links, the witness filter of each child whose holders are unchanged since.
+        self._filters: dict[int, int] | None = None
+        # The holders in the subtree, and the neighbor that knows them.
+        self._holders, self._informed_parent = _NO_HOLDERS, NO_DEVICE
+        # When the device became a root, and when each holder has left its tree since.
+        self._root_time = -math.inf
+        self._loss_times: dict[int, float] | None = None
+
+    def handle_route(self, child: int, route: HolderRoute) -> bool:
+        """Return whether this device is a root, and did not expect one of the holders."""
+        holders = decode_indexes(route.holders)
+        is_unexpected = self._tree.is_root and not holders <= self.list_expected_holders()
+        self.by_child[child] = holders
+        if self._filters:
+            self._filters.pop(child, None)
+        self.update_routes()
+        return is_unexpected
+
+    def add_child_filter(self, child: int, witness_filter: int) -> None:
+        if self._port.has_field_links:
+            filters = {c: bits for c, bits in (self._filters or {}).items() if c in self.by_child}
+            self._filters = filters | {child: filters.get(child, 0) | witness_filter}
+
+    def list_excluded_children(self, request: SearchRequest) -> list[int]:
+        """Return the children whose holders `request` does not concern."""
+        if isinstance(request, VersionQuery):
+            return []
+        if targets := decode_indexes(request.targets):
+            return [child for child, holders in self.by_child.items() if not holders & targets]
+        if isinstance(request, WitnessPoll) or request.is_exhaustive:
+            return []
+        device_id = request.device_id
+        filters = (self._filters or {}).items()
+        return [c for c, bits in filters if c in self.by_child and not may_contain(bits, device_id)]
+
+    def handle_parent_change(self) -> None:
+        self._informed_parent = NO_DEVICE
+        self.update_routes()
+
+    def start_settling(self) -> None:
+        """Call at a new root, which does not know the holders of the former tree."""
+        self._root_time = self._port.get_time()
+        self.handle_parent_change()
+
+    def finish_settling(self) -> None:
+        """Call at the root after a wave that has reached every connected device."""
+        self._root_time, self._loss_times = -math.inf, None
+
+    def update_routes(self) -> None:
+        """Call after `is_holder`, the children or the parent may have changed."""
+        if not (self.is_holder or self.by_child or self._holders):
+            return
+        tree, previous = self._tree, self._holders
+        self.by_child = {
+            c: held for c, held in self.by_child.items() if held and c in tree.children
+        }
+        own = FrozenBitMap([self._port.index] if self.is_holder else ())
+        self._holders = holders = own.union(_NO_HOLDERS, *self.by_child.values())
+        if tree.is_root and holders != previous:
+            losses = self._list_recent_losses() | dict.fromkeys(previous, self._port.get_time())
+            self._loss_times = {i: time for i, time in losses.items() if i not in holders}
+        known = previous if tree.parent == self._informed_parent else _NO_HOLDERS
+        self._informed_parent = tree.parent
+        if holders != known and tree.parent != NO_DEVICE:
+            self._port.send(tree.parent, HolderRoute(encode_indexes(holders)))
+
+    def list_expected_holders(self) -> BitMap:
+        expected = BitMap(self._holders)
+        if self._tree.is_root:
+            expected.update(self._list_recent_losses())
+        return expected - self._port.get_revoked_devices()
+
+    def is_settled_root(self) -> bool:
+        return self._tree.is_root and self._is_settled(self._root_time)
+
+    def _list_recent_losses(self) -> dict[int, float]:
+        losses = (self._loss_times or {}).items()
+        return {index: time for index, time in losses if not self._is_settled(time)}
+
+    def _is_settled(self, change_time: float) -> bool:
+        seconds = STREAM_SETTLING_SECONDS
+        if self._port.has_field_links:
+            seconds = FIELD_SETTLING_SECONDS + self._platform.settings.round_interval_seconds
+        return self._port.get_time() >= change_time + seconds

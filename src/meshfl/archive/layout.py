@@ -1,0 +1,366 @@
+"""The layout of a host's keys in its store, and offline access to them.
+
+host/format                 DISK_FORMAT_VERSION
+host/state/<sequence>       one group commit: distinct states, each with a bitmap of devices
+host/seal                   the seal of the last clean stop
+host/part/<hash>            an epoch record or one of its parts; deleted once unreferenced
+host/part/model/<hash>      a candidate, or a model that is only served; deleted once unreferenced
+host/model/<hash>           an archived model; never deleted
+host/version/<number><id>   a committed version whose model is archived; never deleted
+host/loss/<number><id>      that version's validation loss, if it has one
+host/saved/<number><id>     the witnesses of all known certifications of that version
+host/named/<number><id>     further witnesses, of certifications whose outcome is unknown here
+host/index/...              see meshfl.archive.witness_index
+"""
+
+import sys
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache, lru_cache
+
+import msgspec
+from msgspec import Struct, msgpack
+from pyroaring import BitMap
+
+from meshfl.archive.wire.messages import ArchivedVersion, VersionKey, WitnessGroup
+from meshfl.consensus.seals import Seal
+from meshfl.errors import CorruptStoreError, StorageError
+from meshfl.protocol.durable import DurableState
+from meshfl.protocol.records import (
+    NO_EPOCH,
+    Ballot,
+    Epoch,
+    EpochRecord,
+    Model,
+    Version,
+    decode_epoch,
+    open_model,
+)
+from meshfl.protocol.store import Store
+
+DISK_FORMAT_VERSION = 1
+
+STATE_PREFIX = b"host/state/"
+PART_PREFIX = b"host/part/"
+_FORMAT_KEY = b"host/format"
+_FORMAT_VALUE = str(DISK_FORMAT_VERSION).encode()
+_SEAL_KEY = b"host/seal"
+_MODEL_PREFIX = b"host/model/"
+_DISPOSABLE_MODEL_PREFIX = PART_PREFIX + b"model/"
+_VERSION_PREFIX = b"host/version/"
+SAVED_PREFIX = b"host/saved/"
+NAMED_PREFIX = b"host/named/"
+INDEX_PREFIX = b"host/index/"
+_LOSS_PREFIX = b"host/loss/"
+# Keys that stay valid without the device states, for example in a replacement store.
+ARCHIVE_PREFIXES = (_MODEL_PREFIX, _VERSION_PREFIX, SAVED_PREFIX, NAMED_PREFIX, _LOSS_PREFIX)
+# Sorts after every result of build_version_name.
+MAX_VERSION_NAME = b"\xff"
+
+
+class StoredVersion(Struct, frozen=True):
+    version: Version
+    # Empty if the version is committed and stored here, but not known here to be saved.
+    witnesses: tuple[str, ...]
+    validation_loss: float | None = None
+
+
+class _StateRow(Struct, frozen=True, array_like=True):
+    devices: bytes
+    head_hash: bytes
+    is_empty: bool
+    promised: Ballot
+    accepted_ballot: Ballot
+    accepted_hash: bytes | None
+    cluster_id: str | None
+    model_hashes: list[bytes]
+    first_unrestored_version: int | None = None
+    rival_hash: bytes | None = None
+
+
+def format_store(
+    store: Store, devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
+) -> None:
+    """Write the first epoch of a fleet generation to a store that holds no device state."""
+    store.write_batch(list_first_rows(devices, epoch, models))
+
+
+def list_first_rows(
+    devices: Iterable[int], epoch: Epoch, models: Sequence[bytes] = ()
+) -> dict[bytes, bytes]:
+    state = DurableState(epoch, is_empty=False, models=frozenset(map(open_model, models)))
+    return list_blobs(state) | encode_states(0, {state: list(devices)})
+
+
+def list_versions(store: Store) -> list[StoredVersion]:
+    """Return the versions whose model is in `store`, oldest first."""
+    return read_version_page(store, b"", MAX_VERSION_NAME, sys.maxsize)
+
+
+def read_version_page(
+    store: Store,
+    start_name: bytes,
+    stop_name: bytes,
+    row_count: int,
+    *,
+    cluster_id: str | None = None,
+    descending: bool = False,
+) -> list[StoredVersion]:
+    """Return the first `row_count` versions of a half-open range of names.
+
+    `cluster_id` matches the end of a name, so the caller must still compare it.
+    """
+    suffix = (cluster_id or "").encode()
+    start, stop = _VERSION_PREFIX + start_name, _VERSION_PREFIX + stop_name
+    rows = store.scan_range(start, stop, row_count, descending=descending, key_suffix=suffix)
+    versions = {key.removeprefix(_VERSION_PREFIX): value for key, value in rows}
+    if not versions:
+        return []
+
+    def read_column(prefix: bytes) -> dict[bytes, bytes]:
+        start, stop = prefix + min(versions), prefix + max(versions) + b"\0"
+        rows = store.scan_range(start, stop, sys.maxsize, key_suffix=suffix)
+        return {key.removeprefix(prefix): value for key, value in rows}
+
+    witnesses, losses = read_column(SAVED_PREFIX), read_column(_LOSS_PREFIX)
+    return [
+        StoredVersion(
+            msgpack.decode(value, type=Version),
+            decode_witnesses(witnesses[name]) if name in witnesses else (),
+            msgpack.decode(losses[name], type=float) if name in losses else None,
+        )
+        for name, value in versions.items()
+    ]
+
+
+def list_newest_keys(
+    store: Store, cluster_id: str, min_version: int, max_version: int, row_count: int
+) -> list[VersionKey]:
+    start, stop = build_key_range(_VERSION_PREFIX, min_version, max_version)
+    rows = store.scan_range(start, stop, row_count, descending=True, key_suffix=cluster_id.encode())
+    keys = (parse_version_key(_VERSION_PREFIX, key) for key, _ in rows)
+    return [key for key in keys if key[1] == cluster_id]
+
+
+def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
+    """Return the archive rows of a damaged store, less those of versions that lost their model.
+
+    The index then shows these versions as missing, and other witnesses restore them.
+    """
+    selected = {key: value for key, value in rows.items() if key.startswith(_MODEL_PREFIX)}
+    for key, value in rows.items():
+        if key.startswith(_VERSION_PREFIX) and (
+            _MODEL_PREFIX + msgpack.decode(value, type=Version).model_hash in rows
+        ):
+            keys = (prefix + key.removeprefix(_VERSION_PREFIX) for prefix in ARCHIVE_PREFIXES)
+            selected.update((key, rows[key]) for key in keys if key in rows)
+    return selected
+
+
+def read_model(store: Store, model_hash: bytes) -> bytes | None:
+    archived = store.read_value(_MODEL_PREFIX + model_hash)
+    return archived or store.read_value(_DISPOSABLE_MODEL_PREFIX + model_hash)
+
+
+def read_newest_epoch(store: Store) -> Epoch:
+    heads = {state.head for state in read_states(store)[0].values()}
+    return max(heads, key=lambda head: head.number, default=NO_EPOCH)
+
+
+def list_keys_after(store: Store, number: int) -> list[bytes]:
+    """Return the keys of all device state, of the index, and of the versions above `number`."""
+    prefixes = STATE_PREFIX, PART_PREFIX, INDEX_PREFIX
+    keys = [key for prefix in prefixes for key, _ in store.scan_prefix(prefix)]
+    for prefix in (_VERSION_PREFIX, SAVED_PREFIX, NAMED_PREFIX, _LOSS_PREFIX):
+        first_key = prefix + build_version_name(number + 1, "")
+        keys += [key for key, _ in store.scan_prefix(prefix) if key >= first_key]
+    return [_SEAL_KEY, *keys]
+
+
+def read_seal(store: Store) -> Seal | None:
+    encoded = store.read_value(_SEAL_KEY)
+    try:
+        return None if encoded is None else msgpack.decode(encoded, type=Seal)
+    except msgspec.DecodeError as error:
+        raise CorruptStoreError(f"the store is corrupt: {error}") from error
+
+
+def encode_seal(seal: Seal) -> dict[bytes, bytes]:
+    return {_SEAL_KEY: msgpack.encode(seal)}
+
+
+def build_state_key(sequence: int) -> bytes:
+    return STATE_PREFIX + sequence.to_bytes(8)
+
+
+def encode_states(sequence: int, groups: Mapping[DurableState, list[int]]) -> dict[bytes, bytes]:
+    rows = [
+        _StateRow(
+            BitMap(devices).serialize(),
+            state.head.hash,
+            state.is_empty,
+            state.promised,
+            state.accepted_ballot,
+            None if state.accepted is None else state.accepted.hash,
+            state.cluster_id or state.counted_cluster_id,
+            sorted(model.hash for model in state.models),
+            state.first_unrestored_version,
+            None if state.rival is None else state.rival.hash,
+        )
+        for state, devices in groups.items()
+    ]
+    return {_FORMAT_KEY: _FORMAT_VALUE, build_state_key(sequence): msgpack.encode(rows)}
+
+
+def list_blobs(state: DurableState, *, archives_all_heads: bool = True) -> dict[bytes, bytes]:
+    """Return the immutable values, by key, that must be durable together with `state`.
+
+    Witnessed models are archived. With `archives_all_heads`, so is every committed one.
+    """
+    blobs, witnessed = {}, state.witnessed_hashes
+    heads = state.head.model_masks if archives_all_heads else ()
+    for model in state.models:
+        is_archived = witnessed is None or model.hash in witnessed or model.hash in heads
+        blobs[(_MODEL_PREFIX if is_archived else _DISPOSABLE_MODEL_PREFIX) + model.hash] = (
+            model.data
+        )
+    for epoch in (state.head, state.accepted, state.rival):
+        if epoch is not None:
+            blobs[PART_PREFIX + epoch.hash] = epoch.encoded_record
+            blobs[PART_PREFIX + epoch.record.roster_hash] = epoch.encoded_roster
+            blobs[PART_PREFIX + epoch.record.partition_hash] = epoch.partition
+            if epoch.member_table:
+                blobs[PART_PREFIX + epoch.record.table_hash] = epoch.member_table
+    witnesses = {} if state.saved is None else dict(state.saved.witnesses)
+    for cluster_index, entry in enumerate(state.head.record.clusters):
+        head = entry.head
+        if head.round and _MODEL_PREFIX + head.model_hash in blobs:
+            head_witnesses = witnesses.get(cluster_index, ())
+            data = blobs[_MODEL_PREFIX + head.model_hash]
+            blobs |= encode_version(
+                ArchivedVersion(head, head_witnesses, entry.validation_loss, data)
+            )
+    return blobs
+
+
+def build_version_name(number: int, cluster_id: str) -> bytes:
+    """Return the end of a version's keys. Names sort as (number, cluster_id) does."""
+    return number.to_bytes(8) + cluster_id.encode()
+
+
+def build_key_range(prefix: bytes, min_version: int, max_version: int) -> tuple[bytes, bytes]:
+    """Return the half-open key range of a closed range of version numbers."""
+    start_name, stop_name = (build_version_name(n, "") for n in (min_version, max_version + 1))
+    return prefix + start_name, prefix + stop_name
+
+
+def parse_version_key(prefix: bytes, key: bytes) -> VersionKey:
+    name = key.removeprefix(prefix)
+    return int.from_bytes(name[:8]), name[8:].decode()
+
+
+def encode_version(archived: ArchivedVersion) -> dict[bytes, bytes]:
+    name = build_version_name(*archived.key)
+    rows = {
+        _MODEL_PREFIX + archived.version.model_hash: archived.model,
+        _VERSION_PREFIX + name: msgpack.encode(archived.version),
+    }
+    if archived.validation_loss is not None:
+        rows[_LOSS_PREFIX + name] = msgpack.encode(archived.validation_loss)
+    if archived.witnesses:
+        rows[SAVED_PREFIX + name] = encode_witnesses(archived.witnesses)
+    return rows
+
+
+def read_round(
+    read_value: Callable[[bytes], bytes | None], number: int, cluster_id: str
+) -> int | None:
+    """Return None if the version's record is missing."""
+    encoded = read_value(_VERSION_PREFIX + build_version_name(number, cluster_id))
+    return None if encoded is None else msgpack.decode(encoded, type=Version).round
+
+
+def read_archived_version(
+    store: Store, number: int, group: WitnessGroup, *, includes_model: bool
+) -> ArchivedVersion | None:
+    """Return None if the version's record or its requested model is missing."""
+    name = build_version_name(number, group.cluster_id)
+    if (encoded := store.read_value(_VERSION_PREFIX + name)) is None:
+        return None
+    version = msgpack.decode(encoded, type=Version)
+    if (model := read_model(store, version.model_hash) if includes_model else b"") is None:
+        return None
+    encoded_loss = store.read_value(_LOSS_PREFIX + name)
+    loss = None if encoded_loss is None else msgpack.decode(encoded_loss, type=float)
+    return ArchivedVersion(version, group.saved, loss, model, group.named)
+
+
+def encode_witnesses(witnesses: tuple[str, ...]) -> bytes:
+    return msgpack.encode(witnesses)
+
+
+# Few distinct lists exist, so the versions in an index share them.
+@lru_cache(maxsize=1024)
+def decode_witnesses(value: bytes) -> tuple[str, ...]:
+    return msgpack.decode(value, type=tuple[str, ...])
+
+
+def read_states(store: Store) -> tuple[dict[int, DurableState], list[int]]:
+    """Return each device's newest state, and the sequence numbers of the group commits."""
+    stored_format = store.read_value(_FORMAT_KEY)
+    if stored_format not in (None, _FORMAT_VALUE):
+        raise StorageError(
+            f"disk format {stored_format!r} is not supported; expected {DISK_FORMAT_VERSION}"
+        )
+
+    @cache
+    def load_epoch(epoch_hash: bytes) -> Epoch:
+        encoded = _read_blob(store, PART_PREFIX + epoch_hash)
+        record = msgpack.decode(encoded, type=EpochRecord)
+        roster = _read_blob(store, PART_PREFIX + record.roster_hash)
+        partition = _read_blob(store, PART_PREFIX + record.partition_hash)
+        table = record.table_hash and _read_blob(store, PART_PREFIX + record.table_hash)
+        epoch = decode_epoch(encoded, roster, partition, table)
+        if epoch is None or epoch.hash != epoch_hash:
+            raise CorruptStoreError(
+                f"the store is corrupt: epoch {epoch_hash.hex()} has another hash"
+            )
+        return epoch
+
+    @cache
+    def is_archived(model_hash: bytes) -> bool:
+        return store.read_value(_MODEL_PREFIX + model_hash) is not None
+
+    @cache
+    def load_model(model_hash: bytes) -> Model:
+        prefix = _MODEL_PREFIX if is_archived(model_hash) else _DISPOSABLE_MODEL_PREFIX
+        return open_model(_read_blob(store, prefix + model_hash))
+
+    states: dict[int, DurableState] = {}
+    sequences = []
+    try:
+        for key, value in list(store.scan_prefix(STATE_PREFIX)):
+            sequences.append(int.from_bytes(key.removeprefix(STATE_PREFIX)))
+            for row in msgpack.decode(value, type=list[_StateRow]):
+                state = DurableState(
+                    load_epoch(row.head_hash),
+                    row.is_empty,
+                    row.promised,
+                    row.accepted_ballot,
+                    None if row.accepted_hash is None else load_epoch(row.accepted_hash),
+                    row.cluster_id,
+                    frozenset(map(load_model, row.model_hashes)),
+                    witnessed_hashes=frozenset(filter(is_archived, row.model_hashes)),
+                    first_unrestored_version=row.first_unrestored_version,
+                    rival=None if row.rival_hash is None else load_epoch(row.rival_hash),
+                )
+                states.update(dict.fromkeys(BitMap.deserialize(row.devices), state))
+    except (msgspec.DecodeError, ValueError) as error:
+        raise CorruptStoreError(f"the store is corrupt: {error}") from error
+    return states, sequences
+
+
+def _read_blob(store: Store, key: bytes) -> bytes:
+    value = store.read_value(key)
+    if value is None:
+        raise CorruptStoreError(f"the store is corrupt: key {key!r} is missing")
+    return value

@@ -1,0 +1,1 @@
+"""The archive's part of the wire schema. It depends on meshfl.protocol alone."""

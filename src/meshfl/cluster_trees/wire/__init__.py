@@ -1,0 +1,1 @@
+"""The cluster trees' part of the wire schema. It depends on meshfl.protocol alone."""

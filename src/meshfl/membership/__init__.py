@@ -1,0 +1,1 @@
+"""Each device's cluster: surveys, choices, joins, the member table and the member counts."""

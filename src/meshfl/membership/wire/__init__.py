@@ -1,0 +1,1 @@
+"""The membership's part of the wire schema. It depends on meshfl.protocol alone."""

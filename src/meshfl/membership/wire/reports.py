@@ -1,0 +1,37 @@
+"""The membership part of a collect answer, and the answer to a choice wave."""
+
+from meshfl.protocol.votes import Votes
+from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
+
+
+class Survey(WireStruct, frozen=True):
+    """What devices derive from their signatures. Most answers of most rounds have none."""
+
+    outlier_count: Count = 0
+    # Devices whose signature changed since they last contributed it to a summary.
+    refreshed_count: Count = 0
+    # By cluster index: members whose signature is in `summary`, cut weight and volume.
+    totals: dict[ClusterIndex, tuple[Count, float, float]] | None = None
+    summary: bytes | None = None
+    # Devices with too little history for a signature.
+    missing_count: Count = 0
+    # Devices that were still computing their signature when the survey timed out.
+    pending_count: Count = 0
+
+
+# The members on slow disks, by cluster index, a write timeout in milliseconds that suffices for
+# them, and whether the sums count them. It is 0 for a pending write within the present timeout.
+SlowMemberCounts = dict[tuple[ClusterIndex, Count, bool], Count]
+
+
+# A member's cluster index in the head and in a planned partition, and whether it is anonymous and
+# has no label in the head.
+Move = tuple[ClusterIndex, ClusterIndex, bool]
+
+
+class ChoiceAnswer(WireStruct, frozen=True, tag=16):
+    # The devices that chose a cluster, and as `members` those that did not answer anonymously.
+    votes: Votes = Votes()
+    # By cluster index, the anonymous devices in the planned partition.
+    counts: dict[ClusterIndex, Count] | None = None
+    move_counts: dict[Move, Count] | None = None

@@ -1,0 +1,1 @@
+"""The training rounds' part of the wire schema. It depends on meshfl.protocol alone."""
