@@ -236,6 +236,31 @@ def test_another_wire_format_is_named_whatever_else_its_greeting_holds(create_fl
     uvloop.run(run_scenario())
 
 
+def test_a_link_problem_ends_when_the_peer_stops_or_becomes_compatible(create_fleet):
+    fleet = create_fleet(4, 2)
+
+    async def run_scenario():
+        first = Endpoint(fleet, 0)
+        settings = replace(first.config.settings, horizon=8)
+        describe_problem = first.transport.describe_link_problem
+        second = Endpoint(fleet, 1, settings=settings)
+        await await_condition(describe_problem)
+        assert describe_problem().startswith("no link to node-1: its node.toml has horizon = 8")
+        second.task.cancel()
+        await asyncio.wait([second.task])
+        second = Endpoint(fleet, 1)
+        await await_condition(lambda: first.peers)
+        assert describe_problem() is None
+        second.task.cancel()
+        await asyncio.wait([second.task])
+        second = Endpoint(fleet, 1, settings=settings)
+        await await_condition(describe_problem)
+        second.task.cancel()
+        await await_condition(lambda: describe_problem() is None)
+
+    uvloop.run(run_scenario())
+
+
 def test_revoked_certificate_and_wrong_address_are_refused(create_fleet, caplog):
     fleet = create_fleet(3, 3)
     old_context = Credentials(fleet.get_directory(2)).dial_context
@@ -245,7 +270,8 @@ def test_revoked_certificate_and_wrong_address_are_refused(create_fleet, caplog)
     async def run_scenario():
         first = Endpoint(fleet, 0, peers={})
         first.changes.add_change(state.registry.changes[0])
-        assert await exchange_bytes(first.address, old_context, b"") == b""
+        response = await exchange_bytes(first.address, old_context, b"")
+        assert response == encode_frame(FrameKind.REVOKED)
         await await_condition(lambda: "certificate of node-2 is revoked" in caplog.text)
         second = Endpoint(fleet, 1, peers={"node-2": str(first.address)})
         await await_condition(lambda: "node-0 answered at the address of node-2" in caplog.text)

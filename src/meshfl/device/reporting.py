@@ -7,8 +7,13 @@ from meshfl.protocol.records import WITNESS_COUNT
 from meshfl.protocol.status import NO_QUORUM, DeviceStatus, State
 
 
-def build_status(device: Device, job_error: str | None, disk_problem: str | None) -> DeviceStatus:
-    """`job_error` describes an exception in one of the device's own computations."""
+def build_status(
+    device: Device, job_error: str | None, disk_problem: str | None, link_problem: str | None
+) -> DeviceStatus:
+    """`job_error` describes an exception in one of the device's own computations.
+
+    `link_problem` says why running neighbors have no link. It explains a missing quorum.
+    """
     replica, forks = device.replica, device.forks
     fork_reason = None if forks is None else forks.reason
     if forks is not None and forks.state is ForkState.HALTED:
@@ -16,15 +21,13 @@ def build_status(device: Device, job_error: str | None, disk_problem: str | None
     epoch = cluster_id = None
     if replica.member_state is not None:
         epoch, cluster_id = replica.member_state.head.number, replica.member_state.cluster_id
-    state, reason = _describe_state(device)
+    quorum_reason = _describe_missing_quorum(device, link_problem)
+    state, reason = _describe_state(device, quorum_reason)
     if fork_reason is not None:
         state = state if replica.rival is None else "paused"
         reason = "; ".join(filter(None, (fork_reason, reason)))
     if disk_problem is not None:
-        state, reason = (
-            "paused",
-            "; ".join(filter(None, (disk_problem, _describe_missing_quorum(device)))),
-        )
+        state, reason = "paused", "; ".join(filter(None, (disk_problem, quorum_reason)))
     serving = replica.serving
     has_own_cluster = serving is not None and serving.cluster_id == device.membership.own_cluster_id
     stale_reason = reason if state == "paused" and serving is not None else None
@@ -53,10 +56,9 @@ def _has_running_copy(device: Device) -> bool:
     return was_confirmed and replica.core.is_displaced()
 
 
-def _describe_state(device: Device) -> tuple[State, str | None]:
+def _describe_state(device: Device, quorum_reason: str | None) -> tuple[State, str | None]:
     durable = device.replica.durable
     membership = device.membership
-    quorum_reason = _describe_missing_quorum(device)
     was_member = device.replica.member_state is not None
     if was_member and quorum_reason is not None:
         return "paused", quorum_reason
@@ -91,14 +93,17 @@ def _find_deciding_cluster(device: Device) -> int | None:
     return membership.cluster_index if membership.index in replica.head.roster else None
 
 
-def _describe_missing_quorum(device: Device) -> str | None:
+def _describe_missing_quorum(device: Device, link_problem: str | None) -> str | None:
+    suffix = f"; {link_problem}" if link_problem else ""
     roster_size = len(device.get_head().roster)
     if not roster_size:
-        return "blank disk: waiting for 1 neighbor to send the newest epoch"
+        return f"blank disk: waiting for 1 neighbor to send the newest epoch{suffix}"
     if shortfall := device.tree.shortfall:
         needs_supermajority = shortfall[1] == 3 * roster_size // 4 + 1 > roster_size // 2 + 1
         cause = " after unplanned restarts" if needs_supermajority else ""
         counts = f"{NO_QUORUM}: {shortfall[0]} voters present, {shortfall[1]} required"
+        if link_problem:
+            return counts + suffix
         remedy = "start or reconnect more nodes"
         if not device.get_head().partition:
             return f"{counts}; {remedy}, or if they are not installed run `meshfl fleet start`"
@@ -106,5 +111,6 @@ def _describe_missing_quorum(device: Device) -> str | None:
     # Before the first epoch, the duration of a wave is unknown.
     if device.tree.term == 0 or (device.get_head().partition and device.tree.is_wave_overdue()):
         share = 1 / 2 if device.replica.durable.cluster_id else 3 / 4
-        return f"electing a proposer: 1 voter present, {int(share * roster_size) + 1} required"
+        required_count = int(share * roster_size) + 1
+        return f"electing a proposer: 1 voter present, {required_count} required{suffix}"
     return None

@@ -142,7 +142,7 @@ class Node:
 
     def get_status(self, spec: DeviceSpec) -> DeviceStatus:
         """Return the host's status of a device, with problems of its readings or certificate."""
-        status = self.host.get_status(spec.index)
+        status = self.host.get_status(spec.index, self.transport.describe_link_problem())
         if status is None:
             return STOPPED_STATUS
         problems = [*self.forecasting.list_problems(spec)] if self.forecasting else []

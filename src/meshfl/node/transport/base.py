@@ -5,9 +5,10 @@ import logging
 import socket
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Container
-from typing import Any, Protocol
+from collections.abc import Collection, Container, Mapping
+from typing import Any, NoReturn, Protocol
 
+from meshfl.client.status import format_names
 from meshfl.errors import ProtocolError
 from meshfl.host.packet_exchange import FieldLinkOptions
 from meshfl.node.addresses import parse_address
@@ -15,6 +16,7 @@ from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
 from meshfl.node.transport.change_driver import ChangeDriver
+from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.duplicates import DuplicateDetector
 from meshfl.node.transport.suspension import PeerSuspension
@@ -24,6 +26,11 @@ MAX_WARNING_COUNT = 100
 WARNING_INTERVAL_SECONDS = 600.0
 # Time for a revoked node to download its revocation, and to pass it on before it stops.
 REVOCATION_GRACE_SECONDS = 20.0
+# A peer's notice is not signed by the operator, so the node reports it and keeps running.
+REVOKED_BY_PEER = (
+    "it refuses this node's certificate, which the operator revoked; "
+    "stop this node, and start its new directory if it was replaced"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +74,8 @@ class Transport(ABC):
         self._logged_warnings: set[str] = set()
         self._warning_reset_time = time.monotonic()
         self._unreachable_names: set[str] = set()
+        # By peer name, why the last attempt at a link failed although the peer answered.
+        self._link_problems: dict[str, str] = {}
         self._send_blocked: Collection[str] = ()
         self._receive_blocked: Collection[str] = ()
 
@@ -103,6 +112,30 @@ class Transport(ABC):
         self.refusal_count += 1
         self._warn_once(f"refused a connection: {reason}")
 
+    def describe_link_problem(self) -> str | None:
+        """Return why running peers have no link to this node. Of several causes, return one."""
+        if not self._link_problems:
+            return None
+        peers = self._changes.get_peers(self._config.name, self._config.peers)
+        names_by_cause: dict[str, list[str]] = {}
+        for name in sorted(self._link_problems.keys() & peers.keys()):
+            names_by_cause.setdefault(self._link_problems[name], []).append(name)
+        if not names_by_cause:
+            return None
+        cause = max(names_by_cause, key=lambda key: len(names_by_cause[key]))
+        return f"no link to {format_names(names_by_cause[cause])}: {cause}"
+
+    def _check_compatibility(self, name: str, version: int, settings: Mapping[str, Any]) -> None:
+        try:
+            check_compatibility(self._config.settings, version, settings)
+        except ProtocolError as error:
+            self._reject_link(name, str(error))
+
+    def _reject_link(self, name: str, cause: str) -> NoReturn:
+        """Raise a ProtocolError, and report `cause` until `name` is linked or unreachable."""
+        self._link_problems[name] = cause
+        raise ProtocolError(cause) from None
+
     def _leave_mesh(self) -> None:
         names = self._changes.get_peers(self._config.name, self._config.peers)
         self.block_peers(names, names)
@@ -129,6 +162,7 @@ class Transport(ABC):
         """Log the first failure since `name` was last reached."""
         level = logging.DEBUG if name in self._unreachable_names else logging.INFO
         self._unreachable_names.add(name)
+        self._link_problems.pop(name, None)
         if isinstance(error, socket.gaierror):
             self.record_refusal(f"cannot resolve {address} of {name}: {error.strerror}")
         else:

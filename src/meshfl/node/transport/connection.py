@@ -33,6 +33,8 @@ class FrameKind(IntEnum):
     HOST = 4
     DUPLICATE = 5
     STATUS = 6
+    # The sender refuses the receiver's certificate as revoked.
+    REVOKED = 7
 
 
 def encode_frame(kind: FrameKind, payload: bytes = b"") -> bytes:

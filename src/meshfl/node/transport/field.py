@@ -32,7 +32,12 @@ from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig, TransportName
 from meshfl.node.credentials import Credentials
-from meshfl.node.transport.base import REVOCATION_GRACE_SECONDS, LinkListener, Transport
+from meshfl.node.transport.base import (
+    REVOCATION_GRACE_SECONDS,
+    REVOKED_BY_PEER,
+    LinkListener,
+    Transport,
+)
 from meshfl.node.transport.carrier import (
     HANDSHAKE_TIMEOUT_SECONDS,
     IPV4_HEADER_BYTES,
@@ -40,7 +45,6 @@ from meshfl.node.transport.carrier import (
     Session,
 )
 from meshfl.node.transport.change_driver import ChangeDriver
-from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.dialing import resolves_to_host
 from meshfl.node.transport.dtls_carrier import DtlsCarrier
 from meshfl.node.transport.duplicates import DuplicateDetector
@@ -222,6 +226,8 @@ class FieldTransport(Transport):
             self._request_session(peer)
 
     def admit_session(self, session: Session) -> None:
+        if session.channel.has_agreed_protocol and self._changes.is_revoked(session.certificate):
+            self._send_control_record(session, encode_record(RecordKind.REVOKED, 0))
         try:
             self._check_identity(session.certificate, session.dialed_name)
         except ProtocolError as error:
@@ -258,7 +264,10 @@ class FieldTransport(Transport):
         try:
             kind, change_count, payload = decode_record(record)
             if not session.channel.has_agreed_protocol:
-                self._reject_terms(payload)
+                self._reject_terms(name, payload)
+            if kind == RecordKind.REVOKED:
+                self._reject_link(name, REVOKED_BY_PEER)
+            self._link_problems.pop(name, None)
             if session not in self._exchange.peers:
                 return
             if kind == RecordKind.CHANGE:
@@ -411,13 +420,13 @@ class FieldTransport(Transport):
         if len(self._incompatible_sessions) > MAX_UNLISTED_PEER_COUNT:
             self._incompatible_sessions.popleft().close()
 
-    def _reject_terms(self, payload: bytes) -> None:
+    def _reject_terms(self, name: str, payload: bytes) -> None:
         try:
             version, settings = msgpack.decode(payload, type=tuple[int, dict[str, Any]])
         except (MsgspecError, UnicodeDecodeError):
-            raise ProtocolError("it uses an unknown wire format") from None
-        check_compatibility(self._config.settings, version, settings)
-        raise ProtocolError("its release has other settings; run the same release on all nodes")
+            self._reject_link(name, "it uses an unknown wire format")
+        self._check_compatibility(name, version, settings)
+        self._reject_link(name, "its release has other settings; run the same release on all nodes")
 
     def _refuse_session(self, session: Session, reason: str) -> None:
         self.record_refusal(reason)

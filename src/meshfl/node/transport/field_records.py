@@ -17,6 +17,8 @@ class RecordKind(IntEnum):
     CHANGE = 2
     # A message of duplicates.
     DUPLICATE = 3
+    # The sender refuses the receiver's certificate as revoked.
+    REVOKED = 4
 
 
 def encode_record(kind: RecordKind, change_count: int, payload: bytes = b"") -> bytes:

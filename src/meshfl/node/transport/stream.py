@@ -34,9 +34,13 @@ from meshfl.node.agreed_settings import select_shared_settings
 from meshfl.node.change_log import ChangeLog
 from meshfl.node.config import NodeConfig
 from meshfl.node.credentials import Credentials, NodeCertificate
-from meshfl.node.transport.base import REVOCATION_GRACE_SECONDS, LinkListener, Transport
+from meshfl.node.transport.base import (
+    REVOCATION_GRACE_SECONDS,
+    REVOKED_BY_PEER,
+    LinkListener,
+    Transport,
+)
 from meshfl.node.transport.change_driver import ChangeDriver
-from meshfl.node.transport.compatibility import check_compatibility
 from meshfl.node.transport.connection import Connection, FrameKind
 from meshfl.node.transport.dialing import Resolver, connect_socket, dial_any_address
 from meshfl.node.transport.duplicates import DuplicateDetector
@@ -167,9 +171,11 @@ class StreamTransport(Transport):
             link.redial.set()
 
     def admit_connection(self, connection: Connection) -> None:
+        self._apply_blocks(connection)
+        if self._changes.is_revoked(connection.certificate):
+            connection.send_frame(FrameKind.REVOKED)
         self._check_identity(connection.certificate, connection.dialed_name)
         self._connections.add(connection)
-        self._apply_blocks(connection)
         if connection.dialed_name is None:
             self._send_greeting(connection)
 
@@ -186,7 +192,7 @@ class StreamTransport(Transport):
             if link.is_up:
                 self.suspension.receive_status(link.name, payload)
         elif kind == FrameKind.GREETING and connection.greeted_change_count is None:
-            self._receive_greeting(connection, self._decode_greeting(payload))
+            self._receive_greeting(connection, self._decode_greeting(link.name, payload))
         elif kind == FrameKind.CHANGE and connection.greeted_change_count is not None:
             self.change_driver.receive_message(connection, payload)
             self._update_attachment(connection)
@@ -195,6 +201,8 @@ class StreamTransport(Transport):
         elif kind == FrameKind.OPEN and connection.greeted_change_count is not None:
             connection.opened_id = payload
             self._open_link(link)
+        elif kind == FrameKind.REVOKED:
+            self._reject_link(link.name, REVOKED_BY_PEER)
         else:
             raise ProtocolError(f"unexpected {kind.name} frame")
 
@@ -270,13 +278,13 @@ class StreamTransport(Transport):
         )
         connection.send_frame(FrameKind.GREETING, msgpack.encode(greeting))
 
-    def _decode_greeting(self, payload: bytes) -> Greeting:
+    def _decode_greeting(self, name: str, payload: bytes) -> Greeting:
         try:
             greeting = msgpack.decode(payload, type=Greeting)
         except (MsgspecError, UnicodeDecodeError):
             raise ProtocolError("malformed greeting") from None
         peer_settings = greeting.settings | {"fleet_id": greeting.fleet_id}
-        check_compatibility(self._config.settings, greeting.wire_format_version, peer_settings)
+        self._check_compatibility(name, greeting.wire_format_version, peer_settings)
         return greeting
 
     def _receive_greeting(self, connection: Connection, greeting: Greeting) -> None:
@@ -328,6 +336,7 @@ class StreamTransport(Transport):
         if inbound and outbound and inbound.opened_id == outbound.connection_id and not link.is_up:
             link.is_up = True
             self._unreachable_names.discard(link.name)
+            self._link_problems.pop(link.name, None)
             logger.info("link to %s is up", link.name)
             self.suspension.add_link(link.name)
 
