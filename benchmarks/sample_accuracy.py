@@ -2,8 +2,6 @@
 
 The cluster holds residential devices and, with --subgroup-fraction, a few of another kind. Samples,
 updates and evaluation are the product's; every candidate is committed, without the protocol.
-The comparison is paired: both runs train the residual layer on the same contributors, which are a
-uniform draw from all members in either. Independent draws vary a small subgroup's error by 4%.
 
 Exits 1 if sampling raises the cluster's error by over 0.3% for a seed, or a group's on average.
 """
@@ -13,7 +11,6 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from unittest.mock import patch
 
 import numpy as np
 from joblib import parallel_config
@@ -22,7 +19,6 @@ from threadpoolctl import threadpool_limits
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.forecast_accuracy import load_workload, train_round
-from meshfl.learning import refined
 from meshfl.report.evaluation import evaluate_models, sample_devices
 from meshfl.rounds.sampling import compute_training_stride, is_sampled
 from meshfl.synthetic.generator import generate_fleet
@@ -61,17 +57,6 @@ def round_member_count(member_count):
     return 2 ** (member_count.bit_length() - 1)
 
 
-def train_all_paired(workload, rows, sample, model, round_number, sample_count):
-    """Train all `rows`, with the layer contributors that `sample` alone would have."""
-    member_count, updates = round_member_count(len(rows)), []
-    scaled_count = refined._count_contributors(sample_count) * member_count / sample_count
-    for part, count in ((sample, scaled_count), (sorted(set(rows) - set(sample)), 0)):
-        with patch.object(refined, "_count_contributors", return_value=count):
-            updates += workload.compute_updates(part, model, round_number, member_count)
-    aggregation = workload.aggregation
-    return aggregation.build_candidate(model, aggregation.merge_updates([*filter(None, updates)]))
-
-
 def train_cluster(workload, rows, sample_size, round_count, trains_all):
     """Return the model, and the CPU microseconds of training per member and round."""
     stride = compute_training_stride(len(rows), None, sample_size)
@@ -82,7 +67,7 @@ def train_cluster(workload, rows, sample_size, round_count, trains_all):
         if workload.aggregation.has_local_steps:
             model = train_with_gossip(workload, rows if trains_all else sample, model, round_number)
         elif trains_all:
-            model = train_all_paired(workload, rows, sample, model, round_number, member_count)
+            model = train_round(workload, rows, model, round_number, round_member_count(len(rows)))
         else:
             model = train_round(workload, sample, model, round_number, member_count)
     return model, (time.process_time() - start_time) / len(rows) / round_count * 1e6

@@ -24,7 +24,6 @@ from benchmarks.forecast_accuracy import (
     open_or_generate_fleet,
     train_round,
 )
-from meshfl.learning.model import ForecastModel
 from meshfl.report.batch_evaluation import load_forecaster
 from meshfl.report.held_out import load_batches
 
@@ -42,14 +41,11 @@ def limit_steps(*names):
     }
 
 
-NO_LAYER = {"learning.refined.RefinedLinearModel.refine_medians": ForecastModel.refine_medians}
 VARIANTS = {
     "default": {},
     "window of 1,344 steps": limit_steps("WINDOW_STEPS"),
     "fit on 1,344 steps": limit_steps("HISTORY_STEPS"),
     "one Newton step": {"learning.correction.NEWTON_STEP_COUNT": 1},
-    "no residual layer": NO_LAYER,
-    "1,344 steps and no layer": limit_steps("WINDOW_STEPS", "HISTORY_STEPS") | NO_LAYER,
 }
 
 

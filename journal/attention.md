@@ -11,7 +11,7 @@ still miss. `docs/forecasting.md` has the runs.
 ## Each change by itself
 
 Error over LightGBM's, through the simulated protocol after 40 rounds, one run each
-(`experiments/layer_variants.py`):
+(`layer_variants.py` of release 0.4.0):
 
 | Variant | Households, horizon 4 | Buildings, 24 | Autumn profiles, 4 |
 |---|---|---|---|
@@ -46,7 +46,7 @@ does not depend on the other heads or on the layer's weights, so 44 values per h
 
 Features that moved the mean by 0.2% or less: modes, quartiles, the exact median, adjacent times of day, the
 last day's loads, the same weekday, gates by the density of candidates, and a second mean shift.
-A perceptron of 16 units on the final features (`experiments/residual_perceptron.py`) leaves 0.923 of the
+A perceptron of 16 units on the final features (`residual_perceptron.py` of release 0.4.0) leaves 0.923 of the
 error without a layer on the buildings and 0.855 on the households after 40 rounds, against 0.930 and 0.854
 for 3 Newton steps. It would double the model file.
 

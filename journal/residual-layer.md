@@ -20,7 +20,7 @@ as held-out error over that without the layer. Current figures are in `docs/fore
 
 **Choice.** A linear layer on 24 kernel features. The nonlinearity that matters, moving to the nearest
 mode of a switching load, fits in the features. It adds 112 bytes to the model, needs no optimizer
-state and no pretraining. `experiments/residual_perceptron.py` repeated the comparison on those
+state and no pretraining. `residual_perceptron.py` of release 0.4.0 repeated the comparison on those
 features: 0.887 and 0.942 after 3 Newton steps, against 0.909 and 0.948 after 12 steps of a perceptron
 and 0.887 and 0.938 after 40.
 

@@ -208,3 +208,32 @@ def test_training_recovers_from_a_change_of_behavior_despite_the_validation_gate
     before, after = compute_mean_scores(workload, devices, [original, head])
     assert round_number >= 12
     assert after < 0.6 * before
+
+
+@pytest.mark.parametrize("member_count", [16, 65_536])
+def test_every_member_changes_the_version_in_every_round(member_count):
+    workload = create_workload(create_buffer(generate_loads(16)))
+    aggregation, model = workload.aggregation, None
+    for round_number in range(1, 11):
+        updates = workload.compute_updates(range(16), model, round_number, member_count)
+        *without_each, complete = (
+            aggregation.build_candidate(
+                model, aggregation.merge_updates(updates[:index] + updates[index + 1 :])
+            )
+            for index in range(17)
+        )
+        moments = [aggregation.decode_model(other)["moments"] for other in without_each]
+        changes = np.abs(moments - aggregation.decode_model(complete)["moments"])
+        assert changes.max(axis=1).min() > 1e-4
+        model = complete
+
+
+def test_a_linear_model_with_the_released_residual_tensor_serves_and_trains_on():
+    workload = create_workload(create_buffer(generate_loads(4)), model="linear")
+    aggregation, model = workload.aggregation, train_model(workload, range(4), 2)
+    released = encode_model(
+        {**aggregation.decode_model(model), "residual": np.ones(51, np.float16)}
+    )
+    assert workload.compute_forecast(0, released) == workload.compute_forecast(0, model)
+    total = aggregation.merge_updates(workload.compute_updates(range(4), released, 102))
+    assert aggregation.build_candidate(released, total) == aggregation.build_candidate(model, total)

@@ -21,8 +21,8 @@ Parameters = Mapping[str, NDArray[Any]]
 
 UPDATE_FORMAT_VERSION = 1
 MODEL_FORMAT_VERSION = 1
-# The default model's files from release 0.1.0 lack this tensor, and get its initial value.
-RESIDUAL_TENSOR = "residual"
+# Files of `linear` from releases 0.2 to 0.4 have this tensor, which the analog network replaces.
+_RESIDUAL_TENSOR = "residual"
 # Sums of more devices use float32, since 16 bits would round a single device's contribution away.
 MAX_QUANTIZED_WEIGHT = 256
 
@@ -137,8 +137,8 @@ def decode_model(model: bytes, template: Parameters) -> Parameters:
         tensors = safetensors.numpy.load(model)
     except (SafetensorError, KeyError) as error:
         raise ValueError(f"model is not a valid safetensors file: {error}") from error
-    if RESIDUAL_TENSOR in template:
-        tensors.setdefault(RESIDUAL_TENSOR, template[RESIDUAL_TENSOR].copy())
+    if _RESIDUAL_TENSOR not in template:
+        tensors.pop(_RESIDUAL_TENSOR, None)
     if _get_layout(tensors) != _get_layout(template):
         raise ValueError(f"model has tensors {_get_layout(tensors)}, not {_get_layout(template)}")
     if not is_finite(tensors):

@@ -6,8 +6,6 @@ import numpy as np
 
 from meshfl.learning.arrays import Floats
 from meshfl.learning.codec import Parameters
-from meshfl.learning.correction import LoadDistribution
-from meshfl.learning.stages import Stages
 from meshfl.learning.window import LoadWindow
 from meshfl.protocol.settings import FleetSettings
 
@@ -64,13 +62,6 @@ class ForecastModel(FederatedModel):
     ) -> Floats:
         """Return the last `origin_count` origins of predict_loads. Override this to save time."""
         return self.predict_loads(parameters, window)[:, :, -origin_count:]
-
-    def refine_medians(
-        self, parameters: Parameters, window: LoadWindow, loads: LoadDistribution, forecasts: Floats
-    ) -> Stages[Floats]:
-        """Return the medians to serve, given the model's `forecasts` and the corrected `loads`."""
-        yield from ()
-        return loads.median
 
     @abstractmethod
     def compute_updates(
