@@ -3,7 +3,7 @@
     python -m benchmarks.forecasting build SUITE FLEET --seed 1 [--sum-meters 3 100]
     python -m benchmarks.forecasting run SUITE... --name cluster --parts clean events oracle
     python -m benchmarks.forecasting run SUITE... --name fallback --rounds 0
-    python -m benchmarks.forecasting run SUITE... --name new --parameters FILE.npz --horizons day
+    python -m benchmarks.forecasting run SUITE... --name new --parameters FILE --horizons day
     python -m benchmarks.forecasting report SUITE... --names cluster fallback new
 
 The oracle knows each event, and has the first run's forecasts of the load without it. To compare

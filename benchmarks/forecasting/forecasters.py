@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import numpy as np
+from safetensors.numpy import load_file
 
 from benchmarks.forecasting.meters import Meters
 from benchmarks.forecasting.suites import History
@@ -63,7 +64,7 @@ def create_network_forecaster(meters: Meters, parameter_path: Path, horizon: int
 
     from meshfl.learning.forecaster import round_readings
 
-    parameters = {name: np.float32(tensor) for name, tensor in np.load(parameter_path).items()}
+    parameters = {name: np.float32(tensor) for name, tensor in load_file(parameter_path).items()}
 
     def forecast_histories(histories: list[History]) -> np.ndarray:
         values = np.full((len(histories), meters.loads.shape[1]), np.nan, np.float32)
