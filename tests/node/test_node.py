@@ -284,24 +284,26 @@ def test_invalid_reading_file_affects_only_its_device_and_is_not_quoted(create_f
     device_ids = [spec.device_id for spec in read_provisioning(config_path).specs]
     write_fleet(tmp_path, dict.fromkeys(device_ids, format_series([*range(96)] * 3)))
     path = tmp_path / "readings" / f"{device_ids[0]}.csv"
-    content = path.read_text()
-    path.write_text(content + "2024-01-04T00:00Z,73.125 kW\n")
+    content, header = path.read_text(), "timestamp,load_kw\n"
+    path.write_text(header + "2024-01-04T00:00Z,73.125 kW\n")
     fleet.start_node(0, "--fleet", tmp_path)
     fleet.wait_for_new_version(0)
     device, *others = client.list_devices()
     assert {other.state for other in others} == {"training"}
     assert device.state == "insufficient_history"
     for text in (device.reason, fleet.read_log(0)):
-        assert f"{path}, line 290: an entry is not a number" in text
+        assert f"{path}, line 2: an entry is not a number" in text
         assert "73.125" not in text
 
     write_file(path, content.encode())
     wait_until(lambda: client.get_device(device.device_id).reason is None)
     origin = client.get_forecast(device.device_id).origin
-    write_file(path, f"{content}2024-01-04T00:00Z,73.125,kW\n".encode())
-    wait_until(lambda: "is malformed" in fleet.read_log(0))
-    assert "73.125" not in fleet.read_log(0) + client.get_device(device.device_id).reason
-    assert client.get_forecast(device.device_id).origin == origin
+    for rows, expected in ((content, "line 290 (an entry"), (header, "line 2: an entry")):
+        write_file(path, f"{rows}2024-01-04T00:00Z,73.125,kW\n".encode())
+        wait_until(lambda text=expected: f"{text} is malformed" in fleet.read_log(0))
+        reason = client.get_device(device.device_id).reason
+        assert expected in reason and "73.125" not in fleet.read_log(0) + reason
+        assert client.get_forecast(device.device_id).origin == origin
 
 
 def test_node_refuses_the_data_directory_of_another_node(create_fleet):

@@ -6,11 +6,11 @@ import pyarrow.parquet as parquet
 import pytest
 from numpy.testing import assert_allclose
 
+from meshfl.readings import history_rows
 from meshfl.readings.files import read_histories
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.parallel_decoding import decode_fleet_file
 from meshfl.readings.sources import open_source
-from meshfl.readings.tables import TableFile
 from tests.readings.files import START, format_rows, format_series, open_buffer, write_fleet
 
 
@@ -81,12 +81,12 @@ def test_the_last_row_counts_in_a_growing_file(tmp_path, small_chunks, file_name
 def test_a_repeated_last_row_costs_no_further_pass(tmp_path, small_chunks, monkeypatch):
     def count_bytes(table, block, columns):
         byte_counts.append(len(block))
-        return parse_block(table, block, columns)
+        return split_rows(table, block, columns)
 
     rows = format_series(range(2000), interval=60)
     path = write_fleet(tmp_path, {"a": rows}) / "readings/a.csv"
-    byte_counts, parse_block = [], TableFile.parse_block
-    monkeypatch.setattr(TableFile, "parse_block", count_bytes)
+    byte_counts, split_rows = [], history_rows.split_rows
+    monkeypatch.setattr(history_rows, "split_rows", count_bytes)
     [expected] = read_histories(path, None, 900, tmp_path / "cache")
     assert sum(byte_counts) == len(rows)
     byte_counts.clear()
@@ -107,7 +107,7 @@ def test_a_withdrawn_last_step_leaves_the_earlier_cadence(tmp_path, small_chunks
     assert expected.cadence and history.cadence == expected.cadence
 
 
-@pytest.mark.parametrize(("ending", "expected"), [("", [9, 2]), ("\n", [9]), ("4", [9, 4])])
+@pytest.mark.parametrize(("ending", "expected"), [("", [9, 2]), ("\n", [9]), ("4\n", [9, 4])])
 def test_only_a_terminated_row_withdraws_a_reading(tmp_path, ending, expected):
     write_fleet(tmp_path, {"a": f"{format_series([9, 2])}2024-01-01T00:15:00Z,{ending}"})
     assert open_buffer(tmp_path, "a").get_window(0).values.tolist() == expected

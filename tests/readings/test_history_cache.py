@@ -71,6 +71,16 @@ def test_replaced_file_is_parsed_again(history_path, load_history, row_count):
     assert_array_equal(load_history()[0], expected)
 
 
+def test_renamed_parquet_columns_are_parsed_again(tmp_path, load_history):
+    timestamps = pa.array(START + np.arange(ROW_COUNT), pa.timestamp("s", "UTC"))
+    columns = [timestamps, np.full(ROW_COUNT, 4.0), np.full(ROW_COUNT, 1.0)]
+    (tmp_path / "readings").mkdir()
+    for names, expected in ((["load_kw", "net_kw"], 4), (["gross_kw", "load_kw"], 1)):
+        table = pa.table(columns, ["timestamp", *names])
+        parquet.write_table(table, tmp_path / "readings/a.parquet")
+        assert set(load_history()[0]) == {expected}
+
+
 def test_corrupt_cache_is_ignored(tmp_path, history_path, load_history):
     expected = write_history(history_path, np.full(ROW_COUNT, 1.0))
     load_history()

@@ -9,12 +9,12 @@ import pyarrow.parquet as parquet
 import pytest
 
 from meshfl.errors import CorruptStoreError, InputError, MeshflError, StorageError
+from meshfl.readings import history_rows
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.fleet import open_fleet
 from meshfl.readings.log import ReadingLog
 from meshfl.readings.reader_process import open_node_source
 from meshfl.readings.sources import FileSource, TolerantFileSource
-from meshfl.readings.tables import TableFile
 from tests.readings.files import START, format_series, open_buffer, write_fleet
 
 LOAD = 37.4219
@@ -26,7 +26,7 @@ INVALID_FILES = {
     "binary-load": {"timestamp": [TIMESTAMP], "load_kw": [b"\xff37.4219"]},
     "binary-timestamp": {"timestamp": [b"\xff37.4219"], "load_kw": [LOAD]},
     "surplus-cell": f"{TIMESTAMP},{LOAD},3\n",
-    "zero-bytes": "\0" * 200_000 + f"{TIMESTAMP},{LOAD}\n" * 2,
+    "zero-bytes": "\0" * 200_000 + f"{TIMESTAMP},{LOAD}\n",
 }
 
 
@@ -80,7 +80,9 @@ def test_an_unchanged_file_is_read_again_only_after_a_system_error(tmp_path):
     options = {"train_fraction": 1, "step_seconds": 900, "time_zone": "UTC"}
     buffer = ReadingBuffer(source, {0: "a", 1: "b"}, **options)
     buffer.load_histories([1])
-    with patch.object(TableFile, "read_blocks", side_effect=OSError(errno.EIO, "I/O error")):
+    with patch.object(
+        history_rows, "read_line_blocks", side_effect=OSError(errno.EIO, "I/O error")
+    ):
         buffer.load_histories([0])
     assert "a.csv" in source.errors["a"]
     assert buffer.read_changed_files().keys() == {"a"}

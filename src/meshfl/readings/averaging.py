@@ -35,7 +35,7 @@ class Cadence(NamedTuple):
 
 class History(NamedTuple):
     series: Series
-    # Describes the readings that were set aside for their dates, if any.
+    # Describes the readings that were set aside for their dates, and the damaged lines, if any.
     outliers: str | None = None
     cadence: Cadence | None = None
 

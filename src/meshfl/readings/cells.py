@@ -17,6 +17,11 @@ NULL_PATTERN = r"^(|null|na|n/a|nan|none|--?|\?|\\n|#[^\s\d#!?]+(0!|[!?])?|err:\
 # Stands for an empty timestamp cell.
 NO_TIMESTAMP = np.iinfo(np.int64).min
 NUMBER_PATTERN = r"^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity)$"
+NUMBER_PROBLEM = "is not a number; write it like 1234.5"
+TIMESTAMP_PROBLEM = (
+    "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00; "
+    "correct it, or convert the file with `meshfl import`"
+)
 _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 # More distant dates are clipped, so that they cannot overflow into plausible ones.
 _MAX_MICROSECONDS = 1 << 62
@@ -59,16 +64,31 @@ def find_mismatch(text: pa.Array, pattern: str) -> int | None:
 
 def parse_numbers(table: TableFile, column: pa.Array) -> NDArray[np.float64]:
     """Parse numbers; semicolon files may use decimal commas. Empty cells become NaN."""
+    numbers, is_invalid = parse_valid_numbers(table, column)
+    _refuse_invalid_cells(table, column, is_invalid, NUMBER_PROBLEM)
+    return numbers
+
+
+def parse_valid_numbers(
+    table: TableFile, column: pa.Array
+) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+    """Like `parse_numbers`, but return NaN for an invalid cell, and the mask of those cells."""
     with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        return cast_numbers(column)
+        return cast_numbers(column), np.zeros(len(column), np.bool_)
     text = _remove_digit_grouping(clean_numbers(column))
-    if table.delimiter == ";" and not compute.match_substring(text, ".").true_count:
-        text = compute.replace_substring(text, ",", ".")
-    if (invalid := find_mismatch(text, NUMBER_PATTERN)) is not None:
-        raise table.build_value_error(
-            parse_text(column)[invalid].as_py(), "is not a number; write it like 1234.5"
-        )
-    return cast_numbers(text)
+    has_comma, has_point = (compute.match_substring(text, mark) for mark in ",.")
+    if table.delimiter == ";" and has_comma.true_count > has_point.true_count:
+        # Beside decimal commas, a point groups digits or is a mistake, so its cell is invalid.
+        text = compute.replace_substring(compute.replace_substring(text, ".", "?"), ",", ".")
+    is_valid = compute.match_substring_regex(text, NUMBER_PATTERN).fill_null(True)
+    return cast_numbers(compute.if_else(is_valid, text, None)), ~np.asarray(is_valid)
+
+
+def _refuse_invalid_cells(
+    table: TableFile, column: pa.Array, is_invalid: NDArray[np.bool_], problem: str
+) -> None:
+    if is_invalid.any():
+        raise table.build_value_error(parse_text(column)[int(is_invalid.argmax())].as_py(), problem)
 
 
 def _remove_digit_grouping(text: pa.Array) -> pa.Array:
@@ -88,16 +108,13 @@ def cast_numbers(column: pa.Array) -> NDArray[np.float64]:
     return np.asarray(column.cast(pa.float64(), safe=False))
 
 
-def parse_instant(table: TableFile, text: str) -> datetime:
+def parse_instant(text: str) -> datetime | None:
+    """Return None unless `text` is ISO 8601 with an offset."""
     with suppress(ValueError):
-        instant = datetime.fromisoformat(text.upper())
-        if instant.tzinfo is not None:
+        # fromisoformat stops at a NUL character, and would accept what precedes it.
+        if "\0" not in text and (instant := datetime.fromisoformat(text.upper())).tzinfo:
             return instant
-    raise table.build_value_error(
-        text,
-        "is not an ISO 8601 timestamp with an offset, like 2025-01-31T08:15:00+01:00; "
-        "correct it, or convert the file with `meshfl import`",
-    )
+    return None
 
 
 def cast_instants(
@@ -140,17 +157,25 @@ def parse_instants(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
 
 
 def _parse_microseconds(table: TableFile, column: pa.Array) -> NDArray[np.int64]:
-    try:
-        return cast_microseconds(column)
-    except pa.ArrowInvalid:
-        texts, indexes = encode_text(column)
-        distinct = [
-            round(parse_instant(table, text).timestamp() * MICROSECONDS_PER_SECOND)
-            if text
-            else NO_TIMESTAMP
-            for text in texts
-        ]
-        return np.array(distinct, np.int64)[indexes]
+    microseconds, is_invalid = parse_valid_microseconds(column)
+    _refuse_invalid_cells(table, column, is_invalid, TIMESTAMP_PROBLEM)
+    return microseconds
+
+
+def parse_valid_microseconds(column: pa.Array) -> tuple[NDArray[np.int64], NDArray[np.bool_]]:
+    """Return Unix microseconds or NO_TIMESTAMP, and the mask of the invalid cells."""
+    with suppress(pa.ArrowInvalid):
+        return cast_microseconds(column), np.zeros(len(column), np.bool_)
+    texts, indexes = encode_text(column)
+    distinct = np.array(
+        [
+            round(instant.timestamp() * MICROSECONDS_PER_SECOND) if instant else NO_TIMESTAMP
+            for instant in map(parse_instant, texts)
+        ],
+        np.int64,
+    )
+    is_invalid = (distinct == NO_TIMESTAMP) & np.array(list(map(bool, texts)), np.bool_)
+    return distinct[indexes], is_invalid[indexes]
 
 
 def parse_readings(

@@ -16,31 +16,23 @@ from numpy.typing import NDArray
 
 from meshfl.errors import InputError
 from meshfl.readings.averaging import History, StepAverager
-from meshfl.readings.cells import NO_TIMESTAMP, encode_text, parse_readings
+from meshfl.readings.cells import encode_text, parse_readings
+from meshfl.readings.csv_lines import LINE_ENDINGS
 from meshfl.readings.duplicate_rows import DeviceRows, DeviceSteps, rebuild_revisited_steps
 from meshfl.readings.history_cache import Averagers, HistoryCache, Segment
+from meshfl.readings.history_rows import add_damaged_lines, build_line_error, read_history_rows
 from meshfl.readings.tables import PARQUET_BATCH_ROWS, TableFile, open_named_columns
 
-_LINE_ENDINGS = (b"\n", b"\r")
 _TAIL_BLOCK_BYTES = 4096
 # A shorter segment is extended by the next rows, so that polls do not lengthen the list.
 _MIN_SEGMENT_BYTES = 1 << 20
 
 
 def open_reading_file(path: Path) -> tuple[TableFile, list[int]]:
-    """Open a file with its timestamp and load_kw columns.
-
-    An unterminated last CSV line that does not parse is excluded: a logger is still writing it.
-    """
+    """Open a file with its timestamp and load_kw columns."""
     table, columns = open_named_columns(path, "timestamp", "load_kw")
     if table.delimiter is None:
         _check_column_types(table, columns)
-    elif (offset := _find_last_line_end(table)) < table.end_offset:
-        try:
-            for line in table.read_blocks(offset):
-                parse_readings(table, *table.parse_block(line, columns))
-        except InputError:
-            table = replace(table, end_offset=offset)
     return table, columns
 
 
@@ -59,7 +51,7 @@ def _find_last_line_end(table: TableFile) -> int:
     with table.path.open("rb") as file:
         for stop in range(table.end_offset, table.data_offset, -_TAIL_BLOCK_BYTES):
             start = file.seek(max(stop - _TAIL_BLOCK_BYTES, table.data_offset))
-            if (index := max(map(file.read(stop - start).rfind, _LINE_ENDINGS))) >= 0:
+            if (index := max(map(file.read(stop - start).rfind, LINE_ENDINGS))) >= 0:
                 return start + index + 1
     return table.data_offset
 
@@ -76,38 +68,41 @@ def read_histories(
     """
     names = [path.stem] if device_ids is None else device_ids
     averagers = {name: StepAverager(step_seconds) for name in names}
-    cache = HistoryCache(cache_directory, path, averagers, step_seconds)
     table, columns = open_reading_file(path)
+    cache = HistoryCache(cache_directory, path, averagers, step_seconds, table.metadata)
     if table.delimiter is not None:
-        _scan_csv(table, columns, averagers[path.stem], cache)
-    else:
-        device_columns = [] if device_ids is None else [table.require_column("device_id")]
-        _scan_parquet(table, columns + device_columns, averagers, cache)
+        return [_scan_csv(table, columns, averagers[path.stem], cache)]
+    device_columns = [] if device_ids is None else [table.require_column("device_id")]
+    _scan_parquet(table, columns + device_columns, averagers, cache)
     return [averagers[name].build_history() for name in names]
 
 
 def _scan_csv(
     table: TableFile, columns: list[int], averager: StepAverager, cache: HistoryCache
-) -> None:
+) -> History:
     offset = cache.restore_checkpoint() or table.data_offset
     line_end = max(_find_last_line_end(table), offset)
     with cache.create_checkpoint(line_end):
-        _add_csv_rows(
-            replace(table, end_offset=line_end), columns, averager, offset, cache.segments
-        )
+        _add_csv_rows(replace(table, end_offset=line_end), columns, averager, offset, cache)
     # An unterminated line may still grow, so it stays out of the checkpoint.
-    _add_csv_rows(table, columns, averager, line_end, cache.segments)
+    _add_csv_rows(table, columns, averager, line_end, cache)
+    if not cache.segments and (error := build_line_error(table, columns)):
+        raise error
+    history = averager.build_history()
+    descriptions = filter(None, (history.outliers, cache.damaged_lines.describe_lines()))
+    return history._replace(outliers=" and ".join(descriptions) or None)
 
 
 def _add_csv_rows(
-    table: TableFile,
-    columns: list[int],
-    averager: StepAverager,
-    offset: int,
-    segments: list[Segment],
+    table: TableFile, columns: list[int], averager: StepAverager, offset: int, cache: HistoryCache
 ) -> None:
-    for start, stop, timestamps_us, loads in _parse_csv_blocks(table, columns, offset):
-        averager.add_readings(timestamps_us, loads)
+    segments = cache.segments
+    for rows in read_history_rows(table, columns, offset):
+        cache.damaged_lines = add_damaged_lines(table, rows, cache.damaged_lines)
+        (start, stop, _), timestamps_us = rows.block, rows.timestamps_us
+        if not len(timestamps_us):
+            continue
+        averager.add_readings(timestamps_us, rows.loads)
         first, last = (
             int(t) // averager.step_us for t in (timestamps_us.min(), timestamps_us.max())
         )
@@ -119,27 +114,14 @@ def _add_csv_rows(
     rebuild_revisited_steps({table.path.stem: averager}, read_rows)
 
 
-def _parse_csv_blocks(
-    table: TableFile, columns: list[int], offset: int
-) -> Iterator[tuple[int, int, NDArray[np.int64], NDArray[np.float64]]]:
-    """Yield the start and end offset, Unix microseconds and loads of each block that has rows."""
-    for block in table.read_blocks(offset):
-        timestamps_us, loads = parse_readings(table, *table.parse_block(block, columns))
-        # An unterminated line withdraws no reading, since its load may still be written.
-        rows = timestamps_us != NO_TIMESTAMP if block.endswith(_LINE_ENDINGS) else ~np.isnan(loads)
-        if rows.any():
-            yield offset, offset + len(block), timestamps_us[rows], loads[rows]
-        offset += len(block)
-
-
 def _read_csv_steps(
     table: TableFile, columns: list[int], segments: list[Segment], selection: DeviceSteps
 ) -> Iterator[DeviceRows]:
     [(device_id, steps)] = selection.items()
     for start, stop, first_step, last_step in segments:
         if steps.searchsorted(first_step) < steps.searchsorted(last_step, "right"):
-            blocks = _parse_csv_blocks(replace(table, end_offset=stop), columns, start)
-            yield from ((device_id, timestamps_us, loads) for _, _, timestamps_us, loads in blocks)
+            for rows in read_history_rows(replace(table, end_offset=stop), columns, start):
+                yield device_id, rows.timestamps_us, rows.loads
 
 
 def _scan_parquet(

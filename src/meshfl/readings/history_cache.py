@@ -8,13 +8,14 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
 from meshfl.readings.averaging import EncodedBlock, StepAverager
+from meshfl.readings.damaged_lines import DamagedLines
 
-CACHE_FORMAT_VERSION = 5
+CACHE_FORMAT_VERSION = 6
 # With fewer readings per device, parsing the file again takes under 20 ms per device.
 MIN_CACHED_READINGS = 100_000
 _HASH_BLOCK_BYTES = 1 << 18
@@ -39,6 +40,7 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     # By device_id, the blocks and StepAverager.previous_us.
     devices: dict[str, tuple[list[EncodedBlock], int]]
     segments: list[Segment]
+    damaged_lines: DamagedLines
 
 
 class _CacheFile(msgspec.Struct):
@@ -46,6 +48,8 @@ class _CacheFile(msgspec.Struct):
     step_seconds: int
     size_bytes: int
     modified_ns: int
+    # Of a Parquet file. It follows the rows, so no fingerprint covers it.
+    schema: bytes
     checkpoints: list[_Checkpoint]
 
 
@@ -53,19 +57,26 @@ class HistoryCache:
     """The checkpoints of `averagers` for the file at `path`. A `directory` of None disables it."""
 
     def __init__(
-        self, directory: Path | None, path: Path, averagers: Averagers, step_seconds: int
+        self,
+        directory: Path | None,
+        path: Path,
+        averagers: Averagers,
+        step_seconds: int,
+        parquet_metadata: Any = None,
     ) -> None:
         name = hashlib.sha256(os.fsencode(path.name)).hexdigest()[:32]
         self._cache_path = directory / f"{name}.history" if directory else None
         self._path = path
         self._averagers = averagers
-        # Of the CSV rows that the averagers hold. The caller extends it.
+        # Of the CSV rows that the averagers hold. The caller extends both.
         self.segments: list[Segment] = []
+        self.damaged_lines = DamagedLines()
         # The hash of the file's first `_hashed_bytes` bytes.
         self._digest, self._hashed_bytes = hashlib.sha256(), 0
         status = path.stat()
+        schema = _encode_schema(parquet_metadata) if directory and parquet_metadata else b""
         self._content = _CacheFile(
-            CACHE_FORMAT_VERSION, step_seconds, status.st_size, status.st_mtime_ns, []
+            CACHE_FORMAT_VERSION, step_seconds, status.st_size, status.st_mtime_ns, schema, []
         )
 
     def restore_checkpoint(self) -> int:
@@ -82,6 +93,7 @@ class HistoryCache:
             self._averagers[device_id].add_encoded_blocks(blocks)
             self._averagers[device_id].previous_us = previous_us
         self.segments = checkpoints[-1].segments.copy()
+        self.damaged_lines = checkpoints[-1].damaged_lines
         return checkpoints[-1].offset
 
     @contextmanager
@@ -106,7 +118,9 @@ class HistoryCache:
             name: (averager.encode_blocks(), averager.previous_us)
             for name, averager in averagers.items()
         }
-        checkpoints.append(_Checkpoint(offset, fingerprint, devices, self.segments.copy()))
+        checkpoints.append(
+            _Checkpoint(offset, fingerprint, devices, self.segments.copy(), self.damaged_lines)
+        )
         del checkpoints[:-2]
         body = msgspec.msgpack.encode(self._content)
         with suppress(OSError):
@@ -129,6 +143,7 @@ class HistoryCache:
             checksum == hashlib.sha256(body).digest()
             and cached.format_version == CACHE_FORMAT_VERSION
             and cached.step_seconds == current.step_seconds
+            and cached.schema == current.schema
         )
         return cached.checkpoints if is_valid and not is_edited else []
 
@@ -142,3 +157,8 @@ class HistoryCache:
                 self._digest.update(block)
                 self._hashed_bytes += len(block)
         return self._digest.digest()
+
+
+def _encode_schema(parquet_metadata: Any) -> bytes:
+    """Omit the key-value metadata, in which pandas counts the rows."""
+    return bytes(parquet_metadata.schema.to_arrow_schema().remove_metadata().serialize())

@@ -78,10 +78,10 @@ def read_header_rows(file: IO[str], delimiters: str, max_length: int) -> Iterato
     def read_continuation(text: str) -> str | None:
         """Return the lines that close the cells that `text` opens, or None if none do."""
         continuation = ""
-        cells = find_cells(text.encode())
+        cells = find_cells(text.encode(errors="replace"))
         while cells and not cells[-1]["quote"]:
             continuation += (line := file.readline(max_length))
-            cells = find_cells(cells[-1][0] + line.encode())
+            cells = find_cells(cells[-1][0] + line.encode(errors="replace"))
             is_malformed = cells[0]["quote"] and cells[0]["end"] is None
             is_too_long = len(cells[0][0].splitlines()) > _MAX_HEADER_CELL_LINES
             if not line or is_malformed or is_too_long or len(continuation) > max_length:

@@ -30,6 +30,7 @@ PARSER_THREAD_COUNT = 8
 MAX_LINE_BYTES = 16 << 20
 PARQUET_BATCH_ROWS = 1 << 17
 PARQUET_SUFFIXES = (".parquet", ".pq")
+MALFORMED_ROW_PROBLEM = "is malformed; every row needs the header's columns"
 # Exports write ="007" so that a spreadsheet keeps the cell as text.
 FORMULA_TEXT = re.compile('^="(.*)"$')
 
@@ -161,15 +162,14 @@ class TableFile:
         self._check_quotes(block)
         try:
             try:
-                return self._parse_rows(block, columns)
+                return self.parse_rows(block, columns)
             except pa.ArrowInvalid:
-                return self._parse_rows(self._fit_row_lengths(block), columns)
+                return self.parse_rows(self._fit_row_lengths(block), columns)
         except UnicodeDecodeError:
             raise _build_encoding_error(self.display_name) from None
         except (pa.ArrowInvalid, csv.Error) as error:
             location, content = self._find_malformed_row() or (self.display_name, str(error))
-            problem = "is malformed; every row needs the header's columns"
-            raise ContentError(location, f"the row ({content})", problem) from None
+            raise ContentError(location, f"the row ({content})", MALFORMED_ROW_PROBLEM) from None
 
     def _check_quotes(self, block: bytes) -> None:
         assert self.delimiter is not None
@@ -184,16 +184,19 @@ class TableFile:
         assert self.delimiter is not None
         with suppress(csv.Error, OSError):
             for number, cells in islice(self._read_numbered_rows(), MAX_SEARCHED_LINES):
-                if not (self._has_valid_length(cells) or _is_blank("".join(cells))):
+                if not (self.has_valid_length(cells) or is_blank("".join(cells))):
                     return f"{self.display_name}, line {number}", self.delimiter.join(cells)[:80]
         return None
 
-    def _has_valid_length(self, cells: list[str]) -> bool:
+    def has_valid_length(self, cells: list[str]) -> bool:
         """Return whether `cells` differs from the header only in cells that may be omitted."""
         has_all_names = self.allows_short_rows or not any(self.names[len(cells) :])
         return bool(cells) and has_all_names and not "".join(cells[len(self.names) :]).strip()
 
-    def _parse_rows(self, block: bytes, columns: Sequence[int]) -> list[pa.Array]:
+    def parse_rows(
+        self, block: bytes, columns: Sequence[int], *, skips_blank_lines: bool = True
+    ) -> list[pa.Array]:
+        """Raise pyarrow.ArrowInvalid unless every row has exactly the header's length."""
         names = [str(index) for index in columns]
         table = arrow_csv.read_csv(
             pa.BufferReader(block or b"\n"),
@@ -203,7 +206,9 @@ class TableFile:
                 block_size=len(block) + 2,
             ),
             arrow_csv.ParseOptions(
-                delimiter=self.delimiter, invalid_row_handler=_handle_invalid_row
+                delimiter=self.delimiter,
+                ignore_empty_lines=skips_blank_lines,
+                invalid_row_handler=_handle_invalid_row if skips_blank_lines else None,
             ),
             arrow_csv.ConvertOptions(
                 include_columns=names, column_types=dict.fromkeys(names, pa.string())
@@ -219,7 +224,7 @@ class TableFile:
         writer = csv.writer(output, delimiter=self.delimiter)
         lines = io.StringIO(block.decode(), newline="")
         for cells in csv.reader(lines, delimiter=self.delimiter, strict=True):
-            if self._has_valid_length(cells):
+            if self.has_valid_length(cells):
                 cells = cells[:column_count] + [""] * (column_count - len(cells))
             writer.writerow(cells)
         return output.getvalue().encode()
@@ -229,7 +234,7 @@ class TableFile:
         numbers = []
         for number, cells in self._read_numbered_rows():
             texts = (cells[index].strip() for index in columns if index < len(cells))
-            if not _is_blank("".join(FORMULA_TEXT.sub(r"\1", text) for text in texts)):
+            if not is_blank("".join(FORMULA_TEXT.sub(r"\1", text) for text in texts)):
                 numbers.append(number)
         return numbers
 
@@ -274,7 +279,7 @@ def open_table(
             with parquet.ParquetFile(path) as file:
                 return TableFile(path, name, file.schema_arrow.names, metadata=file.metadata)
         table = _find_csv_header(path, name, is_header)
-    except UnicodeDecodeError:
+    except UnicodeError:
         raise _build_encoding_error(name) from None
     except (pa.ArrowException, csv.Error) as error:
         raise DetailedError(f"{name} is not a readable table", f": {error}") from None
@@ -333,15 +338,18 @@ def _build_write_options(quoting_style: str) -> arrow_csv.WriteOptions:
 
 def _find_csv_header(path: Path, name: str, is_header: HeaderPredicate) -> TableFile | None:
     previous, title_end, previous_end, offset = "", 0, 0, 0
-    with path.open(encoding="utf-8", newline="") as file:
+    with path.open(encoding="utf-8", errors="surrogateescape", newline="") as file:
         lines = read_header_rows(file, DELIMITERS, MAX_LINE_BYTES)
         for line in islice(lines, MAX_HEADER_LINE + 1):
-            offset += len(line.encode())
-            if line and _is_blank(line):
+            offset += len(line.encode(errors="surrogateescape"))
+            if line and is_blank(line):
                 continue
+            # Only the titles and the header must be UTF-8; the next line can be damaged.
+            previous.encode()
+            next_line = line[: csv.field_size_limit()]
             for delimiter in sorted(DELIMITERS, key=previous.count, reverse=True):
                 cells = split_line(previous, delimiter)
-                if cells and is_header(cells, split_line(line, delimiter)):
+                if cells and is_header(cells, split_line(next_line, delimiter)):
                     size = path.stat().st_size
                     return TableFile(
                         path, name, cells, delimiter, previous_end, size, header_offset=title_end
@@ -355,12 +363,12 @@ def split_line(line: str, delimiter: str) -> list[str]:
     return [FORMULA_TEXT.sub(r"\1", " ".join(cell.strip().splitlines())) for cell in cells]
 
 
-def _is_blank(line: str) -> bool:
+def is_blank(line: str) -> bool:
     return not line.strip(DELIMITERS + " \r\n\x1a")
 
 
 def _handle_invalid_row(row: arrow_csv.InvalidRow) -> str:
-    return "skip" if _is_blank(row.text) else "error"
+    return "skip" if is_blank(row.text) else "error"
 
 
 def _decode_dictionary(array: pa.Array) -> pa.Array:

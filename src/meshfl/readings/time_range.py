@@ -17,7 +17,9 @@ from numpy.typing import NDArray
 
 from meshfl.readings.cells import NO_TIMESTAMP, parse_instants
 from meshfl.readings.files import open_reading_file, read_statistics
+from meshfl.readings.history_rows import read_history_rows
 from meshfl.readings.outliers import MAX_RUN_GAP_SECONDS, find_outliers, get_future_limit
+from meshfl.readings.posted import MICROSECONDS_PER_SECOND
 from meshfl.readings.series import DAY_SECONDS
 from meshfl.readings.tables import TableFile
 from meshfl.readings.time_survey import is_sorted, read_samples
@@ -67,7 +69,7 @@ def find_time_range(
 def _list_parts(table: TableFile) -> Iterator[_Part]:
     column = table.require_column("timestamp")
     if table.delimiter is not None:
-        if len(timestamps := _survey_csv(table, column)):
+        if len(timestamps := _survey_csv(table, [column, table.require_column("load_kw")])):
             yield _Part(int(timestamps[0]), int(timestamps[-1]), lambda: timestamps)
         return
     for group, statistics in enumerate(read_statistics(table, column)):
@@ -80,16 +82,17 @@ def _scan_row_group(table: TableFile, column: int, group: int) -> Timestamps:
     return _thin_timestamps(_parse_chunks(table, table.read_row_groups([column], [group])))
 
 
-def _survey_csv(table: TableFile, column: int) -> Timestamps:
+def _survey_csv(table: TableFile, columns: list[int]) -> Timestamps:
     """Use samples if they are sorted and have no long gap. 129 of them suffice for 20 years."""
     for sample_count in (3, 17, 129):
-        chunks = _parse_chunks(table, read_samples(table, [column], sample_count))
+        chunks = _parse_chunks(table, read_samples(table, columns, sample_count))
         samples = np.concatenate([np.empty(0, np.int64), *chunks])
         if len(samples) < 2 or not is_sorted(samples) or samples.max() > get_future_limit():
             break
         if np.abs(np.diff(samples)).max() <= MAX_RUN_GAP_SECONDS:
             return _thin_timestamps([samples])
-    return _thin_timestamps(_parse_chunks(table, table.read_chunks([column])))
+    blocks = read_history_rows(table, columns, table.data_offset)
+    return _thin_timestamps(rows.timestamps_us // MICROSECONDS_PER_SECOND for rows in blocks)
 
 
 def _thin_timestamps(chunks: Iterable[Timestamps]) -> Timestamps:

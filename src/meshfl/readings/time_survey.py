@@ -16,8 +16,10 @@ from meshfl.readings.cells import (
     parse_instant,
     parse_instants,
 )
+from meshfl.readings.csv_lines import LineBlock
 from meshfl.readings.file_errors import redact_error
 from meshfl.readings.files import group_indexes, open_reading_file
+from meshfl.readings.history_rows import build_line_error, parse_history_rows, read_history_rows
 from meshfl.readings.outliers import MIN_PLAUSIBLE_TIMESTAMP, get_future_limit
 from meshfl.readings.series import choose_step, measure_interval
 from meshfl.readings.tables import TableFile
@@ -55,8 +57,10 @@ def _survey_file(path: Path) -> _FileSurvey:
     instants: list[datetime] = []
     declared_zone = None
     table, columns = open_reading_file(path)
-    del columns[1:]
-    if (device_column := table.find_column("device_id")) is not None:
+    if table.delimiter is not None:
+        if error := build_line_error(table, columns):
+            raise error
+    elif (device_column := table.find_column("device_id")) is not None:
         columns.append(device_column)
     for column, *identifiers in read_samples(table, columns, SAMPLES_PER_FILE):
         seconds = parse_instants(table, column)
@@ -70,7 +74,7 @@ def _survey_file(path: Path) -> _FileSurvey:
             declared_zone = zone
         else:
             texts, _ = encode_text(column.take(rows[_spread_indexes(len(rows), 200)]))
-            instants += [parse_instant(table, text) for text in texts]
+            instants += filter(None, map(parse_instant, texts))
     return _FileSurvey(intervals, instants, declared_zone)
 
 
@@ -91,24 +95,42 @@ def is_sorted(seconds: NDArray[np.int64]) -> bool:
 
 
 def read_samples(table: TableFile, columns: list[int], count: int) -> Iterator[list[pa.Array]]:
-    """Yield up to `count` runs of consecutive rows; for CSV they include the first and last row."""
+    """Yield up to `count` runs of consecutive rows; for CSV they include the first and last row.
+
+    `columns` are the timestamp, the load and any device_id. The runs omit the load.
+    """
     if table.delimiter is None:
         for group in _spread_indexes(table.metadata.num_row_groups, count):
-            if chunk := next(table.read_row_groups(columns, [group]), None):
+            if chunk := next(table.read_row_groups([columns[0], *columns[2:]], [group]), None):
                 yield chunk
-        return
+    elif (samples := _sample_csv(table, columns, count)) is not None:
+        yield [samples]
+    else:
+        for rows in read_history_rows(table, columns, table.data_offset):
+            yield [rows.timestamp_cells]
+
+
+def _sample_csv(table: TableFile, columns: list[int], count: int) -> pa.Array | None:
+    """Return timestamp cells; None if the file is small, or if a sample has no intact row."""
     size = table.end_offset - table.data_offset
     if size <= count * CSV_SAMPLE_BYTES:
-        yield from table.read_chunks(columns)
-        return
-    last_offset = size - CSV_SAMPLE_BYTES
-    runs = []
+        return None
+    cells = []
     with table.path.open("rb") as file:
-        for offset in _spread_indexes(last_offset + 1, count):
-            file.seek(table.data_offset + offset)
-            lines = file.read(CSV_SAMPLE_BYTES).splitlines()
-            runs += lines[1 if offset else 0 : None if offset == last_offset else -1]
-    yield table.parse_block(b"\n".join(runs), columns)
+        for offset in _spread_indexes(size - CSV_SAMPLE_BYTES + 1, count):
+            start = file.seek(table.data_offset + offset)
+            lines = file.read(CSV_SAMPLE_BYTES).splitlines(keepends=True)
+            start += len(lines.pop(0)) if offset else 0
+            # Only the file's own last line counts without a line break.
+            runs = [lines[:-1], lines[-1:]] if file.tell() >= table.end_offset else [lines[:-1]]
+            row_count = 0
+            for content in map(b"".join, runs):
+                block = LineBlock(start, start := start + len(content), content)
+                cells.append(parse_history_rows(table, columns, block).timestamp_cells)
+                row_count += len(cells[-1])
+            if not row_count:
+                return None
+    return pa.concat_arrays(cells)
 
 
 def _spread_indexes(length: int, count: int) -> list[int]:
