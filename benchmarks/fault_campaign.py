@@ -20,9 +20,9 @@ import numpy as np
 from msgspec import json
 from threadpoolctl import threadpool_limits
 
-from meshfl.device import choice, epoch_builder
+from meshfl.device import choice
 from meshfl.faults.schedule import Outage, get_target_groups
-from meshfl.membership import table_updates
+from meshfl.membership import planner, table_updates
 from meshfl.protocol.settings import AggregationMode
 from meshfl.simulator.campaign import draw_case, run_case, run_seed
 from meshfl.simulator.light_fleet import compute_signature_pool
@@ -37,7 +37,7 @@ def limit_roll_calls(label_count, set_attribute=setattr):
         return table_updates.choose_roll_call_range(head, True) if label_count else None
 
     set_attribute(table_updates, "FIELD_ROLL_CALL_COUNT", label_count)
-    set_attribute(epoch_builder, "choose_roll_call_range", choose_range)
+    set_attribute(planner, "choose_roll_call_range", choose_range)
     set_attribute(choice, "is_choice_anonymous", lambda *_: True)
 
 

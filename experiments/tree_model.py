@@ -23,7 +23,7 @@ from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.mesh_messages import Reply
 from meshfl.protocol.round_messages import ModelTransfer
-from meshfl.rounds.wire.reports import ClusterSum
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 from meshfl.simulator.fleet_run import choose_node_count
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.radio import Radios
@@ -176,7 +176,7 @@ def measure_message_bytes():
         _, workload = load_workload(generate_fleet(directory, 10))
         model = workload.aggregation.build_candidate(None, *workload.compute_updates([0], None, 1))
         (update,) = workload.compute_updates([0], model, 2)
-    sum_bytes = measure_reply_bytes(CollectAnswer((ClusterSum(0, 1, 1, update),)))
+    sum_bytes = measure_reply_bytes(CollectAnswer(TrainingReport((ClusterSum(0, 1, 1, update),))))
     return sum_bytes, len(encode_message(ModelTransfer(model))) + ENVELOPE_BYTES
 
 

@@ -6,8 +6,8 @@ from benchmarks.cluster_pipeline import assign_devices
 from meshfl.clustering.carry_over import keep_clusters, plan_repartition
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
-from meshfl.device.epoch_builder import EpochBuilder
 from meshfl.membership.membership import Membership
+from meshfl.membership.planner import MembershipPlanner
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.records import ClusterEntry, Version, build_epoch
 from tests.clustering.point_clouds import draw_groups, summarize_fleet
@@ -57,7 +57,7 @@ def test_a_survey_that_omits_all_signatures_causes_no_repartition(previous):
     assert list_surveyed_signatures(previous, cluster_ids, signatures) == []
     head = build_head(previous, cluster_ids)
     record = ProposeRecord(head.roster, previous, head.record.clusters, head.record.policy)
-    builder = EpochBuilder(has_field_links=False)
+    builder = MembershipPlanner(has_field_links=False)
     assert builder.plan_new_partition(head, record, CollectAnswer(), 420, ()) is None
     assert (
         plan_repartition(summarize_fleet(draw_groups(0, 0, 1)), previous, [300, 100, 19], {0, 1})

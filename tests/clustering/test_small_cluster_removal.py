@@ -3,7 +3,7 @@
 import pytest
 
 from meshfl.consensus.events import ProposeRecord
-from meshfl.device import epoch_builder
+from meshfl.membership import planner
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import ClusterEntry, Version
 
@@ -24,14 +24,14 @@ from meshfl.protocol.records import ClusterEntry, Version
 def test_a_recovered_cluster_ends_only_if_it_can_return_or_was_resumed(
     monkeypatch, member_counts, is_frozen, exceptions, was_resumed, expected, model_hash
 ):
-    monkeypatch.setattr(epoch_builder, "keep_clusters", lambda _, indexes: indexes)
+    monkeypatch.setattr(planner, "keep_clusters", lambda _, indexes: indexes)
     entries = tuple(
         ClusterEntry(Version(f"g-{index}", model_hash=model_hash), count, answered_count=count)
         for index, count in enumerate(member_counts)
     )
     policy = Policy(is_frozen=is_frozen, freeze_exceptions=exceptions)
     record = ProposeRecord(frozenset(), b"partition", entries, policy)
-    kept = epoch_builder._remove_small_clusters(
+    kept = planner._remove_small_clusters(
         record, {"g-0"} if was_resumed else (), is_surveyed=not is_frozen, needs_version=True
     )
     assert kept == expected

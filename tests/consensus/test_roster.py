@@ -4,17 +4,19 @@ import pytest
 from pyroaring import BitMap
 
 from meshfl.consensus.quorum import Tally
-from meshfl.consensus.roster import plan_roster, select_admitted
+from meshfl.consensus.roster import select_admitted, update_roster
 from meshfl.protocol.deltas import CHUNK_BYTES, compress_delta, expand_delta
 from meshfl.protocol.records import build_epoch, open_bundle
 
 
 def test_an_admission_removes_no_absent_voter():
-    assert plan_roster(BitMap(range(5)), BitMap([0, 1, 2, 5, 6]), BitMap()) == BitMap(range(7))
+    assert update_roster(BitMap(range(5)), BitMap([0, 1, 2, 5, 6]), BitMap()) == BitMap(range(7))
 
 
 def test_a_revoked_device_leaves_and_is_not_admitted():
-    assert plan_roster(BitMap(range(4)), BitMap([0, 4, 5]), BitMap([0, 1, 5])) == BitMap([2, 3, 4])
+    assert update_roster(BitMap(range(4)), BitMap([0, 4, 5]), BitMap([0, 1, 5])) == BitMap(
+        [2, 3, 4]
+    )
 
 
 @pytest.mark.parametrize(("new_count", "expected_count"), [(9, 19), (10, 10)])
@@ -25,7 +27,7 @@ def test_blank_devices_are_admitted_only_while_a_quorum_remains(new_count, expec
 
 
 def test_the_roster_is_never_empty():
-    assert plan_roster(BitMap(range(3)), BitMap(), BitMap(range(3))) == BitMap(range(3))
+    assert update_roster(BitMap(range(3)), BitMap(), BitMap(range(3))) == BitMap(range(3))
 
 
 def test_a_small_change_of_a_large_roster_takes_few_bytes():

@@ -11,7 +11,7 @@ from meshfl.learning.aggregation import ModelAggregation
 from meshfl.learning.codec import NO_MODEL_TAG, encode_updates, get_model_tag
 from meshfl.learning.registry import load_model
 from meshfl.membership.wire.messages import JoinRetry, Signature
-from meshfl.membership.wire.reports import Survey
+from meshfl.membership.wire.reports import MembershipReport, Survey
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.history import Candidate
 from meshfl.protocol.mesh_messages import Reply
@@ -20,7 +20,7 @@ from meshfl.protocol.records import Bundle
 from meshfl.protocol.round_messages import HeadTransfer, ModelTransfer, ProposalPart
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.votes import Votes
-from meshfl.rounds.wire.reports import ClusterSum
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 from meshfl.simulator.light_fleet import UPDATE_BYTES, LightAggregation, LightWorkload
 from meshfl.simulator.simulation import Simulation
 from tests.mesh.support import list_roots, plan_fleet, wait_until_served
@@ -69,7 +69,7 @@ def send_from_root(monkeypatch, profile, build_message):
         RestoreRequest(1, "d0", (0, ""), 9, 1, ((WitnessGroup("c1"), b"\1"),)),
         Signature(b"\0", False),
         build_reply(votes=Votes(b"\0")),
-        build_reply(survey=Survey(summary=b"\0")),
+        build_reply(membership=MembershipReport(Survey(summary=b"\0"))),
     ],
 )
 def test_a_malformed_encoding_closes_only_its_connection(monkeypatch, profile, message):
@@ -98,7 +98,9 @@ def test_a_message_that_only_the_device_can_decode_closes_its_connection(
 def test_a_malformed_update_is_refused(update):
     aggregation = ModelAggregation(load_model(FleetSettings(fleet_id="fleet")))
     with pytest.raises(ProtocolError, match="malformed Reply"):
-        check_message(build_reply(sums=(ClusterSum(0, 1, update=update),)), aggregation)
+        check_message(
+            build_reply(training=TrainingReport((ClusterSum(0, 1, update=update),))), aggregation
+        )
 
 
 @pytest.mark.parametrize("model", ["linear", "mlp"])
@@ -109,7 +111,7 @@ def test_only_a_node_with_the_same_model_settings_checks_the_length(model):
     )
     [own] = sender.encode_updates(np.ones((1, 2), np.float32))
     for update in (own, sender.merge_updates([own, own]), sender.compact_update(own)):
-        reply = build_reply(sums=(ClusterSum(0, 1, update=update),))
+        reply = build_reply(training=TrainingReport((ClusterSum(0, 1, update=update),)))
         check_message(reply, receiver)
         with pytest.raises(ProtocolError, match="has 2 values"):
             check_message(reply, sender)

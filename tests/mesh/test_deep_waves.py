@@ -9,7 +9,7 @@ from meshfl.mesh.runner import WaveKind, WaveRunner
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.mesh_messages import Flush, Probe, Reply
-from meshfl.rounds.wire.reports import ClusterSum
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 
 PARENT, CHILD, NEW_PARENT, WAVE_ID = 1, 2, 3, 7
 HOP_SECONDS = 0.065
@@ -30,7 +30,9 @@ def take_messages(port):
 
 
 def build_sum_reply(device_count):
-    return Reply(WAVE_ID, False, device_count, 9, 0, (), CollectAnswer((ClusterSum(0, 5),)))
+    return Reply(
+        WAVE_ID, False, device_count, 9, 0, (), CollectAnswer(TrainingReport((ClusterSum(0, 5),)))
+    )
 
 
 @pytest.mark.parametrize("is_work_finished", [True, False])

@@ -240,7 +240,9 @@ def test_the_choice_wave_replaces_the_markers_that_many_devices_have_lost(monkey
     leaves = list_leaves(plan)
 
     def drop_first_markers(device, source, message):
-        is_lost = isinstance(message, FreshnessReply) and isinstance(device._task, CollectTask)
+        is_lost = isinstance(message, FreshnessReply) and isinstance(
+            device.participant.task, CollectTask
+        )
         if not (is_lost and device.port.index in leaves):
             receive_message(device, source, message)
 

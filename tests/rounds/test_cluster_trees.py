@@ -238,7 +238,7 @@ def test_a_hub_whose_training_ends_after_a_flush_counts_its_update_once(monkeypa
 
     def flush_and_delay(trainer, *arguments):
         start_round(trainer, *arguments)
-        if trainer is hub.trainer:
+        if trainer is hub.participant.trainer:
             on_finished, trainer.round.on_finished = trainer.round.on_finished, lambda: None
             hub.port.call_later(0.2, partial(hub.waves.flush_wave, Flush(hub.waves.wave_id)))
             hub.port.call_later(0.3, on_finished)

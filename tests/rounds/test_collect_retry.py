@@ -36,8 +36,10 @@ def test_sums_that_are_lost_in_successive_waves_skip_no_version(profile, monkeyp
     def add_answer_without_sum(task, child, answer):
         lost_index = lost_indexes.setdefault(task.request.header.wave_id, len(lost_indexes))
         if task.waves.position.parent == NO_DEVICE and lost_index < 2:
-            sums = tuple(total for total in answer.sums if total.cluster_index != lost_index)
-            answer = replace(answer, sums=sums)
+            sums = tuple(
+                total for total in answer.training.sums if total.cluster_index != lost_index
+            )
+            answer = replace(answer, training=replace(answer.training, sums=sums))
         add_answer(task, child, answer)
 
     with start_simulation(FLEET, profile) as simulation:

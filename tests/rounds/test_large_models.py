@@ -10,13 +10,13 @@ from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.mesh_messages import Reply, Wake
 from meshfl.protocol.messages import LinkUp
 from meshfl.protocol.settings import FleetSettings
-from meshfl.rounds.wire.reports import ClusterSum
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 from tests.host.test_router import create_router
 
 
 def build_envelopes():
     sums = tuple(ClusterSum(index, 3, update=bytes([index]) * 2_000_000) for index in range(24))
-    reply = Reply(1, True, 1, 0, 0, (), CollectAnswer(sums))
+    reply = Reply(1, True, 1, 0, 0, (), CollectAnswer(TrainingReport(sums)))
     return [(3, 2, message) for message in (LinkUp(), reply, Wake())]
 
 

@@ -9,7 +9,7 @@ from meshfl.device.tasks.partial_answers import MAX_PART_BYTES, is_worth_sending
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import encode_message
 from meshfl.protocol.votes import Votes
-from meshfl.rounds.wire.reports import ClusterSum
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 
 
 def build_sums(update_sizes):
@@ -30,12 +30,13 @@ def build_sums(update_sizes):
     ],
 )
 def test_sums_share_replies_of_one_packet(update_sizes, vote_bytes, expected_sum_counts):
-    answer = CollectAnswer(build_sums(update_sizes), Votes(bytes(vote_bytes), 1))
+    answer = CollectAnswer(TrainingReport(build_sums(update_sizes)), Votes(bytes(vote_bytes), 1))
     parts = split_answer(answer)
-    assert [len(part.sums) for part in parts] == expected_sum_counts
-    assert replace(parts[-1], sums=tuple(chain(*(part.sums for part in parts)))) == answer
+    assert [len(part.training.sums) for part in parts] == expected_sum_counts
+    sums = tuple(chain(*(part.training.sums for part in parts)))
+    assert replace(parts[-1], training=TrainingReport(sums)) == answer
     assert all(part.votes is None for part in parts[:-1])
-    assert all(len(encode_message(part)) <= MAX_PART_BYTES for part in parts if part.sums)
+    assert all(len(encode_message(part)) <= MAX_PART_BYTES for part in parts if part.training.sums)
 
 
 def test_short_sums_wait_for_the_final_reply():

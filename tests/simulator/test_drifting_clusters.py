@@ -159,7 +159,7 @@ def test_a_resumed_cluster_with_stale_landmarks_keeps_its_members(
     # As in a large fleet, the outliers of one cluster cause no survey.
     monkeypatch.setattr("meshfl.clustering.parameters.SURVEY_OUTLIER_SHARE", 0.5)
     monitor = DriftMonitor()
-    monkeypatch.setattr("meshfl.device.epoch_builder.DriftMonitor", lambda: monitor)
+    monkeypatch.setattr("meshfl.membership.planner.DriftMonitor", lambda: monitor)
     with start_simulation(LightFleet(53, 1, mean_degree=12)) as simulation:
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)
@@ -194,7 +194,7 @@ def test_members_move_again_once_a_survey_confirms_stale_landmarks(
     signatures = list(draw_groups(40, 13))
     report_changes = control_signatures(monkeypatch, signatures)
     monitor = DriftMonitor()
-    monkeypatch.setattr("meshfl.device.epoch_builder.DriftMonitor", lambda: monitor)
+    monkeypatch.setattr("meshfl.membership.planner.DriftMonitor", lambda: monitor)
     with start_simulation(LightFleet(53, 1, mean_degree=12)) as simulation:
         simulation.run_for(4)
         cluster_id, members = find_smallest_cluster(simulation)

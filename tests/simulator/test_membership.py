@@ -4,7 +4,6 @@ import pytest
 from pyroaring import BitMap
 
 from benchmarks.fault_campaign import limit_roll_calls
-from meshfl.device import epoch_builder
 from meshfl.faults.actions import ReplaceDevice
 from meshfl.membership.member_counts import MemberCounter
 from meshfl.protocol.history import Choose
@@ -154,7 +153,9 @@ def test_a_fleet_whose_devices_are_all_replaced_keeps_its_size_and_trains():
 
 
 def test_the_minority_check_finds_counts_that_follow_silence(monkeypatch):
-    monkeypatch.setattr(epoch_builder, "plan_roster", lambda roster, heard, _: heard or roster)
+    monkeypatch.setattr(
+        "meshfl.consensus.roster.update_roster", lambda roster, heard, _: heard or roster
+    )
     with start_simulation(LightFleet(200, 4, 5, drift_epoch=12)) as simulation:
         check = MinorityCheck(simulation)
         simulation.run_for(2.5)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from meshfl.archive.holder_routes import HolderRoutes
 from meshfl.archive.missed_announcements import recover_announcement
+from meshfl.archive.reports import OwnVersions
 from meshfl.archive.restore_pass import RestorePass
 from meshfl.archive.search import (
     MAX_TIMEOUT_SECONDS,
@@ -36,15 +37,14 @@ from meshfl.archive.wire.messages import (
     SearchRequest,
     VersionQuery,
 )
+from meshfl.archive.wire.reports import ArchiveReport
 from meshfl.archive.wire.round_coverage import (
-    RoundCoverage,
     find_missing_rounds,
     has_all_heads,
     select_reported_rounds,
 )
 from meshfl.archive.wire.witness_digests import (
     LackingWitnesses,
-    PairDigest,
     build_total,
     compute_ring_offset,
     find_lacking_witnesses,
@@ -61,7 +61,6 @@ from meshfl.archive.wire.witness_filter import (
     may_contain,
 )
 from meshfl.archive.witness_succession import WitnessSuccession
-from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
 from meshfl.protocol.locations import SAFE_NODE_COUNT, count_locations
@@ -215,9 +214,7 @@ class Restorer:
     def create_lookup(self) -> VersionLookup:
         return VersionLookup(self._port, self.search, self._platform.hop_seconds)
 
-    def build_report(
-        self, head_epoch: int
-    ) -> tuple[int, tuple[PairDigest, ...], RoundCoverage | None]:
+    def build_report(self, head_epoch: int) -> OwnVersions:
         """Return the device's own witness filter, digests and coverage for a collect wave."""
         self._has_reported, self._is_comparison_outdated = True, False
         self._report_epoch = head_epoch
@@ -241,20 +238,25 @@ class Restorer:
         return witness_filter, tuple(digests), coverage
 
     def compare_reports(
-        self, answer: CollectAnswer, *, has_all_voters: bool, has_revoked_voters: bool
+        self,
+        report: ArchiveReport,
+        voter_locations: tuple[int, ...],
+        *,
+        has_all_voters: bool,
+        has_revoked_voters: bool,
     ) -> tuple[bytes, LackingWitnesses]:
         """At the root, return the witness filter and the comparison of a collect wave."""
         head, has_field_links = self._replica.head, self._port.has_field_links
-        witness_filter = answer.witness_filter or b""
-        lacking = find_lacking_witnesses(answer.witness_digests, head.number, has_field_links)
-        locations = (self._platform.location, *answer.domains, *answer.other_locations)
+        witness_filter = report.witness_filter or b""
+        lacking = find_lacking_witnesses(report.witness_digests, head.number, has_field_links)
+        locations = (self._platform.location, *voter_locations, *report.other_locations)
         lacking = replace(
             lacking,
             fleet_counts=count_locations(locations),
-            voter_counts=count_locations(answer.domains or locations[:1]),
+            voter_counts=count_locations(voter_locations or locations[:1]),
         )
-        missing_rounds = find_missing_rounds(answer.coverage, head)
-        self._is_head_unreported = not (has_all_voters or has_all_heads(answer.coverage, head))
+        missing_rounds = find_missing_rounds(report.coverage, head)
+        self._is_head_unreported = not (has_all_voters or has_all_heads(report.coverage, head))
         if has_all_voters:
             lacking = replace(lacking, lost_rounds=missing_rounds)
         elif missing_rounds or self._is_head_unreported:

@@ -36,7 +36,7 @@ class ClusterCollectTask(CollectTask, kw_only=True):
     retaining_children: dict[int, int] = field(default_factory=dict)
     # By cluster index, for each cluster that this device retains.
     retained_sums: dict[int, list[ClusterSum]] = field(default_factory=dict)
-    # CollectAnswer.diverted_counts that were not yet forwarded.
+    # TrainingReport.diverted_counts that were not yet forwarded.
     diverted_counts: Counter[int] = field(default_factory=Counter)
     # By child and cluster index.
     update_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
@@ -70,26 +70,29 @@ class ClusterCollectTask(CollectTask, kw_only=True):
     def add_answer(self, child: int, answer: Answer) -> None:
         super().add_answer(child, answer)
         assert type(answer) is CollectAnswer
-        for cluster_sum in answer.sums:
+        for cluster_sum in answer.training.sums:
             self.update_counts[child, cluster_sum.cluster_index] += cluster_sum.update_count
-        for index, count in (answer.diverted_counts or {}).items():
+        for index, count in (answer.training.diverted_counts or {}).items():
             self.diverted_counts[index] += count
-            self.member_counts[child, index] = self.member_counts.get((child, index), 0) + count
+            member_counts = self.training.member_counts
+            member_counts[child, index] = member_counts.get((child, index), 0) + count
 
     def take_final_answers(self) -> Sequence[Answer]:
         *answers, last = super().take_final_answers()
         counts, self.diverted_counts = dict(self.diverted_counts), Counter()
-        return *answers, replace(last, diverted_counts=counts or None)
+        assert type(last) is CollectAnswer
+        training = replace(last.training, diverted_counts=counts or None)
+        return *answers, replace(last, training=training)
 
     def take_answer(self) -> Answer:
         answer = super().take_answer()
         assert type(answer) is CollectAnswer
-        totals = {total.cluster_index: total for total in answer.sums}
-        for index, count in (answer.diverted_counts or {}).items():
+        totals = {total.cluster_index: total for total in answer.training.sums}
+        for index, count in (answer.training.diverted_counts or {}).items():
             total = totals.get(index, ClusterSum(index, 0))
             totals[index] = replace(total, member_count=total.member_count + count)
         sums = tuple(totals[index] for index in sorted(totals) if totals[index].member_count)
-        return replace(answer, sums=sums, diverted_counts=None)
+        return replace(answer, training=replace(answer.training, sums=sums, diverted_counts=None))
 
     def _hand_over_sum(self, cluster_index: int) -> bool:
         if not self.request.uses_cluster_trees:

@@ -85,7 +85,9 @@ class DelegationTask(ValidationTask, kw_only=True):
                 if child is not None:
                     fixed_routes[index] = child
         is_proposer = self.waves.position.is_root
-        election = Election(children, collect.member_counts, collect.update_counts, is_proposer)
+        election = Election(
+            children, collect.training.member_counts, collect.update_counts, is_proposer
+        )
         totals = [delegation.total for delegation in delegations]
         routes = election.route_clusters(totals, fixed_routes)
         collect.planned_routes = election.plan_retention(totals, routes)

@@ -4,8 +4,10 @@ from collections.abc import Container, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from meshfl.cluster_trees.collect_task import ClusterCollectTask
+from meshfl.cluster_trees.delegation_task import DelegationTask
 from meshfl.cluster_trees.models import ClusterModelCache
 from meshfl.cluster_trees.relay import ClusterRelay
+from meshfl.cluster_trees.validation_driver import ClusterValidationDriver
 from meshfl.cluster_trees.wire.messages import (
     ClusterJoin,
     ClusterMessage,
@@ -14,6 +16,8 @@ from meshfl.cluster_trees.wire.messages import (
     SumReply,
     SumRequest,
 )
+from meshfl.device.aggregation import SharedTreePaths, ValidationRouter, ValidationRoutes
+from meshfl.device.tasks.validation import ValidationTask
 from meshfl.mesh.waves import Waves
 from meshfl.protocol.durable import DurableState
 from meshfl.protocol.effects import Port
@@ -34,7 +38,7 @@ class _Route(NamedTuple):
 
 
 class ClusterTrees:
-    """Implements RelayContext, ModelRoutes and Relays."""
+    """Implements device.aggregation.AggregationPaths, RelayContext, ModelRoutes and Relays."""
 
     __slots__ = ("_links", "_platform", "_port", "_relays", "_spec", "_waves", "collect", "models")
 
@@ -62,6 +66,20 @@ class ClusterTrees:
         routes = {} if self.collect is None else self.collect.planned_routes
         self.collect = ClusterCollectTask(**fields, relays=self, planned_routes=routes)
         return self.collect
+
+    def create_validation_task(
+        self, route_request: ValidationRouter, **fields: Any
+    ) -> tuple[ValidationTask, ValidationRoutes]:
+        if not (fields["request"].delegations and self.collect):
+            return SharedTreePaths.create_validation_task(route_request, **fields)
+        # The task forwards the request itself, with the groups that it adds.
+        return DelegationTask(**fields, collect=self.collect, route_request=route_request), ()
+
+    def create_validation_driver(self, *arguments: Any) -> ClusterValidationDriver:
+        return ClusterValidationDriver(lambda: self.collect, *arguments)
+
+    def handle_field_proposal(self) -> None:
+        """Push the models at once, since their paths differ from that of the proposal."""
 
     def handle_message(self, source: int, message: ClusterMessage) -> None:
         match message:
@@ -137,7 +155,7 @@ class ClusterTrees:
         task, waves = self.collect, self._waves
         if task is not None and task.request.header.wave_id == waves.wave_id:
             if parts:
-                task.sums.setdefault(cluster_index, []).extend(parts)
+                task.training.sums.setdefault(cluster_index, []).extend(parts)
             if parts or is_waiting:
                 waves.defer_reply(cluster_index)
             if not is_waiting:
@@ -149,7 +167,7 @@ class ClusterTrees:
         if task is None or not task.request.uses_cluster_trees:
             return children
         masks = {child: subtree.cluster_mask for child, subtree in children.items()}
-        for child, index in task.member_counts:
+        for child, index in task.training.member_counts:
             if child in masks:
                 masks[child] &= ~(1 << index)
         senders = [(child, i) for i, relay in self._relays.items() for child in relay.children]

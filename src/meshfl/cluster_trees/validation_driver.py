@@ -9,8 +9,8 @@ has all sums, and solving them is faster than sending them to aggregators.
 from collections.abc import Callable
 from typing import Any
 
+from meshfl.cluster_trees.collect_task import ClusterCollectTask
 from meshfl.cluster_trees.delegation import open_outcome
-from meshfl.cluster_trees.trees import ClusterTrees
 from meshfl.cluster_trees.wire.delegation import Delegation
 from meshfl.device.validation import CandidateHandler, ValidationDriver
 from meshfl.mesh.runner import WaveKind
@@ -22,10 +22,12 @@ from meshfl.rounds.selection import CandidateSet
 
 
 class ClusterValidationDriver(ValidationDriver):
-    def __init__(self, trees: ClusterTrees, *arguments: Any) -> None:
+    def __init__(
+        self, get_collect_task: Callable[[], ClusterCollectTask | None], *arguments: Any
+    ) -> None:
         """`arguments` are those of ValidationDriver."""
         super().__init__(*arguments)
-        self._trees = trees
+        self._get_collect_task = get_collect_task
         # An earlier collect wave has let the members join their trees.
         self._are_trees_usable = False
 
@@ -37,7 +39,7 @@ class ClusterValidationDriver(ValidationDriver):
     def _build_candidates(
         self, inputs: RoundInputs, on_built: CandidateHandler, on_restart: Callable[[], None]
     ) -> None:
-        task = self._trees.collect
+        task = self._get_collect_task()
         assert task is not None
         collect, retaining_children = task.request, task.retaining_children
         has_aggregators = self._platform.settings.aggregation_mode == "cluster-aggregators"

@@ -5,7 +5,7 @@ device. So only a signed revocation removes a voter, and no sequence of cuts and
 a quorum to a minority of the devices that were admitted and not revoked.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from pyroaring import AbstractBitMap
 
@@ -24,6 +24,20 @@ def select_admitted(roster: AbstractBitMap, tally: Tally) -> AbstractBitMap:
 
 
 def plan_roster(
+    roster: AbstractBitMap,
+    tally: Tally,
+    joiners: Iterable[AbstractBitMap],
+    excluded: AbstractBitMap,
+) -> AbstractBitMap:
+    """Return the roster after a collect wave with `tally`. `joiners` asked outside that wave."""
+    admitted = select_admitted(roster, tally)
+    enlarged = admitted.union(*joiners)
+    if tally.add_empty_voters(len(enlarged - roster)).has_confirmed_majority():
+        admitted = enlarged
+    return update_roster(roster, admitted, excluded)
+
+
+def update_roster(
     roster: AbstractBitMap, admitted: AbstractBitMap, revoked: AbstractBitMap
 ) -> AbstractBitMap:
     """Return the successor of `roster`, which is never empty."""

@@ -8,9 +8,9 @@ from meshfl.clustering.inheritance import correct_identifiers
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import decode_vote_set
 from meshfl.device.collect_retry import MAX_RETRY_COUNT
-from meshfl.device.epoch_builder import list_carried_clusters
 from meshfl.membership.choices import apply_choices, is_choice_anonymous, merge_choices
 from meshfl.membership.partition_ids import compute_partition_id
+from meshfl.membership.planner import list_carried_clusters
 from meshfl.membership.table_updates import FIELD_ROLL_CALL_COUNT
 from meshfl.membership.wire.messages import ChoiceRequest
 from meshfl.membership.wire.reports import ChoiceAnswer

@@ -9,7 +9,7 @@ import math
 
 from meshfl.consensus.majority import count_required_members
 from meshfl.consensus.quorum import Tally
-from meshfl.protocol.answers import CollectAnswer
+from meshfl.protocol.answers import CollectAnswer, get_survey
 from meshfl.protocol.records import Epoch
 
 # Bounds the time for which clusters that fail in turn delay the others.
@@ -30,7 +30,7 @@ class CollectRetry:
         A cluster that has lost its majority for good causes one retry, in one epoch.
         """
         if not head.partition:
-            pending_count = answer.survey.pending_count if answer.survey else 0
+            pending_count = get_survey(answer).pending_count
             if has_progress := 0 < pending_count < self._min_pending_count:
                 self._min_pending_count = pending_count
             return has_progress
@@ -43,7 +43,7 @@ class CollectRetry:
                 if entry.head.version == head.number or entry.answered_count is None
             }
         expected_indexes = self._complete_indexes
-        member_counts = {total.cluster_index: total.member_count for total in answer.sums}
+        member_counts = {total.cluster_index: total.member_count for total in answer.training.sums}
         self._complete_indexes = {
             index
             for index, entry in enumerate(entries)

@@ -14,7 +14,7 @@ def build_status(
 
     `link_problem` says why running neighbors have no link. It explains a missing quorum.
     """
-    replica, forks = device.replica, device.forks
+    replica, forks = device.replica, device.chain.forks
     fork_reason = None if forks is None else forks.reason
     if forks is not None and forks.state is ForkState.HALTED:
         return DeviceStatus("paused", fork_reason, None, None, None, None, has_fork=True)
@@ -76,7 +76,7 @@ def _describe_state(device: Device, quorum_reason: str | None) -> tuple[State, s
             return "recovering", quorum_reason or "waiting for 1 new epoch to confirm this device"
         waiting = f"waiting for the first partition, which needs {WITNESS_COUNT} signatures"
         return "bootstrapping", quorum_reason or waiting
-    stall_reason = device.stall_reasons.get(membership.cluster_index)
+    stall_reason = device.participant.stall_reasons.get(membership.cluster_index)
     reason = describe_cluster_pause(durable.head, durable.cluster_id, stall_reason)
     return "paused" if reason else "training", reason
 

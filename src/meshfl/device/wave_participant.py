@@ -1,215 +1,227 @@
 """The part of a device that starts a task for each wave that reaches it."""
 
 from collections.abc import Callable, Iterable
-from functools import partial
 from typing import Any
 
 from meshfl.archive.restoration import Restorer
 from meshfl.archive.wire.messages import Certification
 from meshfl.archive.witnesses import route_certification
-from meshfl.cluster_trees.delegation_task import DelegationTask
-from meshfl.cluster_trees.trees import ClusterTrees
-from meshfl.device.chain_peer import ChainPeer
+from meshfl.device.aggregation import AggregationPaths
+from meshfl.device.commit_notices import CommitRelay
 from meshfl.device.proposal_parts import ProposalRelay
+from meshfl.device.replica import Replica
 from meshfl.device.tasks.base import WaveTask
 from meshfl.device.tasks.certification import CertificationTask
 from meshfl.device.tasks.choice import ChoiceTask
-from meshfl.device.tasks.collect import CollectTask
 from meshfl.device.tasks.sweep import create_sweep_task
-from meshfl.device.tasks.validation import ValidationTask
 from meshfl.device.tasks.voting import CensusTask, ProposeTask, VotingTask
+from meshfl.membership.edges import SimilarityEdges
 from meshfl.membership.membership import Membership
 from meshfl.membership.survey import Surveyor
 from meshfl.membership.wire.messages import ChoiceRequest
+from meshfl.mesh.tree import Tree
+from meshfl.mesh.waves import Waves
 from meshfl.protocol import round_messages
 from meshfl.protocol.answers import CollectAnswer
+from meshfl.protocol.effects import Port
 from meshfl.protocol.round_messages import Census, Collect, Propose, Request, Validation
 from meshfl.protocol.workload import Platform
-from meshfl.rounds.member_distances import Distances
-from meshfl.rounds.models import ModelCache
+from meshfl.rounds.report_merger import TrainingMerger
 from meshfl.rounds.trainer import Trainer
 from meshfl.rounds.validation import route_validation
+from meshfl.rounds.wire.reports import TrainingReport
+
+# Never changed. It routes the validations of a device that has seen no collect wave.
+_NO_TRAINING = TrainingMerger()
 
 
-class WaveParticipant(ChainPeer):
+class WaveParticipant:
     __slots__ = (
-        "_cluster_trees",
+        "_commit_relay",
         "_device_id",
         "_holder_children",
-        "_member_counts",
-        "_member_distances",
+        "_membership",
+        "_models",
+        "_paths",
         "_platform",
+        "_port",
         "_proposal_relay",
+        "_replica",
+        "_restorer",
         "_surveyor",
-        "_task",
-        "membership",
-        "models",
-        "restorer",
+        "_training",
+        "_tree",
+        "_waves",
         "stall_reasons",
+        "task",
         "trainer",
     )
 
-    _cluster_trees: ClusterTrees | None
-    _device_id: str
-    _platform: Platform
-    # Set between the first part of a proposal and the last.
-    _proposal_relay: ProposalRelay | None
-    _surveyor: Surveyor
-    # The device's part in the newest wave.
-    _task: WaveTask[Any] | None
-    # Where the newest collect wave found members, and the validations since then holders.
-    _member_counts: dict[tuple[int, int], int]
-    _member_distances: dict[int, Distances]
-    _holder_children: dict[str, int]
-    membership: Membership
-    models: ModelCache
-    restorer: Restorer
-    # From the newest propose wave.
-    stall_reasons: dict[int, str]
-    trainer: Trainer
+    def __init__(
+        self,
+        device_id: str,
+        platform: Platform,
+        port: Port,
+        tree: Tree,
+        waves: Waves,
+        replica: Replica,
+        membership: Membership,
+        edges: SimilarityEdges,
+        paths: AggregationPaths,
+        restorer: Restorer,
+        commit_relay: CommitRelay,
+    ) -> None:
+        self._device_id = device_id
+        self._platform = platform
+        self._port = port
+        self._tree = tree
+        self._waves = waves
+        self._replica = replica
+        self._membership = membership
+        self._surveyor = Surveyor(device_id, membership, edges)
+        self._paths = paths
+        self._models = models = paths.models
+        self._restorer = restorer
+        self._commit_relay = commit_relay
+        self.trainer = Trainer(
+            port, waves.position, models, platform, edges.list_peers, self.resume_task
+        )
+        # The device's part in the newest wave.
+        self.task: WaveTask[Any] | None = None
+        # Set between the first part of a proposal and the last.
+        self._proposal_relay: ProposalRelay | None = None
+        # Where the newest collect wave found members, and the validations since then holders.
+        self._training = _NO_TRAINING
+        self._holder_children: dict[str, int] = {}
+        # From the newest propose wave.
+        self.stall_reasons: dict[int, str] = {}
 
-    def _handle_census(self, source: int, request: Census) -> None:
-        if self.tree.admit_wave(source, request.header):
-            request = self.tree.neighbors.forward_path_cost(request)
+    def handle_census(self, source: int, request: Census) -> None:
+        if self._tree.admit_wave(source, request.header):
+            request = self._tree.neighbors.forward_path_cost(request)
             task = CensusTask(
-                request=request, port=self.port, waves=self.waves, replica=self.replica
+                request=request, port=self._port, waves=self._waves, replica=self._replica
             )
             self._start_task(source, task)
 
-    def _handle_collect(self, source: int, request: Collect) -> None:
-        if not self.tree.admit_wave(source, request.header):
+    def handle_collect(self, source: int, request: Collect) -> None:
+        if not self._tree.admit_wave(source, request.header):
             return
-        self.tree.restore_planned_parent()
+        self._tree.restore_planned_parent()
         if self._platform.aggregation.has_local_steps:
             self.trainer.stop_waiting()
-        substitute = request.substitutes.get(self.membership.cluster_index)
+        substitute = request.substitutes.get(self._membership.cluster_index)
         if substitute and substitute[1]:
-            self.models.request_model(substitute[1])
-        trees = self._cluster_trees
-        create_task = CollectTask if trees is None else trees.create_collect_task
-        task = create_task(
+            self._models.request_model(substitute[1])
+        task = self._paths.create_collect_task(
             request=request,
-            port=self.port,
-            waves=self.waves,
-            replica=self.replica,
+            port=self._port,
+            waves=self._waves,
+            replica=self._replica,
             trainer=self.trainer,
             surveyor=self._surveyor,
-            restorer=self.restorer,
+            restorer=self._restorer,
             platform=self._platform,
         )
-        self._member_counts, self._holder_children = task.member_counts, {}
-        self._member_distances = task.distances
+        self._training, self._holder_children = task.training, {}
         self._start_task(source, task)
 
-    def _handle_choice(self, source: int, request: ChoiceRequest) -> None:
-        if self.tree.admit_wave(source, request.header):
+    def handle_choice(self, source: int, request: ChoiceRequest) -> None:
+        if self._tree.admit_wave(source, request.header):
             task = ChoiceTask(
                 request=request,
-                port=self.port,
-                waves=self.waves,
-                replica=self.replica,
-                membership=self.membership,
-                is_first_wave=self._task is None,
+                port=self._port,
+                waves=self._waves,
+                replica=self._replica,
+                membership=self._membership,
+                is_first_wave=self.task is None,
             )
             self._start_task(source, task)
 
-    def _handle_validation(self, source: int, request: Validation) -> None:
-        if not self.tree.admit_wave(source, request.header):
+    def handle_validation(self, source: int, request: Validation) -> None:
+        if not self._tree.admit_wave(source, request.header):
             return
-        create_task: Callable[..., ValidationTask] = ValidationTask
-        if request.delegations and self._cluster_trees and self._cluster_trees.collect:
-            # The task forwards the request itself, with the groups that it adds.
-            routes, create_task = (
-                [],
-                partial(
-                    DelegationTask,
-                    collect=self._cluster_trees.collect,
-                    route_request=self._route_validation,
-                ),
-            )
-        else:
-            routes = self._route_validation(request)
-        task = create_task(
+        task, routes = self._paths.create_validation_task(
+            self._route_validation,
             request=request,
-            port=self.port,
-            waves=self.waves,
-            replica=self.replica,
-            membership=self.membership,
-            models=self.models,
+            port=self._port,
+            waves=self._waves,
+            replica=self._replica,
+            membership=self._membership,
+            models=self._models,
             device_id=self._device_id,
             platform=self._platform,
             holder_children=self._holder_children,
         )
-        self._start_task(source, task, reversed(routes))
+        self._start_task(source, task, routes)
 
     def _route_validation(self, request: Validation) -> list[tuple[int, Validation]]:
-        waves, is_member = self.waves, self.waves.own_domains and self.replica.is_confirmed
-        own_index = self.membership.cluster_index if is_member else None
+        waves, is_member = self._waves, self._waves.own_domains and self._replica.is_confirmed
+        own_index = self._membership.cluster_index if is_member else None
         return list(
             route_validation(
                 request,
                 waves.children,
-                self._member_counts,
+                self._training.member_counts,
                 own_index,
                 waves.own_domains,
-                self._member_distances,
+                self._training.distances,
             )
         )
 
-    def _handle_proposal_part(self, source: int, part: round_messages.ProposalPart) -> None:
-        if source != self.waves.position.parent:
+    def handle_proposal_part(self, source: int, part: round_messages.ProposalPart) -> None:
+        if source != self._waves.position.parent:
             if part.is_last:
-                self.tree.send_beacon(source)
+                self._tree.send_beacon(source)
             return
         relay = self._proposal_relay if part.index else self._create_proposal_relay()
         self._proposal_relay = None if part.is_last else relay
         if relay is not None and relay.add_part(part) and part.is_last:
-            self._handle_propose(source, relay.join_parts(), relay)
+            self.handle_propose(source, relay.join_parts(), relay)
         elif part.is_last:
-            self.waves.release_parent(part.wave_id)
+            self._waves.release_parent(part.wave_id)
 
     def _create_proposal_relay(self) -> ProposalRelay:
-        return ProposalRelay(self.port, reversed(self.waves.children))
+        return ProposalRelay(self._port, reversed(self._waves.children))
 
-    def _handle_propose(
+    def handle_propose(
         self, source: int, request: Propose, relay: ProposalRelay | None = None
     ) -> None:
-        if self.tree.admit_wave(source, request.header):
+        if self._tree.admit_wave(source, request.header):
             self.stall_reasons = request.stall_reasons
-            if request.marker_list is not None and not self.replica.is_confirmed:
-                self.replica.freshness.handle_marker_list(request.marker_list)
+            if request.marker_list is not None and not self._replica.is_confirmed:
+                self._replica.freshness.handle_marker_list(request.marker_list)
             if request.health is not None:
-                self.port.record_health(request.health, request.header.head_epoch)
-            self.restorer.handle_proposal(
+                self._port.record_health(request.health, request.header.head_epoch)
+            self._restorer.handle_proposal(
                 request.lacking_witnesses, request.witness_filter, request.header.head_epoch
             )
             create_task: Callable[..., ProposeTask] = ProposeTask
-            if self.port.has_field_links:
+            if self._port.has_field_links:
                 create_task = create_sweep_task
-                if self._cluster_trees is None:
-                    self.models.defer_pushes()
-                if self.waves.position.is_root:
+                self._paths.handle_field_proposal()
+                if self._waves.position.is_root:
                     relay = self._create_proposal_relay()
                     relay.split_proposal(request)
             task = create_task(
-                request=request, port=self.port, waves=self.waves, replica=self.replica
+                request=request, port=self._port, waves=self._waves, replica=self._replica
             )
             self._start_task(source, task, relay=relay)
 
-    def _handle_certification(self, source: int, request: Certification) -> None:
-        if not self.tree.admit_wave(source, request.header):
+    def handle_certification(self, source: int, request: Certification) -> None:
+        if not self._tree.admit_wave(source, request.header):
             return
         task = CertificationTask(
             archive=self._platform.archive,
             request=request,
-            port=self.port,
-            waves=self.waves,
-            replica=self.replica,
-            models=self.models,
+            port=self._port,
+            waves=self._waves,
+            replica=self._replica,
+            models=self._models,
             device_id=self._device_id,
             location=self._platform.location,
         )
-        children, header = self.waves.children, request.header
+        children, header = self._waves.children, request.header
         routes = dict(route_certification(request, children, self._holder_children))
         self._start_task(source, task, routes.items())
         if task.needs_commit_notice():
@@ -217,11 +229,11 @@ class WaveParticipant(ChainPeer):
             unrouted = [child for child in children if child not in routes]
             self._commit_relay.forward_notice(notice, unrouted)
 
-    def _handle_commit_notice(self, source: int, notice: round_messages.CommitNotice) -> None:
-        if source == self.waves.position.parent:
-            self.models.send_deferred_pushes()
-            self._commit_relay.forward_notice(notice, list(self.waves.children))
-            self.replica.commit_accepted(notice.number, notice.epoch_hash)
+    def handle_commit_notice(self, source: int, notice: round_messages.CommitNotice) -> None:
+        if source == self._waves.position.parent:
+            self._models.send_deferred_pushes()
+            self._commit_relay.forward_notice(notice, list(self._waves.children))
+            self._replica.commit_accepted(notice.number, notice.epoch_hash)
 
     def _start_task(
         self,
@@ -230,8 +242,8 @@ class WaveParticipant(ChainPeer):
         routes: Iterable[tuple[int, Request]] | None = None,
         relay: ProposalRelay | None = None,
     ) -> None:
-        request, models = task.request, self.models
-        self._task = task
+        request, models = task.request, self._models
+        self.task = task
         models.pushed_mask = 0
         if models.deferred_batches is not None and type(request) is not Propose:
             models.send_deferred_pushes()
@@ -239,28 +251,41 @@ class WaveParticipant(ChainPeer):
             self._commit_relay.start_wave(is_proposal=type(request) is Propose)
         if models.requests:
             models.repeat_requests()
-        self.waves.open_wave(request, task, routes, relay.send_proposal if relay else None)
-        self.replica.follow_head(request.header, source)
-        if request.header.head_epoch < self.replica.head.number:
-            self.tree.announce_head()
-        self.replica.freshness.set_deferring(isinstance(task, (VotingTask, ChoiceTask)))
-        if not self.replica.is_confirmed:
-            self.replica.request_marker(request.header, type(request) is Collect)
-        self.waves.own_cluster_mask = self.membership.cluster_mask
+        self._waves.open_wave(request, task, routes, relay.send_proposal if relay else None)
+        self._replica.follow_head(request.header, source)
+        if request.header.head_epoch < self._replica.head.number:
+            self._tree.announce_head()
+        self._replica.freshness.set_deferring(isinstance(task, (VotingTask, ChoiceTask)))
+        if not self._replica.is_confirmed:
+            self._replica.request_marker(request.header, type(request) is Collect)
+        self._waves.own_cluster_mask = self._membership.cluster_mask
         if type(request) is Validation:
             for group in request.groups:
                 for model_hash in group.model_hashes:
                     models.request_model(model_hash, base_hash=group.model_hashes[0])
         task.resume()
 
-    def _resume_task(self) -> None:
-        if self._task is not None:
-            self._task.resume()
+    def resume_task(self) -> None:
+        if self.task is not None:
+            self.task.resume()
 
-    def _continue_catch_up(self) -> None:
-        if self._task and self.replica.head.number < self._task.request.header.head_epoch:
-            self.replica.request_head(self.waves.position.parent)
+    def continue_catch_up(self) -> None:
+        if self.task and self._replica.head.number < self.task.request.header.head_epoch:
+            self._replica.request_head(self._waves.position.parent)
 
-    def _handle_hand_over(self, source: int, hand_over: round_messages.HandOver) -> None:
-        if self._task is not None and hand_over.wave_id == self.waves.wave_id:
-            self._task.add_answer(source, CollectAnswer((hand_over.cluster_sum,)))
+    def handle_hand_over(self, source: int, hand_over: round_messages.HandOver) -> None:
+        if self.task is not None and hand_over.wave_id == self._waves.wave_id:
+            self.task.add_answer(source, CollectAnswer(TrainingReport((hand_over.cluster_sum,))))
+
+
+WAVE_HANDLERS: dict[type, Callable[[WaveParticipant, int, Any], None]] = {
+    Census: WaveParticipant.handle_census,
+    Collect: WaveParticipant.handle_collect,
+    ChoiceRequest: WaveParticipant.handle_choice,
+    Validation: WaveParticipant.handle_validation,
+    Propose: WaveParticipant.handle_propose,
+    round_messages.ProposalPart: WaveParticipant.handle_proposal_part,
+    Certification: WaveParticipant.handle_certification,
+    round_messages.CommitNotice: WaveParticipant.handle_commit_notice,
+    round_messages.HandOver: WaveParticipant.handle_hand_over,
+}

@@ -3,6 +3,7 @@
 from collections import Counter, deque
 
 from meshfl.consensus.majority import count_required_members
+from meshfl.membership.wire.reports import MembershipReport
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.records import NO_EPOCH, Epoch
 from meshfl.protocol.votes import MAX_RAISED_WRITE_TIMEOUT_MILLISECONDS
@@ -28,8 +29,11 @@ def compute_required_timeout(head: Epoch, answer: CollectAnswer) -> float | None
     Return None if the slow members of `answer` complete no cluster's majority.
     """
     entries = head.record.clusters
-    member_counts = Counter({total.cluster_index: total.member_count for total in answer.sums})
-    slow_counts = sorted((answer.slow_member_counts or {}).items())
+    member_counts = Counter(
+        {total.cluster_index: total.member_count for total in answer.training.sums}
+    )
+    report = answer.membership or MembershipReport()
+    slow_counts = sorted((report.slow_member_counts or {}).items())
     # A member that needed no write for this wave would miss the next ones.
     for (index, _, is_counted), count in slow_counts:
         member_counts[index] -= count if is_counted else 0

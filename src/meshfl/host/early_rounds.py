@@ -32,7 +32,7 @@ def _is_cluster_paused(device: Device) -> bool:
     cluster_index = device.membership.cluster_index
     return (
         device.tree.shortfall is not None
-        or cluster_index in device.stall_reasons
+        or cluster_index in device.participant.stall_reasons
         or lacks_majority(device.get_head().record.clusters[cluster_index])
     )
 

@@ -14,7 +14,15 @@ def release_device(device: Device) -> None:
 
     No method of `device` may be running, or be called afterwards.
     """
-    for component in (device.tree, device.waves, device.replica, device.restorer, device):
+    for component in (
+        device.tree,
+        device.waves,
+        device.replica,
+        device.restorer,
+        device.participant,
+        device.chain,
+        device,
+    ):
         for base in type(component).__mro__:
             for name in vars(base).get("__slots__", ()):
                 with suppress(AttributeError):

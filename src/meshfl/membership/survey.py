@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from meshfl.clustering.summary import merge_summaries, summarize_signature
 from meshfl.membership.edges import SimilarityEdges
 from meshfl.membership.membership import Membership
-from meshfl.membership.wire.reports import Survey
+from meshfl.membership.wire.reports import MembershipReport, SlowMemberCounts, Survey
 from meshfl.protocol.records import Epoch
 from meshfl.protocol.round_messages import Collect
 
@@ -45,6 +45,21 @@ class Surveyor:
             counts = int(membership.is_outlier), int(membership.is_refreshed)
             return Survey(*counts, totals, summary, int(is_missing))
         return None
+
+
+def merge_membership_reports(
+    parts: Sequence[MembershipReport], is_compact: bool
+) -> MembershipReport:
+    if len(parts) == 1:
+        return parts[0]
+    surveys = [part.survey for part in parts if part.survey is not None]
+    slow_counts: SlowMemberCounts = {}
+    for part in parts:
+        if part.slow_member_counts:
+            for key, count in part.slow_member_counts.items():
+                slow_counts[key] = slow_counts.get(key, 0) + count
+    survey = merge_surveys(surveys, is_compact) if surveys else None
+    return MembershipReport(survey, slow_counts or None)
 
 
 def merge_surveys(parts: Sequence[Survey], is_compact: bool = True) -> Survey:

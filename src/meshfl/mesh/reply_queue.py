@@ -26,7 +26,9 @@ class ReplyQueue:
 
     def send_reply(self, reply: Reply) -> None:
         is_large = (reply.late_count or reply.device_count) >= MIN_PROBING_DEVICE_COUNT
-        needs_probe = is_large and type(reply.answer) is CollectAnswer and reply.answer.sums
+        needs_probe = (
+            is_large and type(reply.answer) is CollectAnswer and reply.answer.training.sums
+        )
         if self._replies or (needs_probe and self._probe_parent(MAX_SILENCE_SECONDS)):
             self._replies += (reply,)
         else:

@@ -1,5 +1,7 @@
 """The archive part of a collect answer, and the answer to a certification wave."""
 
+from meshfl.archive.wire.round_coverage import RoundCoverage
+from meshfl.archive.wire.witness_digests import DigestSet
 from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
 
 
@@ -21,3 +23,14 @@ class Witness(WireStruct, frozen=True):
 
 class CertificationAnswer(WireStruct, frozen=True, tag=5):
     witnesses: tuple[tuple[ClusterIndex, Witness], ...] = ()
+
+
+class ArchiveReport(WireStruct, frozen=True):
+    """Merged by meshfl.archive.reports.merge_archive_reports."""
+
+    # The witnesses of the versions that these devices witness; see witness_filter.
+    witness_filter: bytes | None = None
+    witness_digests: DigestSet | None = None
+    coverage: RoundCoverage | None = None
+    # The first few locations of the devices that are not voters or have another head.
+    other_locations: tuple[int, ...] = ()

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.frames import MAX_PART_BYTES, encode_message
-from meshfl.rounds.wire.reports import ClusterSum
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
 
 
 def is_worth_sending(cluster_parts: Iterable[Sequence[ClusterSum]]) -> bool:
@@ -21,11 +21,11 @@ def is_worth_sending(cluster_parts: Iterable[Sequence[ClusterSum]]) -> bool:
 
 def split_answer(answer: CollectAnswer) -> Sequence[CollectAnswer]:
     """Return parts with the sums in order. The last part has the other fields of `answer`."""
-    rest = replace(answer, sums=())
+    rest = replace(answer, training=replace(answer.training, sums=()))
     rest_bytes = len(encode_message(rest))
     batches: list[tuple[ClusterSum, ...]] = [()]
     batch_bytes = 0
-    for total in answer.sums:
+    for total in answer.training.sums:
         size_bytes = len(encode_message(total))
         if batches[-1] and batch_bytes + size_bytes > MAX_PART_BYTES and total.update:
             batches.append(())
@@ -34,5 +34,5 @@ def split_answer(answer: CollectAnswer) -> Sequence[CollectAnswer]:
         batch_bytes += size_bytes
     fits = batch_bytes + rest_bytes <= MAX_PART_BYTES or batch_bytes < MAX_PART_BYTES / 2
     if fits or rest == CollectAnswer():
-        rest = replace(rest, sums=batches.pop())
-    return *map(CollectAnswer, batches), rest
+        rest = replace(rest, training=replace(rest.training, sums=batches.pop()))
+    return *(CollectAnswer(TrainingReport(sums)) for sums in batches), rest

@@ -35,3 +35,10 @@ class ChoiceAnswer(WireStruct, frozen=True, tag=16):
     # By cluster index, the anonymous devices in the planned partition.
     counts: dict[ClusterIndex, Count] | None = None
     move_counts: dict[Move, Count] | None = None
+
+
+class MembershipReport(WireStruct, frozen=True):
+    """Merged by meshfl.membership.survey.merge_membership_reports."""
+
+    survey: Survey | None = None
+    slow_member_counts: SlowMemberCounts | None = None

@@ -26,3 +26,18 @@ class ClusterSum(WireStruct, frozen=True):
     comparison: Comparison | None = None
     # Members that answered, and are outside this round's training sample.
     unsampled_count: Count = 0
+
+
+class TrainingReport(WireStruct, frozen=True):
+    """Merged by meshfl.rounds.report_merger."""
+
+    # In ascending cluster index.
+    sums: tuple[ClusterSum, ...] = ()
+    # The first few locations among the voters; see protocol.locations.
+    domains: tuple[int, ...] = ()
+    # See meshfl.rounds.member_distances.
+    distances: dict[ClusterIndex, bytes] | None = None
+    # The models of the heads of round 0 that the proposer lacks. No archive lists them.
+    origin_models: tuple[bytes, ...] = ()
+    # By cluster index, further members that answered, whose updates are on another path.
+    diverted_counts: dict[ClusterIndex, Count] | None = None

@@ -1,6 +1,12 @@
-"""Builds the contents of the next epoch: its roster, partition and cluster entries."""
+"""Plans the membership of the next epoch: its partition, member table and cluster entries.
 
+The planner has no effects and reads no clock. Its result depends only on its arguments and on those
+of the earlier calls, from which it remembers the drift of the signatures and the roll calls.
+"""
+
+import re
 from collections.abc import Container, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from pyroaring import AbstractBitMap
@@ -9,30 +15,43 @@ from meshfl.clustering.carry_over import keep_clusters, plan_repartition
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.consensus.events import ProposeRecord
 from meshfl.consensus.quorum import Tally, decode_vote_set
-from meshfl.consensus.roster import plan_roster, select_admitted
-from meshfl.device.policy_planner import format_restart_prefix
 from meshfl.membership.carried_clusters import select_carried_ids, select_omitted_ids
 from meshfl.membership.drift import DriftMonitor, is_too_small, may_repartition
-from meshfl.membership.join_retry import RetriedJoins
 from meshfl.membership.member_counts import Attendance, MemberCounter
 from meshfl.membership.member_entries import plan_members
 from meshfl.membership.table_updates import choose_roll_call_range
 from meshfl.membership.wire.reports import Survey
-from meshfl.protocol.answers import CollectAnswer
-from meshfl.protocol.policy import SETTING_LIMITS, Policy
-from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version, compute_hash
+from meshfl.protocol.answers import CollectAnswer, get_survey
+from meshfl.protocol.policy import (
+    SETTING_LIMITS,
+    Policy,
+)
+from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry, Epoch, Version
 from meshfl.protocol.votes import EpochOptions, Votes
-from meshfl.rounds.sampling import compute_training_stride
-from meshfl.rounds.selection import Selections
-from meshfl.rounds.wire.reports import ClusterSum
 
 
-class EpochBuilder:
+class MembershipInputs(NamedTuple):
+    # Of the next epoch.
+    roster: AbstractBitMap
+    tally: Tally
+    answer: CollectAnswer
+    # By cluster index, the devices that asked to join outside the collect wave.
+    retried: Mapping[int, AbstractBitMap]
+    policy: Policy
+
+
+class MembershipPlan(NamedTuple):
+    # The next epoch, without new versions or a new partition.
+    record: ProposeRecord
+    # The partition that should replace the record's, if any.
+    partition: bytes | None
+
+
+class MembershipPlanner:
     def __init__(self, has_field_links: bool) -> None:
         self._has_field_links = has_field_links
         self._counter = MemberCounter(has_field_links)
         self._drift = DriftMonitor()
-        self.retried_joins = RetriedJoins()
 
     def is_survey_due(self, head: Epoch, policy: Policy) -> bool:
         keeps_chains = policy.min_version == head.record.policy.min_version
@@ -53,30 +72,26 @@ class EpochBuilder:
             round(1000 * min(round_interval_seconds, SETTING_LIMITS["round_interval_seconds"])),
         )
 
-    def build_record(
-        self,
-        head: Epoch,
-        tally: Tally,
-        answer: CollectAnswer,
-        revoked: AbstractBitMap,
-        policy: Policy,
-    ) -> ProposeRecord:
-        """Return the epoch after `head`, without new versions or a new partition."""
-        survey = answer.survey or Survey()
+    def plan_membership(
+        self, head: Epoch, inputs: MembershipInputs, resumed_ids: Container[str | None]
+    ) -> MembershipPlan:
+        """`resumed_ids` are the clusters that the operator has ever resumed."""
+        record = self._build_record(head, inputs)
+        present_count = len(inputs.tally.present)
+        partition = self.plan_new_partition(head, record, inputs.answer, present_count, resumed_ids)
+        return MembershipPlan(record, partition)
+
+    def _build_record(self, head: Epoch, inputs: MembershipInputs) -> ProposeRecord:
+        roster, tally, answer, retried, policy = inputs
+        survey = get_survey(answer)
         self._drift.add_survey(survey, len(tally.present), head)
         # A survey merges a cluster that lacks the history for its first model.
         self._drift.is_survey_due |= any(
             total.ineligible_count > 0
             and total.member_count - total.ineligible_count < WITNESS_COUNT
-            for total in answer.sums
+            for total in answer.training.sums
             if not head.record.clusters[total.cluster_index].head.model_hash
         )
-        admitted = select_admitted(head.roster, tally)
-        retried = self.retried_joins.select_joiners(head, tally.present)
-        enlarged = admitted.union(*retried.values())
-        if tally.add_empty_voters(len(enlarged - head.roster)).has_confirmed_majority():
-            admitted = enlarged
-        roster = plan_roster(head.roster, admitted, revoked)
         attendance = _build_attendance(roster, tally, answer, retried)
         entries, table = plan_members(head, attendance, self._counter)
         entries = _add_conductances(entries, survey)
@@ -94,8 +109,8 @@ class EpochBuilder:
         present_count: int,
         resumed_ids: Container[str | None],
     ) -> bytes | None:
-        """Return the partition that `answer` calls for, if any. `record` is from build_record."""
-        survey = answer.survey or Survey()
+        """Return the partition that `answer` calls for, if any."""
+        survey = get_survey(answer)
         if not head.partition:
             return None if survey.summary is None else plan_partition(survey.summary, None)
         if record.partition != head.partition or not may_repartition(present_count, head):
@@ -136,7 +151,7 @@ def _build_attendance(
     retried: Mapping[int, AbstractBitMap],
 ) -> Attendance:
     votes = answer.votes or Votes()
-    answered_counts = {part.cluster_index: part.member_count for part in answer.sums}
+    answered_counts = {part.cluster_index: part.member_count for part in answer.training.sums}
     leavers, joiners, members = map(_decode_sets, (votes.leavers, votes.joiners, votes.members))
     for cluster_index, devices in retried.items():
         joiners[cluster_index] = devices | joiners.get(cluster_index, devices)
@@ -224,33 +239,11 @@ def _restart_chains(entries: tuple[ClusterEntry, ...], renamed: bytes) -> tuple[
     )
 
 
-def add_training_strides(
-    record: ProposeRecord, head: Epoch, sums: Sequence[ClusterSum], sample_size: int
-) -> ProposeRecord:
-    """`sums` are those of the collect wave after `head`."""
-    totals = {head.record.clusters[total.cluster_index].head.cluster_id: total for total in sums}
-    entries = []
-    for entry in record.clusters:
-        total = totals.get(entry.head.cluster_id)
-        stride = compute_training_stride(entry.member_count, total, sample_size)
-        entries.append(replace(entry, training_stride=stride))
-    return replace(record, clusters=tuple(entries))
+def format_restart_prefix(head: Epoch, policy: Policy) -> str:
+    """Return the prefix of the clusters whose chains `policy` restarts, such as "m7-".
 
-
-def add_versions(
-    record: ProposeRecord, number: int, selections: Selections, policy: Policy
-) -> ProposeRecord:
-    """Make `selections` the heads of their clusters, as version `number`."""
-    entries = list(record.clusters)
-    for index, (model, validation_loss, best_hash) in selections.items():
-        parent = entries[index].head
-        version = Version(
-            parent.cluster_id, number, parent.round + 1, compute_hash(model), parent.record_hash
-        )
-        if policy.get_rollback(parent.cluster_id) != record.policy.get_rollback(parent.cluster_id):
-            # Validation must not restore the model that the operator has just replaced.
-            best_hash = b""
-        entries[index] = replace(
-            entries[index], head=version, validation_loss=validation_loss, best_hash=best_hash
-        )
-    return replace(record, clusters=tuple(entries), policy=policy)
+    One position can be applied in several generations, so the prefix keeps that of `recover`.
+    """
+    generation = re.match(r"g[0-9a-f]+-", next(iter(head.cluster_indexes)))
+    term = f"t{policy.term}" if policy.term else ""
+    return f"{generation[0] if generation else ''}m{policy.change_count}{term}-"
