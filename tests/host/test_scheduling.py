@@ -93,7 +93,7 @@ def test_the_reason_for_an_internal_error_does_not_depend_on_the_sender(
     monkeypatch.setattr(Device, "receive_message", raise_error)
     port.send(target, ModelRequest(b"hash"))
     host.advance(port.get_time())
-    assert "while handling ModelRequest: ValueError: a bug" in host.get_status(target).reason
+    assert "while handling ModelRequest: ValueError;" in host.get_status(target).reason
     assert "from device index 0" in caplog.text
 
 

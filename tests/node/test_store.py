@@ -1,6 +1,7 @@
 import asyncio
 import json
 import random
+import sqlite3
 import threading
 from itertools import islice
 
@@ -22,6 +23,7 @@ from meshfl.storage.data_directory import (
     open_directory,
     scrub_store,
 )
+from meshfl.storage.statements import SCHEMA
 from meshfl.storage.store import MAX_STATEMENT_ROWS, SqliteStore, encode_store
 from meshfl.storage.store_writer import StoreWriter
 
@@ -215,7 +217,19 @@ def test_torn_history_line_does_not_damage_the_next_entry(tmp_path):
     assert json.loads((tmp_path / "history").read_text().splitlines()[1])["devices"] == [7]
 
 
-def test_encoded_stores_are_valid_and_independent(tmp_path):
+class LegacyConnection(sqlite3.Connection):
+    """As with a SQLite before 3.36."""
+
+    @property
+    def serialize(self):
+        raise AttributeError("serialize")
+
+
+@pytest.mark.parametrize("factory", [sqlite3.Connection, LegacyConnection])
+def test_encoded_stores_are_valid_and_independent(tmp_path, monkeypatch, factory):
+    connection = sqlite3.connect(":memory:", isolation_level=None, factory=factory)
+    connection.executescript(SCHEMA)
+    monkeypatch.setattr("meshfl.storage.store._connect_empty_store", lambda _: connection)
     for name, batch in (("large", {b"a": bytes(50_000)}), ("small", {b"b": b"value"})):
         (tmp_path / name).write_bytes(encode_store(batch))
         with SqliteStore(tmp_path / name) as store:

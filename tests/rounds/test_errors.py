@@ -7,7 +7,7 @@ import pytest
 from meshfl.host.jobs import JobQueue
 from meshfl.protocol.effects import UpdateJob
 from meshfl.protocol.history import Start
-from meshfl.protocol.workload import JobError, describe_error
+from meshfl.protocol.workload import JobError
 from meshfl.rounds.sums import merge_sums
 from meshfl.rounds.wire.reports import ClusterSum
 from meshfl.simulator.light_fleet import LightAggregation, LightFleet, LightWorkload
@@ -52,7 +52,7 @@ def test_an_error_on_one_model_pauses_only_its_cluster(monkeypatch, owner, metho
                 reasons.add(status.reason)
             else:
                 assert (status.state, status.serving.round) == ("training", rounds[index] + 5)
-        assert any(f"{error_type.__name__}: singular system" in reason for reason in reasons)
+        assert any(f"raised {error_type.__name__}" in reason for reason in reasons)
         assert len(list_events(simulation, Start)) == start_count
 
         monkeypatch.undo()
@@ -75,13 +75,28 @@ def test_an_error_in_one_kernel_affects_only_its_device(monkeypatch, method_name
         statuses = simulation.get_statuses()
     failed = statuses.pop(7)
     assert (failed.state, failed.stale_reason) == ("paused", None)
-    assert failed.reason.endswith("raised TypeError: bad window")
+    assert failed.reason.endswith("raised TypeError")
     assert {status.state for status in statuses.values()} == {"training"}
 
 
-def test_an_error_description_holds_no_reading():
-    error = ValueError("float32 loads [ 12.5 -3.25\n 1e+03 .75] exceed 7")
-    assert describe_error(error) == "ValueError: float32 loads [ # -# #e+# .#] exceed #"
+@pytest.mark.parametrize(
+    ("owner", "method_name"),
+    [(LightWorkload, "compute_updates"), (LightAggregation, "build_candidate")],
+)
+def test_no_status_or_log_quotes_an_exception(monkeypatch, caplog, owner, method_name):
+    message = "load_1234.5"
+
+    def raise_error(*arguments):
+        raise KeyError(message) from ValueError(message)
+
+    def list_reasons():
+        return " ".join(str(status.reason) for status in simulation.get_statuses().values())
+
+    with create_simulation(LightFleet(12, 3, 1)) as simulation:
+        run_to_round(simulation, 1)
+        monkeypatch.setattr(owner, method_name, raise_error)
+        assert simulation.run_until(lambda: "raised KeyError" in list_reasons(), 600)
+        assert "raise_error" in caplog.text and "load_1" not in list_reasons() + caplog.text
 
 
 def test_an_update_that_is_not_finite_is_an_error_of_its_device():
@@ -92,7 +107,7 @@ def test_an_update_that_is_not_finite_is_an_error_of_its_device():
     for index in range(3):
         jobs.add_job(index, UpdateJob(None, 1, 0), print)
     assert [type(result) for *_, result in jobs.run_batch()] == [bytes, JobError, bytes]
-    assert jobs.get_error(1) == "training raised FloatingPointError: the update is not finite"
+    assert jobs.get_error(1) == "training raised FloatingPointError"
 
 
 def test_an_update_of_another_size_is_left_out():

@@ -2,10 +2,12 @@
 
 from unittest.mock import Mock
 
+import pytest
 from pyroaring import BitMap
 
 from meshfl.archive.wire.messages import ArchivedVersion, PolledDevice, RestoreReply
 from meshfl.archive.witness_archive import WitnessArchive
+from meshfl.archive.witness_index import POLLED_KEY
 from meshfl.archive.witness_succession import WitnessSuccession
 from meshfl.protocol.records import Version, compute_hash
 from meshfl.simulator.store import MemoryStore
@@ -35,7 +37,31 @@ class Custodian:
         handle_reply(RestoreReply(0, (), has_settled_root=True, devices=devices))
 
     def is_ready(self):
-        return not self.archive.may_lack_copies(len(self.revoked))
+        return not self.archive.may_lack_copies(self.revoked)
+
+
+def test_a_swapped_revocation_starts_a_poll():
+    custodian = Custodian()
+    custodian.answer_first_poll()
+    custodian.archive.record_witness_poll(custodian.revoked, is_finished=True)
+    assert custodian.is_ready() and not custodian.succession.check_revocations()
+    custodian.revoked = BitMap([1])
+    assert not custodian.is_ready() and custodian.succession.check_revocations()
+    assert custodian.search.start_search.call_count == 2
+
+
+@pytest.mark.parametrize(
+    ("stored", "revoked", "expected"),
+    [
+        (b"0", [], False),
+        (b"1", [4], True),
+        (BitMap([4]).serialize(), [4], False),
+        (BitMap([4]).serialize(), [5], True),
+    ],
+)
+def test_a_stored_poll_counts_only_for_its_revoked_devices(stored, revoked, expected):
+    archive = WitnessArchive(MemoryStore({POLLED_KEY: stored}))
+    assert archive.needs_witness_poll(BitMap(revoked)) == expected
 
 
 def test_revocations_of_other_devices_do_not_restart_a_poll():

@@ -58,7 +58,7 @@ def test_status_names_an_error_in_the_solve_until_it_ends(
         (tmp_path / "failure").touch()
         for client in map(fleet.get_client, range(2)):
             wait_until(lambda c=client: {device.state for device in c.list_devices()} == {"paused"})
-            assert "ValueError: array must not contain infs" in client.list_devices()[0].reason
+            assert "the model raised ValueError" in client.list_devices()[0].reason
         (tmp_path / "failure").unlink()
         fleet.wait_for_new_version(0, 1)
 

@@ -327,11 +327,11 @@ def test_a_late_poll_of_a_former_custodian_does_not_make_the_node_unready():
         witness_succession.WitnessSuccession(
             port, platform, search, lambda: True, Mock()
         ).check_revocations()
-    assert archive.may_lack_copies(2)
+    assert archive.may_lack_copies(revoked)
     devices = tuple(PolledDevice(name, i, i, True, False) for i, name in enumerate("abc"))
     for call in search.start_search.call_args_list[::-1]:
         call.args[1](RestoreReply(0, (), has_settled_root=True, devices=devices))
-    assert not archive.may_lack_copies(2)
+    assert not archive.may_lack_copies(revoked)
 
 
 def test_versions_outlive_witnesses_that_are_destroyed_one_by_one():

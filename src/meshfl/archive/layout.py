@@ -136,9 +136,18 @@ def list_newest_keys(
     store: Store, cluster_id: str, min_version: int, max_version: int, row_count: int
 ) -> list[VersionKey]:
     start, stop = build_key_range(_VERSION_PREFIX, min_version, max_version)
-    rows = store.scan_range(start, stop, row_count, descending=True, key_suffix=cluster_id.encode())
-    keys = (parse_version_key(_VERSION_PREFIX, key) for key, _ in rows)
-    return [key for key in keys if key[1] == cluster_id]
+    keys: list[VersionKey] = []
+    # The suffix also matches a cluster whose identifier ends with `cluster_id`.
+    while len(keys) < row_count:
+        rows = store.scan_range(
+            start, stop, row_count, descending=True, key_suffix=cluster_id.encode()
+        )
+        page = (parse_version_key(_VERSION_PREFIX, key) for key, _ in rows)
+        keys += (key for key in page if key[1] == cluster_id)
+        if len(rows) < row_count:
+            break
+        stop = rows[-1][0]
+    return keys[:row_count]
 
 
 def select_complete_versions(rows: Mapping[bytes, bytes]) -> dict[bytes, bytes]:

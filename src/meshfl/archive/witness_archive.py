@@ -7,7 +7,7 @@ from itertools import chain, islice, repeat
 
 from msgspec import msgpack
 from msgspec.structs import replace
-from pyroaring import AbstractBitMap, BitMap64
+from pyroaring import AbstractBitMap, BitMap64, FrozenBitMap
 
 from meshfl.archive import layout
 from meshfl.archive.wire.messages import (
@@ -57,7 +57,9 @@ class WitnessArchive:
         # The device indexes of the witnesses that the next batch may add.
         self._announced_indexes: dict[str, int] = {}
         # The revocation count at the last poll that finished, and that found enough copies.
-        self._polled_count = self._redundant_count = int(store.read_value(POLLED_KEY) or -1)
+        # The revoked devices of the newest finished poll, and of the newest that found two copies.
+        self._polled_devices = _decode_polled_devices(store.read_value(POLLED_KEY))
+        self._redundant_devices = self._polled_devices
         # `_witness_counts` is a lower bound of what the witnesses of each version span.
         self.fleet_counts = self._voter_counts = self._witness_counts = MAX_LOCATION_COUNTS
         self.location_revision = 0
@@ -151,23 +153,28 @@ class WitnessArchive:
     def has_fleet_grown(self) -> bool:
         return self._witness_counts < self.fleet_counts
 
-    def needs_witness_poll(self, revoked_count: int) -> bool:
-        return revoked_count != self._polled_count or self.has_fleet_grown()
+    def needs_witness_poll(self, revoked: AbstractBitMap) -> bool:
+        return (
+            self._polled_devices is None
+            or revoked != self._polled_devices
+            or self.has_fleet_grown()
+        )
 
-    def may_lack_copies(self, revoked_count: int) -> bool:
+    def may_lack_copies(self, revoked: AbstractBitMap) -> bool:
         """Return whether a version here may have only one disk left among its witnesses."""
         return self.is_holder(self._custodian_id or "") and (
-            revoked_count != self._redundant_count
+            self._redundant_devices is None
+            or revoked != self._redundant_devices
             or self._witness_counts[0] < SAFE_NODE_COUNT <= self.fleet_counts[0]
         )
 
-    def record_witness_poll(self, revoked_count: int, *, is_finished: bool) -> None:
-        self._redundant_count = revoked_count
+    def record_witness_poll(self, revoked: AbstractBitMap, *, is_finished: bool) -> None:
+        self._redundant_devices = revoked = FrozenBitMap(revoked)
         counts = self.fleet_counts if is_finished else (SAFE_NODE_COUNT, 1)
         self._set_witness_counts(max(counts, self._witness_counts))
         if is_finished:
-            self._polled_count = revoked_count
-            self._unwritten_rows[POLLED_KEY] = str(revoked_count).encode()
+            self._polled_devices = revoked
+            self._unwritten_rows[POLLED_KEY] = revoked.serialize()
 
     def build_witness_filter(self, device_id: str, head_epoch: int) -> int:
         is_custodian = device_id == self._custodian_id
@@ -329,6 +336,13 @@ class WitnessArchive:
             for key in (layout.SAVED_PREFIX + name, layout.NAMED_PREFIX + name)
         )
         return WitnessGroup(cluster_id, *(layout.decode_witnesses(v) if v else () for v in values))
+
+
+def _decode_polled_devices(encoded: bytes | None) -> FrozenBitMap | None:
+    """Up to release 0.4, the row held only their number, which identifies no set but the empty."""
+    if not encoded or encoded.isdigit():
+        return FrozenBitMap() if encoded == b"0" else None
+    return FrozenBitMap.deserialize(encoded)
 
 
 def _select_lacking(

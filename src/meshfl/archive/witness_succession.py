@@ -17,6 +17,8 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from pyroaring import FrozenBitMap
+
 from meshfl.archive.search import (
     MAX_TIMEOUT_SECONDS,
     RETRY_HOP_COUNT,
@@ -63,8 +65,8 @@ class WitnessSuccession:
         self._revoked_ids: set[str] = set()
         # That reply found enough copies without them.
         self._is_safe = False
-        # The number of revoked devices that the running polls account for; None if none runs.
-        self._revoked_count: int | None = None
+        # The revoked devices that the running polls account for; None if none runs.
+        self._polled_devices: FrozenBitMap | None = None
         self._location_revision = 0
         # A poll found fewer locations than the fleet has, so the next one visits all devices.
         self._needs_broadcast = False
@@ -76,8 +78,8 @@ class WitnessSuccession:
 
     def check_revocations(self) -> bool:
         """Account for a new revocation or a grown fleet, and return whether there is one."""
-        revoked_count = len(self._port.get_revoked_devices())
-        if is_new := self._archive.needs_witness_poll(revoked_count) and self._is_poll_outdated():
+        revoked = self._port.get_revoked_devices()
+        if is_new := self._archive.needs_witness_poll(revoked) and self._is_poll_outdated():
             self._update_polls()
         return is_new
 
@@ -93,8 +95,11 @@ class WitnessSuccession:
         self._search.start_search(WitnessPoll(0, (), (), 0), handle_reply)
 
     def _is_poll_outdated(self) -> bool:
-        current = len(self._port.get_revoked_devices()), self._archive.location_revision
-        return current != (self._revoked_count, self._location_revision)
+        return (
+            self._polled_devices is None
+            or self._polled_devices != self._port.get_revoked_devices()
+            or self._location_revision != self._archive.location_revision
+        )
 
     def handle_comparison(self, lacking: LackingWitnesses, head_epoch: int) -> None:
         counts = self._listed_counts
@@ -119,26 +124,27 @@ class WitnessSuccession:
         """
         revoked, archive = self._port.get_revoked_devices(), self._archive
         if (
-            self._revoked_count is None
+            self._polled_devices is None
             or self._location_revision != archive.location_revision
             or not self._revoked_ids.issuperset(archive.list_possibly_revoked(revoked))
         ):
             self._start_polls()
             return
-        self._revoked_count = len(revoked)
+        self._polled_devices = FrozenBitMap(revoked)
         if self._is_safe:
             self._record_result(is_finished=False)
 
     def _start_polls(self) -> None:
         revoked = self._port.get_revoked_devices()
         self._revoked_ids, self._is_safe = set(), False
-        if self._archive.needs_witness_poll(len(revoked)):
+        if self._archive.needs_witness_poll(revoked):
             self._revoked_ids.update(self._archive.list_possibly_revoked(revoked))
             self._suspect_ids |= self._revoked_ids
         if self._archive.has_fleet_grown():
             self._suspect_ids.update(_list_device_ids(self._archive.list_groups()))
         self._location_revision, self._needs_broadcast = self._archive.location_revision, False
-        self._revoked_count, self._attempt_count, self._needs_quorum = len(revoked), 0, False
+        self._polled_devices = FrozenBitMap(revoked)
+        self._attempt_count, self._needs_quorum = 0, False
         self._send_poll()
 
     def _send_poll(self) -> None:
@@ -235,11 +241,11 @@ class WitnessSuccession:
         self._schedule_step(self._hop_seconds, partial(self._name_successors, successors, indexes))
 
     def _record_result(self, *, is_finished: bool) -> None:
-        assert self._revoked_count is not None
-        self._archive.record_witness_poll(self._revoked_count, is_finished=is_finished)
+        assert self._polled_devices is not None
+        self._archive.record_witness_poll(self._polled_devices, is_finished=is_finished)
         if is_finished:
             self._step_number += 1
-            self._revoked_count, self._needs_quorum = None, False
+            self._polled_devices, self._needs_quorum = None, False
             self._suspect_ids, self._successor_ids = set(), set()
 
     def _schedule_poll(self, hop_count: int) -> None:

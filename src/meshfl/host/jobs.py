@@ -1,13 +1,12 @@
 """Batches equal computations of different devices."""
 
 import logging
-import traceback
 from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import Any
 
 from meshfl.protocol.effects import Job, ScoreJob, SignatureJob, UpdateJob
-from meshfl.protocol.workload import JobError, Workload, describe_error
+from meshfl.protocol.workload import JobError, Workload, describe_error, format_traceback
 
 Callback = Callable[[Any], None]
 
@@ -106,9 +105,7 @@ class JobQueue:
         description = f"{_JOB_NAMES[type(job)]} raised {describe_error(error)}"
         errors = self._errors[type(job)]
         if description not in errors.values():
-            # The exception's own message may hold readings, so only its frames are logged.
-            frames = "".join(traceback.format_tb(error.__traceback__))
-            _logger.error("device index %d: %s\n%s", index, description, frames)
+            _logger.error("device index %d: %s\n%s", index, description, format_traceback(error))
         errors[index] = description
         if type(job) is ScoreJob:
             self._unscored_models[index] = job.models[0]

@@ -8,11 +8,10 @@ import logging
 from collections.abc import Callable
 from typing import Any, NoReturn, cast
 
-from meshfl.errors import InputError
 from meshfl.host.jobs import JobQueue
 from meshfl.protocol.policy import DEFAULT_POLICY, Policy
 from meshfl.protocol.settings import FleetSettings
-from meshfl.protocol.workload import Platform, Workload
+from meshfl.protocol.workload import ModelUnavailableError, Platform, Workload
 
 WorkloadLoader = Callable[[FleetSettings], Workload]
 # The methods of a workload and of its aggregation whose results depend on the model.
@@ -62,4 +61,4 @@ class _MissingModel:
         return _MissingModel(value, self._message) if name == "aggregation" else value
 
     def _raise_error(self, *_: object) -> NoReturn:
-        raise InputError(self._message)
+        raise ModelUnavailableError(self._message)

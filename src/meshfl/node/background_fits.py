@@ -8,6 +8,7 @@ from meshfl.learning.serving import get_fit_phase
 from meshfl.node.driver import HostDriver
 from meshfl.node.event_loop import yield_until_idle
 from meshfl.node.forecasting import Forecasting
+from meshfl.protocol.workload import format_traceback
 
 # The host is between rounds if its slices took at most MAX_BUSY_SECONDS of WINDOW_SECONDS. Within a
 # round it is often idle for a shorter time, and a fit would delay the next frame.
@@ -38,9 +39,9 @@ async def run_background_fits(driver: HostDriver, forecasting: Forecasting) -> N
                 break
             try:
                 has_fitted = device in host.specs and workload.refresh_fit(device, None)
-            except Exception:
+            except Exception as error:
                 # As in a request, one device's failure must not stop the node.
-                logger.exception("cannot fit the correction of the device with index %d", device)
+                logger.error("cannot fit device index %d\n%s", device, format_traceback(error))
             if has_fitted or position % DEVICES_PER_STEP == 0:
                 await yield_until_idle()
         await asyncio.sleep(host.settings.step_seconds)

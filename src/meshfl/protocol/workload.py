@@ -6,7 +6,7 @@ deterministic, and raise ValueError for malformed bytes. Those that run a model'
 any exception.
 """
 
-import re
+import traceback
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -27,10 +27,20 @@ class JobError:
     description: str
 
 
+class ModelUnavailableError(Exception):
+    """A node cannot load the fleet's model. The message precedes any use of readings."""
+
+
 def describe_error(error: Exception) -> str:
-    """Return the type and the message of `error`. Numbers become "#", as they may be readings."""
-    message = re.sub(r"(?<![A-Za-z_\d])\d[\d.]*", "#", str(error))
-    return f"{type(error).__name__}: {' '.join(message.split())}"[:MAX_ERROR_LENGTH]
+    """Return only the type of `error`: a model's or a library's message can quote readings."""
+    if type(error) is ModelUnavailableError:
+        return f"{type(error).__name__}: {' '.join(str(error).split())}"[:MAX_ERROR_LENGTH]
+    return type(error).__name__[:MAX_ERROR_LENGTH]
+
+
+def format_traceback(error: Exception) -> str:
+    """Return the frames and the description of `error` for a log, which `exc_info` would quote."""
+    return "".join(traceback.format_tb(error.__traceback__)) + describe_error(error)
 
 
 class Aggregation(Protocol):

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from meshfl.consensus.majority import count_required_members
 from meshfl.protocol.records import WITNESS_COUNT, ClusterEntry
-from meshfl.protocol.workload import Aggregation, Platform, describe_error
+from meshfl.protocol.workload import Aggregation, Platform, describe_error, format_traceback
 from meshfl.rounds.comparison import MAX_LOSS_RATIO, compute_regression
 from meshfl.rounds.models import ModelCache
 from meshfl.rounds.selection import CandidateSet
@@ -122,6 +122,7 @@ def _contain_errors(candidate_set: CandidateSet) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        _logger.exception("the model failed on cluster %s", candidate_set.entry.head.cluster_id)
+        cluster_id = candidate_set.entry.head.cluster_id
+        _logger.error("the model failed on cluster %s\n%s", cluster_id, format_traceback(error))
         candidate_set.candidates = []
         candidate_set.stall_reason = f"the model raised {describe_error(error)}"

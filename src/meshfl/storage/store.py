@@ -10,6 +10,7 @@ from contextlib import closing, contextmanager, suppress
 from functools import lru_cache
 from itertools import chain, islice
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import Self
 
 from meshfl.errors import CorruptStoreError, StorageError
@@ -459,14 +460,22 @@ def translate_os_errors(path: Path) -> Iterator[None]:
 
 
 def encode_store(batch: WriteBatch) -> bytes:
-    """Return the file of a new store that holds `batch`, without any disk operation."""
+    """Return the file of a new store that holds `batch`, if possible without a disk operation."""
     connection = _connect_empty_store(threading.get_ident())
-    connection.execute("BEGIN")
-    try:
-        _insert_rows(connection, batch)
-        content = connection.serialize()
-    finally:
-        connection.rollback()
+    if hasattr(connection, "serialize"):
+        connection.execute("BEGIN")
+        try:
+            _insert_rows(connection, batch)
+            content = connection.serialize()
+        finally:
+            connection.rollback()
+    else:
+        # Python lacks that method with a SQLite before 3.36.
+        with NamedTemporaryFile() as file, closing(sqlite3.connect(file.name)) as connection:
+            connection.executescript(f"PRAGMA synchronous = OFF; {SCHEMA}")
+            _insert_rows(connection, batch)
+            connection.commit()
+            content = file.read()
     # Bytes 18 and 19 of the header select write-ahead logging, which no in-memory database has.
     return content[:18] + b"\x02\x02" + content[20:]
 

@@ -219,11 +219,11 @@ class Archive(Protocol):
     def list_possibly_revoked(self, revoked_indexes: AbstractBitMap) -> list[str]:
         """Return the witnesses whose index is unknown or in `revoked_indexes`."""
 
-    def needs_witness_poll(self, revoked_count: int) -> bool:
-        """Return whether no poll has finished with `revoked_count` and the `fleet_counts`."""
+    def needs_witness_poll(self, revoked: AbstractBitMap) -> bool:
+        """Return whether no poll has finished with `revoked` and the `fleet_counts`."""
 
-    def record_witness_poll(self, revoked_count: int, *, is_finished: bool) -> None:
-        """Note that each version survives the loss of one disk, with `revoked_count` revocations.
+    def record_witness_poll(self, revoked: AbstractBitMap, *, is_finished: bool) -> None:
+        """Note that each version survives the loss of one disk, without the `revoked` devices.
 
         `is_finished` means that no version needs a further successor.
         """
