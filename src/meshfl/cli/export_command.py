@@ -54,7 +54,8 @@ def run_export(
     """List saved versions, or write their models as safetensors files."""
     if bool(data_directory) == bool(state_directory or urls):
         raise InputError("pass either --data-dir DIR, or --state DIR or --url URL")
-    selection = VersionSelection(cluster_id, version, bool(output_path) and not all_versions)
+    newest_only = bool(output_path) and not all_versions and version is None
+    selection = VersionSelection(cluster_id, version, newest_only)
     source: VersionCatalog | VersionReader
     with ExitStack() as stack:
         if data_directory:

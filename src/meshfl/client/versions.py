@@ -15,7 +15,7 @@ from meshfl.client.fleet import FleetClient, sort_by_epoch
 from meshfl.client.node import NodeClient, NodeError
 from meshfl.client.schema import ClusterInfo, NodeSummary, SavedVersion
 from meshfl.client.status import count_voters, format_names
-from meshfl.protocol.records import Version
+from meshfl.protocol.records import Version, get_cluster_number
 from meshfl.protocol.status import CURRENT_STATES, is_cluster_pause
 
 # The head may not be saved yet, so the first page of a search for the newest has a few versions.
@@ -44,17 +44,17 @@ class VersionSelection(NamedTuple):
     ) -> list[str]:
         """Describe the rounds up to each cluster's head that may match, and that `found` lacks."""
         found, gaps = list(found), []
-        if self.version is not None and self.select_versions(found):
-            return []
         for head in heads:
             chain = [saved for saved in found if saved.cluster_id == head.cluster_id]
             rounds = range(1, head.round + 1)
-            if self.newest_only and (
+            if self.version is not None:
+                rounds = _list_candidate_rounds(self.version, [*chain, head], head.round)
+            elif self.newest_only and (
                 newest := self.select_versions(v for v in chain if v.witnesses)
             ):
                 rounds = rounds[newest[0].round :] if newest[0].version < head.version else range(0)
             missing = set(rounds).difference(saved.round for saved in chain)
-            if missing and self.cluster_id in (None, head.cluster_id):
+            if missing and self.may_match(head.cluster_id, found):
                 gaps.append(
                     f"{len(missing):,} of the {head.round:,} rounds of {head.cluster_id} were not "
                     f"found, up to round {max(missing)}"
@@ -66,11 +66,39 @@ class VersionSelection(NamedTuple):
     ) -> dict[str, str]:
         """Return a message for each selected former cluster whose last round `found` lacks."""
         found_rounds = {(saved.cluster_id, saved.round) for saved in found}
+        passed_ids = {
+            saved.cluster_id
+            for saved in found
+            if self.version is not None and saved.version > self.version
+        }
         return {
             cluster_id: f"round {last_round}, the last of {cluster_id}, was not found"
             for cluster_id, last_round in sorted(final_rounds.items() - found_rounds)
-            if self.version is None and self.cluster_id in (None, cluster_id)
+            if self.may_match(cluster_id, found) and cluster_id not in passed_ids
         }
+
+    def may_match(self, cluster_id: str, found: list[SavedVersion]) -> bool:
+        """Return whether `cluster_id` is selected, and may have a match that `found` lacks."""
+        matches = [] if self.version is None else self.select_versions(found)
+        # All clusters of one epoch have the same prefix.
+        return self.cluster_id in (None, cluster_id) and all(
+            saved.cluster_id != cluster_id
+            and _get_prefix(saved.cluster_id) == _get_prefix(cluster_id)
+            for saved in matches
+        )
+
+
+def _get_prefix(cluster_id: str) -> str:
+    return cluster_id.removesuffix(get_cluster_number(cluster_id))
+
+
+def _list_candidate_rounds(
+    version: int, chain: list[ClusterInfo | SavedVersion | Version], last_round: int
+) -> range:
+    """Return the rounds that can have `version`, since versions rise with the rounds of `chain`."""
+    lower_round = max((item.round for item in chain if item.version < version), default=0)
+    higher_rounds = (item.round for item in chain if item.version > version)
+    return range(lower_round + 1, min(higher_rounds, default=last_round + 1))
 
 
 class VersionListing(NamedTuple):
@@ -105,23 +133,28 @@ class VersionCatalog:
         # A version is committed before it is saved, and its cluster may end in between.
         if self._is_whole_fleet() and self._fleet.has_former_clusters:
             found += self._query_nodes(selection, include_unsaved=True)
-        if self._is_whole_fleet() and self._describe_gaps(selection, found):
-            found += self._query_nodes(selection, include_unsaved=True, needs_page=True)
+        if self._is_whole_fleet() and (
+            self._describe_gaps(selection, found)
+            or selection.describe_missing_ends(found, self._fleet.final_rounds)
+        ):
+            found += self._query_nodes(selection, include_unsaved=True, needs_context=True)
         is_whole_fleet = self._is_whole_fleet()
         if self._errors:
             causes = format_names([f"{n.name}: {error.cause}" for n, error in self._errors.items()])
             warnings.append(f"{len(self._errors):,} of {self._node_count:,} nodes failed; {causes}")
         is_current = is_whole_fleet or self._search_mesh(selection, found, warnings)
         gaps = self._describe_gaps(selection, found)
-        if selection.version is None and not is_whole_fleet:
-            if not is_current:
+        is_open = selection.cluster_id is None or selection.may_match(selection.cluster_id, found)
+        if is_open and not is_whole_fleet:
+            if not (is_current or self._is_past_epoch(selection)):
                 gaps.append(
                     "no responding node takes part in rounds, so others may have newer versions"
                 )
             # No epoch names the head of a former cluster, so its missing versions leave no gap.
             former_ids = self._select_former_clusters(selection, found)
             names = format_names(former_ids) or "former clusters"
-            problem = f"nodes that failed or were not queried may have newer versions of {names}"
+            kind = "newer" if selection.version is None else "matching"
+            problem = f"nodes that failed or were not queried may have {kind} versions of {names}"
             if selection.newest_only and selection.cluster_id is None:
                 if former_ids or self._fleet.has_former_clusters:
                     warnings.append(f"former clusters are omitted: {problem}")
@@ -150,6 +183,10 @@ class VersionCatalog:
         head_versions = {head.cluster_id: head.version for head in self._fleet.clusters}
         return saved.version < head_versions.get(saved.cluster_id, self._fleet.epoch)
 
+    def _is_past_epoch(self, selection: VersionSelection) -> bool:
+        """Return whether no later epoch can add a match, so that outdated heads suffice."""
+        return selection.version is not None and selection.version <= self._fleet.epoch
+
     def _is_whole_fleet(self) -> bool:
         expected_count = self._fleet.roster_size - self._fleet.revoked_voter_count
         return not self._errors and 0 < expected_count <= self._voter_count
@@ -172,16 +209,20 @@ class VersionCatalog:
         return selection.describe_gaps(found, [*self._fleet.clusters, *former_heads])
 
     def _query_nodes(
-        self, selection: VersionSelection, include_unsaved: bool = False, needs_page: bool = False
+        self,
+        selection: VersionSelection,
+        include_unsaved: bool = False,
+        needs_context: bool = False,
     ) -> list[SavedVersion]:
-        """With `needs_page`, a selection of the newest versions also gets those before them."""
-        is_page = selection.version is not None or (selection.newest_only and needs_page)
+        """With `needs_context`, also return the versions around the matches, which bound a gap."""
+        max_version = None if needs_context else selection.version
+        is_page = max_version is not None or (selection.newest_only and needs_context)
 
         def list_versions(node: NodeClient) -> list[SavedVersion]:
             return node.list_versions(
                 limit=MAX_LISTED_COUNT if is_page else None,
                 cluster_id=selection.cluster_id,
-                max_version=selection.version,
+                max_version=max_version,
                 newest_only=selection.newest_only and not is_page,
                 include_unsaved=include_unsaved,
             )
@@ -211,13 +252,14 @@ class VersionCatalog:
             except NodeError as error:
                 warnings.append(f"the search over the mesh failed; {error}")
                 has_failed = True
-            if selection.version is not None:
+            if self._is_past_epoch(selection):
+                found += self._query_present_clusters(selection, found)
                 return False
             current_nodes = self._refresh_fleet()
             self._nodes = list(dict.fromkeys([*current_nodes, *self._nodes]))
             if gateway in current_nodes or not current_nodes:
                 break
-        if has_failed or self._fleet.epoch > first_epoch:
+        if has_failed or self._fleet.epoch > first_epoch or selection.version is not None:
             found += self._query_present_clusters(selection, found)
         return gateway in current_nodes
 
@@ -230,8 +272,11 @@ class VersionCatalog:
         """
         gateway = self._create_gateway()
         if selection.version is not None:
-            yield from gateway.list_fleet_versions(1, selection.cluster_id, selection.version)
-            return
+            cluster_id = searched_id or selection.cluster_id
+            page = gateway.list_fleet_versions(1, cluster_id, selection.version)
+            yield from page
+            if searched_id is None or selection.select_versions(page):
+                return
         first_pages = [
             saved
             for saved in gateway.list_fleet_versions(NEWEST_PAGE_SIZE, searched_id)
@@ -242,7 +287,8 @@ class VersionCatalog:
             while page:
                 yield from page
                 has_newest = selection.newest_only and any(saved.witnesses for saved in page)
-                if has_newest or page[0].round <= min_round:
+                has_passed = selection.version is not None and page[0].version <= selection.version
+                if has_newest or has_passed or page[0].round <= min_round:
                     break
                 page = gateway.list_fleet_versions(
                     MAX_LISTED_COUNT, cluster_id, page[0].version - 1
