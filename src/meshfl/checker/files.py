@@ -1,7 +1,6 @@
 """Finds input files and reads histories."""
 
-import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from fnmatch import fnmatchcase
 from io import BytesIO
@@ -11,6 +10,7 @@ from typing import BinaryIO
 
 import msgspec
 
+from meshfl.checker.copies import EpochTimeline, select_copy
 from meshfl.client.results import RESULTS_SUFFIX, is_results_archive, read_results
 from meshfl.errors import InputError
 from meshfl.protocol.history import Boot, Commit, Entry, Persist, Traffic
@@ -75,23 +75,38 @@ def read_history(path: Path) -> Iterator[Entry]:
 def read_histories(paths: Iterable[Path]) -> Iterator[Entry]:
     """Skip earlier copies of a file, and order the files of one node by epoch, not by clock.
 
-    A copy that a clone of the node has continued is read as the history of another node.
+    The files of a node's further copies, which ran concurrently, are read as those of other nodes.
     """
-    branches: dict[tuple[str, int], list[Path]] = defaultdict(list)
+    branches: dict[str, dict[int, list[Path]]] = defaultdict(lambda: defaultdict(list))
     for path in paths:
         if first_entry := next(read_history(path), None):
-            add_branch(branches[first_entry.node, get_milliseconds(first_entry)], path)
-    file_counts = Counter(node for node, _ in branches)
-    sort_keys = {
-        key: (key[0], find_first_confirmation(files[0]) if file_counts[key[0]] > 1 else 0)
-        for key, files in branches.items()
-    }
-    for key in sorted(sort_keys, key=sort_keys.__getitem__):
-        original, *clones = branches[key]
-        yield from read_history(original)
-        for number, path in enumerate(clones, 2):
-            name = f"{key[0]} (copy {number})"
-            yield from (msgspec.structs.replace(entry, node=name) for entry in read_history(path))
+            add_branch(branches[first_entry.node][get_milliseconds(first_entry)], path)
+    for node in sorted(branches):
+        for index, path in assign_copies(list(branches[node].values())):
+            entries, name = read_history(path), f"{node} (copy {index + 1})"
+            yield from (
+                (msgspec.structs.replace(e, node=name) for e in entries) if index else entries
+            )
+
+
+def assign_copies(groups: list[list[Path]]) -> Iterator[tuple[int, Path]]:
+    """Yield one node's files in order, each with the index of the copy that wrote it.
+
+    The files of one of `groups` start with the same entry, and so are of different copies.
+    """
+    paths = [path for group in groups for path in group]
+    if len(paths) == 1:
+        yield 0, paths[0]
+        return
+    timelines = {path: EpochTimeline(read_history(path)) for path in paths}
+    copies: list[list[EpochTimeline]] = []
+    for group in sorted(groups, key=lambda group: timelines[group[0]].first_confirmation):
+        for path in group:
+            index = select_copy(timelines[path], copies) if path == group[0] else len(copies)
+            if index == len(copies):
+                copies.append([])
+            copies[index].append(timelines[path])
+            yield index, path
 
 
 def get_milliseconds(entry: Entry) -> int:
@@ -143,7 +158,3 @@ def find_first_commit(path: Path) -> Commit | None:
     """Return the first commit of a member. Its record holds a nonce, and so identifies the run."""
     events = (entry.event for entry in read_history(path))
     return next((event for event in events if isinstance(event, Commit) and event.cluster_id), None)
-
-
-def find_first_confirmation(path: Path) -> float:
-    return commit.epoch if (commit := find_first_commit(path)) else math.inf
