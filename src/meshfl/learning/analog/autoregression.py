@@ -1,0 +1,86 @@
+"""A mean daily profile, and autoregressions that are solved anew for each forecast."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from meshfl.learning.analog.history import History, take_columns
+from meshfl.learning.analog.reductions import compute_quantiles, count_values, fill_missing
+from meshfl.learning.analog.windows import Indexes
+from meshfl.learning.arrays import Floats, sum_steps
+
+_ORDER = 24
+# A day's weight in the profile decays by 1 / e in this many days.
+_PROFILE_DECAY_DAYS = 14
+# A day of the other type has this weight in the profile, and the overall median has its square.
+_OTHER_TYPE_WEIGHT = np.float32(0.03)
+# Values are clipped to this multiple of their mean magnitude.
+_CLIP_FACTOR = np.float32(4)
+_RIDGE = np.float32(0.01)
+
+
+class Autoregression(NamedTuple):
+    # [row, lead]: the forecasts, and the standard deviation of their errors.
+    forecasts: Floats
+    deviations: Floats
+    # [row, lag]
+    correlations: Floats
+
+
+def compute_baseline(history: History, medians: Floats) -> Floats:
+    """Return [row, column]: the mean compressed load at that time on other days of that type."""
+    windows = history.windows
+    shape = len(medians), -1, windows.day_steps
+    days = history.past_loads.reshape(shape)
+    day_count = days.shape[1]
+    low, high = compute_quantiles(np.ascontiguousarray(days.swapaxes(1, 2)), [0.1, 0.9])
+    is_reading = days == days
+    # np.fmax turns the gaps into values, whose weight is 0.
+    deviations = np.fmin(np.fmax(days, fill_missing(low)[:, None]), high[:, None])
+    deviations -= medians[..., None]
+    decays = np.exp(np.arange(1 - day_count, 1, dtype=np.float32) / _PROFILE_DECAY_DAYS)
+    weights = is_reading * decays[:, None]
+    is_rest_day = windows.is_rest_day.reshape(shape)
+
+    def sum_other_days(values: Floats) -> Floats:
+        total = values.sum(1, keepdims=True)
+        rest = (values * is_rest_day[:, :day_count]).sum(1, keepdims=True)
+        working = total - rest
+        sums = np.where(
+            is_rest_day, rest + _OTHER_TYPE_WEIGHT * working, working + _OTHER_TYPE_WEIGHT * rest
+        )
+        sums[:, :day_count] -= values
+        return np.asarray(sums)
+
+    means = sum_other_days(weights * deviations) / (sum_other_days(weights) + _OTHER_TYPE_WEIGHT**2)
+    return np.asarray(means.reshape(len(medians), -1) + medians)
+
+
+def forecast_series(series: Floats, leads: Indexes, max_lag: int) -> Autoregression:
+    """Solve the Yule-Walker equations for each lead. `series` is centered, and NaN at gaps."""
+    counts, clipped = count_values(series)[:, None] + 1, fill_missing(series)
+    for _ in range(2):
+        limits = _CLIP_FACTOR * sum_steps(np.abs(clipped))[:, None] / counts + np.float32(1e-6)
+        clipped = clipped.clip(-limits, limits)
+    size = _find_transform_size(series.shape[1] + max_lag + _ORDER)
+    spectra = np.fft.rfft(clipped / limits, size).view(np.float32) ** 2
+    covariances = np.fft.irfft(spectra[:, ::2] + spectra[:, 1::2], size)
+    variances = covariances[:, :1] * (1 + _RIDGE) + np.float32(0.02)
+    correlations = np.divide(covariances, variances)
+    correlations[:, 0] = 1
+    lags = np.arange(_ORDER)
+    inverses = np.linalg.inv(correlations[:, np.abs(lags[:, None] - lags)])
+    targets = take_columns(correlations, leads[..., None] + lags)
+    weights = targets @ np.ascontiguousarray(inverses)
+    unexplained = np.maximum(1 - np.vecdot(weights, targets), 0)
+    return Autoregression(
+        np.vecdot(weights, clipped[:, None, : -_ORDER - 1 : -1].copy()),
+        limits * np.sqrt(unexplained * variances / counts),
+        correlations,
+    )
+
+
+def _find_transform_size(minimum: int) -> int:
+    """Return a size of at least `minimum` with only small prime factors."""
+    unit = 1 << (minimum.bit_length() - 4)
+    return next(k * unit for k in (8, 9, 10, 12, 14, 15, 16) if k * unit >= minimum)

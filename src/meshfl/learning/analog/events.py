@@ -1,0 +1,248 @@
+"""Changes of load and sensor faults, injected into a window so that the network learns about them.
+
+A lasting change affects the readings and the targets; a fault affects only the readings. Ramps,
+meter swaps and clock shifts are deliberately absent: the benchmark measures generalization on them.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from meshfl.learning.analog.windows import Windows
+from meshfl.learning.arrays import Floats
+
+# The gain and the offset in kW of a change, each a scalar or one value for each column.
+Change = tuple[ArrayLike, ArrayLike]
+
+_MAX_EVENT_AGE_DAYS = 24
+
+
+class Episode:
+    """One row of a Windows. Methods change `readings` and `true_loads` in place."""
+
+    def __init__(
+        self, windows: Windows, row: int, true_loads: Floats, random: np.random.Generator
+    ) -> None:
+        self.random, self.day_steps = random, windows.day_steps
+        self.readings, self.true_loads = windows.loads[row], true_loads
+        self.weekdays, self.is_rest_day = windows.weekdays[row], windows.is_rest_day[row]
+        # The columns of the first reading, and of the step after the origin.
+        self.start, self.stop = int(np.argmax(true_loads == true_loads)), windows.origin_column + 1
+        self.first_slot = int(windows.local_origins[row] + 1) % self.day_steps
+        magnitudes = np.abs(true_loads[true_loads == true_loads])
+        self.mean_kw, self.peak_kw = float(magnitudes.mean()), float(magnitudes.max())
+        # The steps that one reading covers.
+        self.repeat_count = 1
+        # How the lasting changes affect the error that is achievable.
+        self.error_factor, self.added_error_kw = 1.0, 0.0
+
+    def draw_size(self, minimum: float, maximum: float) -> float:
+        """Draw from a log-uniform distribution."""
+        return float(minimum * (maximum / minimum) ** self.random.random())
+
+    def draw_choice(self, *choices: float) -> float:
+        return choices[int(self.random.random() * len(choices))]
+
+    def draw_steps(self, min_hours: float, max_hours: float) -> int:
+        return max(round(self.draw_size(min_hours, max_hours) * self.day_steps / 24), 1)
+
+    def draw_age(self, min_steps: float) -> int:
+        """Draw a number of newest steps. Young events are the hardest, and the most frequent."""
+        max_steps = min(_MAX_EVENT_AGE_DAYS * self.day_steps, self.stop - self.start)
+        min_steps = max(min_steps, self.draw_choice(0, 0, self.day_steps / 3))
+        return round(self.draw_size(min(min_steps, max_steps), max_steps))
+
+    def draw_ended_run(self, min_hours: float, max_hours: float) -> slice:
+        """Draw columns before the origin. At least a third of the history stays outside them."""
+        stop = max(self.stop - self.draw_age(2 * self.repeat_count), self.start + 1)
+        length = min(self.draw_steps(min_hours, max_hours), 2 * (self.stop - self.start) // 3)
+        return slice(max(stop - length, self.start), stop)
+
+    def repeat_shape(self, compute_shape: Callable[[Floats], ArrayLike]) -> Floats:
+        """Return one value for each column from a function of the hour of the day."""
+        slots = (np.arange(self.day_steps, dtype=np.float32) + self.first_slot) % self.day_steps
+        shape = np.asarray(compute_shape((slots + 0.5) * np.float32(24 / self.day_steps)))
+        return np.tile(shape.astype(np.float32), len(self.readings) // self.day_steps)
+
+
+def inject_events(episode: Episode) -> None:
+    """Inject one event, and sometimes more."""
+    random = episode.random
+    if episode.day_steps in (48, 96) and random.random() < 0.08:
+        episode.repeat_count = episode.day_steps // int(episode.draw_choice(24, 24, 48))
+    count = 1 + (random.random() < 0.25)
+    # The order of _EVENT_SHARES lets a fault overwrite a change.
+    for index in np.sort(np.searchsorted(_CUMULATIVE_SHARES, random.random(count))):
+        _EVENTS[index](episode)
+    if episode.repeat_count > 1:
+        _repeat_readings(episode)
+
+
+def shorten_history(episode: Episode) -> None:
+    day_steps = episode.day_steps
+    min_steps = episode.draw_choice(1, day_steps / 4, *[2 * day_steps] * 4)
+    length = max(round(episode.draw_size(min_steps, 28 * day_steps)), 1)
+    episode.start = max(episode.start, episode.stop - length)
+    episode.readings[: episode.start] = np.nan
+
+
+def _draw_constant(episode: Episode) -> Change:
+    return 1, episode.draw_choice(-0.5, 1, 1, 1) * episode.mean_kw * episode.draw_size(0.2, 6)
+
+
+def _draw_factor(episode: Episode) -> Change:
+    return episode.draw_size(1.3, 12) ** episode.draw_choice(-1, 1), 0
+
+
+def _draw_outage(episode: Episode) -> Change:
+    return 0, episode.draw_choice(0, 0, 0, 0.02) * episode.mean_kw
+
+
+def _draw_sign_reversal(episode: Episode) -> Change:
+    return -1, 0
+
+
+def _draw_active_days(episode: Episode) -> NDArray[np.bool_] | bool:
+    choice = episode.random.random()
+    return True if choice < 0.4 else ~episode.is_rest_day if choice < 0.85 else episode.weekdays < 6
+
+
+def _draw_schedule(episode: Episode) -> Change:
+    """A new load that runs at fixed hours."""
+    start, hours = episode.random.integers(24), episode.random.integers(1, 13)
+    shape = episode.repeat_shape(lambda hour: (hour - start) % 24 < hours)
+    return 1, episode.mean_kw * episode.draw_size(0.5, 40) * shape * _draw_active_days(episode)
+
+
+def _draw_daily_peak(episode: Episode) -> Change:
+    center, width = episode.random.uniform(0, 24), episode.draw_size(1, 7)
+    shape = episode.repeat_shape(
+        lambda hour: np.exp(-np.minimum((((hour - center + 12) % 24 - 12) / width) ** 2, 20))
+    )
+    shape *= episode.draw_choice(-1, 1) * episode.draw_size(0.3, 6) * _draw_active_days(episode)
+    if episode.random.random() < 0.3:
+        return np.exp(np.arcsinh(shape)), 0
+    return 1, episode.mean_kw * shape
+
+
+def _draw_solar_plant(episode: Episode) -> Change:
+    noon, season, power = episode.random.uniform((11.5, -0.3, 1), (13.5, 0.3, 2))
+    shape = episode.repeat_shape(
+        lambda hour: (np.cos((hour - noon) * np.pi / 12) + season).clip(0) ** power
+    )
+    knots = np.linspace(0, len(shape), len(shape) // episode.day_steps * 2)
+    clouds = episode.draw_choice(0, 0.1, 0.7) * episode.random.random(len(knots))
+    shape *= 1 - np.interp(np.arange(len(shape)), knots, clouds)
+    return 1, -episode.mean_kw * episode.draw_size(0.5, 8) * shape
+
+
+def _draw_change(episode: Episode) -> Change:
+    return _CHANGES[np.searchsorted(_CUMULATIVE_CHANGE_SHARES, episode.random.random())](episode)
+
+
+def _apply_change(loads: Floats, change: Change, columns: slice) -> None:
+    gains, offsets = (np.broadcast_to(part, loads.shape)[columns] for part in change)
+    loads[columns] = gains * loads[columns] + offsets
+
+
+def _inject_lasting_change(episode: Episode) -> None:
+    gain, offset = change = _draw_change(episode)
+    # The first run of a schedule cannot be foreseen.
+    min_steps = episode.day_steps * 0.7 if np.ndim(gain) or np.ndim(offset) else 0
+    columns = slice(episode.stop - episode.draw_age(max(min_steps, 2 * episode.repeat_count)), None)
+    for loads in episode.readings, episode.true_loads:
+        _apply_change(loads, change, columns)
+    episode.error_factor *= max(float(np.mean(np.abs(gain))), 0.5)
+    episode.added_error_kw += 0.03 * float(np.mean(np.abs(offset)))
+
+
+def _inject_ended_change(episode: Episode) -> None:
+    _apply_change(episode.readings, _draw_change(episode), episode.draw_ended_run(2, 200))
+
+
+def _inject_wrong_scale(episode: Episode) -> None:
+    factor = episode.draw_size(3, 2000) ** episode.draw_choice(-1, 1, 1)
+    run_count = int(episode.draw_choice(1, 1, 1, 2, 3, 4))
+    is_faulty = np.zeros(len(episode.readings), np.bool_)
+    for _ in range(run_count):
+        is_faulty[episode.draw_ended_run(*((6, 150) if run_count == 1 else (0.25, 24)))] = True
+    episode.readings[is_faulty] *= factor
+
+
+def _draw_placeholder(episode: Episode) -> float:
+    return episode.draw_choice(0, -1, 1, 1) * episode.peak_kw * episode.draw_size(1.5, 20_000)
+
+
+def _inject_placeholders(episode: Episode) -> None:
+    value, run_count = _draw_placeholder(episode), int(episode.draw_choice(1, 1, 2, 3, 4, 6))
+    for _ in range(run_count):
+        episode.readings[episode.draw_ended_run(0.25, 130 if run_count == 1 else 24)] = value
+
+
+def _inject_stuck_value(episode: Episode) -> None:
+    run = episode.draw_ended_run(3, 150)
+    episode.readings[run] = episode.readings[run.start]
+
+
+def _inject_lone_faults(episode: Episode) -> None:
+    value, size = _draw_placeholder(episode), episode.repeat_count
+    for _ in range(int(episode.draw_choice(1, 1, 1, 2, 4))):
+        ages = 1, 1, 1, 1 + size, episode.draw_age(1), episode.stop - episode.start
+        # A fault that is almost a day old lies where the next leads look for yesterday's load.
+        age = episode.draw_choice(*ages, max(episode.day_steps - episode.draw_choice(0, 1, 2), 1))
+        stop = episode.stop - (int(age) - 1) // size * size
+        if stop > episode.start and episode.stop - episode.start > 2 * size:
+            episode.readings[max(stop - size, episode.start) : stop] = value
+
+
+def _inject_gaps(episode: Episode) -> None:
+    choice, readings = episode.random.random(), episode.readings[: episode.stop - 1]
+    if choice < 0.4:
+        stop = episode.stop - episode.draw_age(1)
+        readings[max(stop - episode.draw_steps(1, 700), 0) : stop] = np.nan
+    elif choice < 0.6:
+        readings[-episode.draw_steps(0.25, 6) - 1 :][: -int(episode.draw_choice(1, 2, 4))] = np.nan
+    elif choice < 0.8:
+        readings[episode.random.random(len(readings)) < episode.draw_size(0.02, 0.8)] = np.nan
+    elif choice < 0.92:
+        # Some times of day never have a reading.
+        ages, length = np.arange(len(readings), 0, -1), episode.draw_steps(0.25, 12)
+        phase = episode.draw_choice(0, 1, episode.draw_steps(1, 12))
+        readings[(-ages - 1 - phase) % episode.day_steps < min(length, episode.day_steps - 1)] = (
+            np.nan
+        )
+    elif episode.stop - episode.start > 4 * episode.day_steps:
+        episode.readings[episode.stop - episode.draw_steps(0.25, 12) :] = np.nan
+
+
+def _repeat_readings(episode: Episode) -> None:
+    """Imitate a coarse meter, whose newest reading ends at the origin."""
+    for loads in episode.readings, episode.true_loads:
+        blocks = loads.reshape(-1, episode.repeat_count)
+        blocks[:] = blocks[:, -1:]
+
+
+_CHANGE_SHARES = {
+    _draw_constant: 5,
+    _draw_factor: 5,
+    _draw_outage: 2.5,
+    _draw_sign_reversal: 1,
+    _draw_schedule: 3.5,
+    _draw_daily_peak: 1.5,
+    _draw_solar_plant: 1.5,
+}
+_EVENT_SHARES = {
+    _inject_lasting_change: 10,
+    _inject_ended_change: 3,
+    _inject_wrong_scale: 2.5,
+    _inject_stuck_value: 0.7,
+    _inject_placeholders: 2,
+    _inject_lone_faults: 3,
+    _inject_gaps: 2,
+}
+_CHANGES, _EVENTS = list(_CHANGE_SHARES), list(_EVENT_SHARES)
+_CUMULATIVE_CHANGE_SHARES, _CUMULATIVE_SHARES = (
+    np.cumsum(shares) / np.sum(shares)
+    for shares in (list(_CHANGE_SHARES.values()), list(_EVENT_SHARES.values()))
+)

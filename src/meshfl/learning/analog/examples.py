@@ -1,0 +1,158 @@
+"""Training examples: the inputs at an origin, and the loads that followed at a few leads."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from meshfl.learning.analog.events import Episode, inject_events, shorten_history
+from meshfl.learning.analog.history import take_columns
+from meshfl.learning.analog.inputs import (
+    Inputs,
+    ModelForecasts,
+    build_inputs,
+    select_model_forecasts,
+)
+from meshfl.learning.analog.reductions import compute_mean
+from meshfl.learning.analog.windows import Indexes, Windows, cut_windows
+from meshfl.learning.arrays import Floats
+from meshfl.readings.series import SeriesBatch
+
+LEADS_PER_EXAMPLE = 6
+# Relative to the share of examples with events.
+_SHORT_HISTORY_SHARE = 0.8
+
+# Returns `model_forecasts`, as forecast_loads takes them, from the last column of a batch.
+ModelPredictor = Callable[[SeriesBatch], Floats]
+
+
+class Examples(NamedTuple):
+    inputs: Inputs
+    # [example, lead], in units of `inputs.scales`: the true load or NaN, and a typical error.
+    targets: Floats
+    error_units: Floats
+
+
+class Episodes(NamedTuple):
+    """Examples before their inputs are built."""
+
+    # Holds the readings, with their faults.
+    windows: Windows
+    # [example, column], in kW.
+    true_loads: Floats
+    # [example, lead]: indexes into the horizon, and a typical error in kW.
+    lead_indexes: Indexes
+    error_units: Floats
+
+    @property
+    def leads(self) -> Indexes:
+        return np.take_along_axis(self.windows.lead_offsets, self.lead_indexes, 1)
+
+    @property
+    def targets(self) -> Floats:
+        return take_columns(self.true_loads, self.windows.origin_column + self.leads)
+
+
+def draw_examples(
+    batch: SeriesBatch,
+    rows: Indexes,
+    origins: Indexes,
+    horizon: int,
+    random: np.random.Generator,
+    event_share: float = 0.5,
+    predict_model: ModelPredictor | None = None,
+) -> Examples:
+    """Return an example for each pair of a row and an origin column of `batch`.
+
+    `predict_model` is called once for each distinct origin, on the readings with their events.
+    """
+    episodes = draw_episodes(batch, rows, origins, horizon, random, event_share)
+    model = predict_episodes(episodes, batch, predict_model) if predict_model else None
+    return build_examples(episodes, model)
+
+
+@np.errstate(invalid="ignore")
+def draw_episodes(
+    batch: SeriesBatch,
+    rows: Indexes,
+    origins: Indexes,
+    horizon: int,
+    random: np.random.Generator,
+    event_share: float,
+) -> Episodes:
+    windows = cut_windows(batch, rows, origins, horizon)
+    true_loads = windows.loads.copy()
+    max_leads = np.minimum([2, 4, 4, max(horizon // 4, 4), horizon, horizon], horizon)
+    lead_indexes = random.integers(max_leads, size=(len(rows), LEADS_PER_EXAMPLE))
+    error_units = _estimate_errors(windows, lead_indexes + 1)
+    has_reading = np.isfinite(true_loads[:, : windows.origin_column + 1]).any(1)
+    draws = random.random((len(rows), 2)) < (_SHORT_HISTORY_SHARE * event_share, event_share)
+    for row in np.flatnonzero(has_reading & draws.any(1)):
+        episode = Episode(windows, int(row), true_loads[row], random)
+        if draws[row, 0]:
+            shorten_history(episode)
+        if draws[row, 1]:
+            inject_events(episode)
+        error_units[row] = episode.error_factor * error_units[row] + episode.added_error_kw
+    return Episodes(windows, true_loads, lead_indexes, error_units)
+
+
+def predict_episodes(
+    episodes: Episodes, batch: SeriesBatch, predict_model: ModelPredictor
+) -> ModelForecasts:
+    windows = episodes.windows
+    readings = windows.loads[:, : windows.origin_column + 1]
+    groups, forecasts = [], []
+    for origin in np.unique(windows.local_origins):
+        groups.append(np.flatnonzero(windows.local_origins == origin))
+        values = readings[groups[-1]]
+        values = values[:, np.argmax(np.isfinite(values).any(0)) :]
+        # A window follows the local clock, so it has the calendar of the same step numbers in UTC.
+        first_step = int(origin) + 1 - values.shape[1]
+        forecasts.append(
+            predict_model(
+                SeriesBatch(values, first_step, batch.step_seconds, "UTC", batch.holidays)
+            )
+        )
+    future, past = select_model_forecasts(np.concatenate(forecasts))
+    order = np.argsort(np.concatenate(groups))
+    return ModelForecasts(future[order[:, None], episodes.lead_indexes], past[order])
+
+
+def build_examples(episodes: Episodes, model: ModelForecasts | None) -> Examples:
+    inputs = build_inputs(episodes.windows, episodes.leads, model)
+    scales, windows = inputs.scales[:, None], episodes.windows
+    # Readings that are all zero have no scale, and a load that is all zero has no error unit.
+    is_usable = np.fmax.reduce(np.abs(windows.loads[:, : windows.origin_column + 1]), 1) > 0
+    is_usable = is_usable[:, None] & (episodes.error_units > 0)
+    return Examples(
+        inputs,
+        np.where(is_usable, episodes.targets / scales, np.float32(np.nan)),
+        np.where(is_usable, episodes.error_units / scales, np.float32(1)),
+    )
+
+
+def concatenate_examples(parts: Sequence[Examples]) -> Examples:
+    inputs, targets, error_units = zip(*parts, strict=True)
+    return Examples(
+        Inputs(*map(np.concatenate, zip(*inputs, strict=True))),
+        np.concatenate(targets),
+        np.concatenate(error_units),
+    )
+
+
+def select_examples(examples: Examples, rows: Indexes | slice) -> Examples:
+    inputs = Inputs(*(values[rows] for values in examples.inputs))
+    return Examples(inputs, examples.targets[rows], examples.error_units[rows])
+
+
+def _estimate_errors(windows: Windows, leads: Indexes) -> Floats:
+    """Return [row, lead] in kW. Dividing by it gives smooth and irregular loads similar weights."""
+    loads, day_steps = windows.loads, windows.day_steps
+    step_errors, day_errors, week_errors = (
+        compute_mean(np.abs(loads[:, lag:] - loads[:, :-lag]))[:, None]
+        for lag in (1, day_steps, 7 * day_steps)
+    )
+    errors = np.fmin(step_errors * np.sqrt(leads), np.fmin(day_errors, week_errors))
+    sizes = compute_mean(np.abs(loads))[:, None]
+    return np.asarray(sizes**0.2 * (errors + 0.015 * sizes) ** 0.8, np.float32)

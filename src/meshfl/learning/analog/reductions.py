@@ -1,0 +1,65 @@
+"""Reductions over the last axis that skip NaN. Each is NaN where all of its values are."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from meshfl.learning.arrays import Floats
+
+
+def fill_missing(values: Floats, fallback: ArrayLike = 0) -> Floats:
+    return np.where(values == values, values, fallback)
+
+
+def count_values(values: Floats) -> Floats:
+    # A product with ones is several times as fast as a sum over a short axis.
+    return sum_spans((values == values).astype(np.float32), (values.shape[-1],))[..., 0]
+
+
+def sum_spans(values: Floats, spans: tuple[int, ...]) -> Floats:
+    """Return [..., span]: the sums of the last `spans` of `values`, which must not be NaN."""
+    matrix = _get_span_matrix(values.shape[-1], spans)
+    # BLAS rounds a row of one product differently depending on the other rows.
+    return (values[:, None] @ matrix)[:, 0] if values.ndim == 2 else values @ matrix
+
+
+@lru_cache(maxsize=256)
+def _get_span_matrix(size: int, spans: tuple[int, ...]) -> Floats:
+    return np.asarray(np.arange(size)[:, None] >= size - np.array(spans), np.float32)
+
+
+def average_spans(values: Floats, spans: tuple[int, ...]) -> Floats:
+    """Return [..., span]: the means of the last `spans` values."""
+    is_valid = values == values
+    sums = sum_spans(np.where(is_valid, values, np.float32(0)), spans)
+    return sums / sum_spans(is_valid.astype(np.float32), spans)
+
+
+def compute_mean(values: Floats) -> Floats:
+    return average_spans(values, (values.shape[-1],))[..., 0]
+
+
+def compute_quantiles(values: Floats, levels: Sequence[float]) -> Floats:
+    """Return [level, ...]. A level between two values gives their mean."""
+    ordered = np.sort(values, axis=-1)
+    ranks = np.multiply.outer(
+        np.array(levels, np.float32), np.maximum(count_values(ordered) - 1, 0)
+    )
+    starts = np.arange(0, values.size, values.shape[-1]).reshape(values.shape[:-1])
+    low, high = (ordered.take(starts + f(ranks).astype(np.intp)) for f in (np.floor, np.ceil))
+    return np.asarray((low + high) / 2)
+
+
+def compute_median(values: Floats) -> Floats:
+    return np.asarray(compute_quantiles(values, [0.5])[0])
+
+
+def stack_features(features: Sequence[ArrayLike], shape: tuple[int, ...], axis: int) -> Floats:
+    """Broadcast each feature to `shape`, and stack them along `axis`. NaN becomes 0."""
+    stacked = np.empty((*shape[:axis], len(features), *shape[axis:]), np.float32)
+    for destination, feature in zip(np.moveaxis(stacked, axis, 0), features, strict=True):
+        destination[...] = feature
+    np.copyto(stacked, 0, where=stacked != stacked)
+    return stacked
