@@ -61,7 +61,6 @@ def create_served_forecaster(meters: Meters, round_count: int, **options):
 def create_network_forecaster(meters: Meters, parameter_path: Path, horizon: int):
     """Forecast with the network alone, from a parameter file."""
     from meshfl.learning.analog.forecast import forecast_loads
-
     from meshfl.learning.forecaster import round_readings
 
     parameters = {name: np.float32(tensor) for name, tensor in load_file(parameter_path).items()}
