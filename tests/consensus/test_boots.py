@@ -15,13 +15,19 @@ HEAD = build_epoch(1, range(2001))
 
 def test_a_delayed_claim_does_not_displace_a_later_boot():
     recorded = {(3, 0): NamedBoot(nonce=8, epoch_number=6)}
-    delayed, current = (BootClaim(3, 0, 7, head_epoch) for head_epoch in (5, 6))
+    delayed, current = (BootClaim(3, 0, 7, head_epoch, 30) for head_epoch in (5, 6))
     assert plan_boots(recorded, [delayed], 9) == recorded
     assert plan_boots(recorded, merge_claims([current], [delayed]), 9) == {(3, 0): (7, 9)}
 
 
+def test_a_claim_does_not_displace_a_boot_that_voted_as_confirmed():
+    recorded, claims = {(3, 0): NamedBoot(8, 6)}, [BootClaim(3, 0, 7, 6, device_index=30)]
+    assert plan_boots(recorded, claims, 9, confirmed=BitMap([30])) == recorded
+    assert plan_boots(recorded, claims, 9, confirmed=BitMap([29])) == {(3, 0): (7, 9)}
+
+
 def test_a_replaced_key_does_not_displace_its_successor():
-    assert plan_boots({(3, 20): NamedBoot(8, 6)}, [BootClaim(3, 0, 7, 6)], 9)[3, 20] == (8, 6)
+    assert plan_boots({(3, 20): NamedBoot(8, 6)}, [BootClaim(3, 0, 7, 6, 30)], 9)[3, 20] == (8, 6)
 
 
 def test_a_roster_keeps_both_boots_and_incarnations():

@@ -69,3 +69,8 @@ def test_seeded_bug_gives_a_fork(seed_bug, scope):
 def test_seeded_bug_lowers_a_served_version(seed_bug, scope):
     with seed_bug():
         assert "serves version" in Search(SCOPES[scope]).find_violation()[1][-1]
+
+
+def test_a_claim_that_is_named_beside_a_confirmed_boot_displaces_it():
+    with unsafe_consensus.name_claim_beside_confirmed_boot():
+        assert "displaces" in Search(SCOPES["unnamed_copy"]).find_violation()[1][-1]

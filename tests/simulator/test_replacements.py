@@ -3,12 +3,18 @@
 import pytest
 
 from experiments import unsafe_consensus
+from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.faults.actions import StartNode, StopNode
 from meshfl.simulator.light_fleet import LightFleet
 from meshfl.simulator.plan import SimulationOptions
 from meshfl.simulator.profiles import LINK_PROFILES
 from meshfl.simulator.replacements import has_forked, run_replacement
-from tests.support.simulated_fleet import collect_entries, get_newest_epoch, start_simulation
+from tests.support.simulated_fleet import (
+    collect_entries,
+    cut_off_nodes,
+    get_newest_epoch,
+    start_simulation,
+)
 
 
 def list_failed_rules(seed, is_copy=False):
@@ -68,7 +74,7 @@ def test_a_stopped_copy_does_not_pause_a_bare_majority(profile, step_seconds, co
             simulation.apply_action(StopNode(other, "crash"))
         assert collect_entries(simulation, 1000)
         simulation.switch_incarnation(node, is_copy=True)
-        while not root.freshness.select_claims(root.head.boots):
+        while not root.freshness.select_claims(root.head.boots, NO_DEVICES):
             assert simulation.time < 4000
             simulation.run_for(step_seconds)
         simulation.run_for(copy_seconds)
@@ -77,6 +83,39 @@ def test_a_stopped_copy_does_not_pause_a_bare_majority(profile, step_seconds, co
         assert collect_entries(simulation, 1000)
         assert get_newest_epoch(simulation).boots[node, 0] == original
     assert not has_forked(simulation.entries)
+
+
+def is_live_after_stopped_copy_and_root_crash(profile, step_seconds):
+    """The root crashes during its first proposal after the claim of a stopped copy."""
+    fleet = LightFleet(5, 5, 1, mean_degree=4, round_interval_seconds=900)
+    with start_simulation(fleet, profile) as simulation:
+        simulation.run_for(1000)
+        hosts = simulation.get_hosts()
+        [root_node] = [node for node, host in hosts.items() if host.get_proposers()]
+        [root] = (device.replica for device in hosts[root_node]._devices.values())
+        node, voter, returning, absent = (other for other in hosts if other != root_node)
+        [original] = (device.replica.core for device in hosts[node]._devices.values())
+        cut_off_nodes(simulation, {returning, absent})
+        assert collect_entries(simulation, 1000)
+        simulation.switch_incarnation(node, is_copy=True)
+        while not root.freshness._claims:
+            assert simulation.time < 4000
+            simulation.run_for(step_seconds)
+        simulation.switch_incarnation(node, is_copy=True)
+        while original.accepted is None:
+            assert simulation.time < 6000
+            simulation.run_for(step_seconds)
+        simulation.apply_action(StopNode(root_node, "crash"))
+        cut_off_nodes(simulation, {node, voter, returning})
+        simulation.run_for(2000)
+        is_live = bool(collect_entries(simulation, 1000))
+    assert not has_forked(simulation.entries)
+    return is_live
+
+
+@pytest.mark.parametrize(("profile", "step_seconds"), [("lan", 0.0001), ("wisun-150", 0.02)])
+def test_a_bare_majority_survives_a_root_crash_after_a_stopped_copy(profile, step_seconds):
+    assert is_live_after_stopped_copy_and_root_crash(profile, step_seconds)
 
 
 def test_a_copy_that_stays_confirmed_gives_a_fork():

@@ -4,6 +4,10 @@ A record names one boot per node. It confirms no other, and ends the confirmatio
 on each record's successor, all copies but one vote as unconfirmed, as old disks do. A boot's
 *claim* travels with its request for a marker, so the first record that is fresh for it names it.
 
+No record names a claim whose device voted as confirmed in its phase 1. That vote came from another
+boot, so the claimant may be a copy that has stopped. Once a voter has accepted such a record, a new
+proposer must assume that it was decided, and can no longer count the running boot as confirmed.
+
 Naming 400,000 nodes would put megabytes on every radio link, so only the first nodes need a name.
 Any boot of an *unnamed* node can be confirmed; see meshfl.consensus.quorum.count_required_voters.
 """
@@ -12,6 +16,7 @@ from collections.abc import Iterable
 
 from pyroaring import AbstractBitMap
 
+from meshfl.consensus.quorum import NO_DEVICES
 from meshfl.protocol.boots import NamedBoot, NamedBoots, NodeBoot
 from meshfl.protocol.round_messages import MAX_CLAIM_COUNT, BootClaim
 
@@ -33,13 +38,21 @@ def merge_claims(older: Iterable[BootClaim], newer: Iterable[BootClaim]) -> tupl
     return tuple(newest.values())[-MAX_CLAIM_COUNT:]
 
 
-def is_claim_pending(claim: BootClaim, recorded: NamedBoots) -> bool:
-    """A claim that precedes the naming of another boot may be the delayed one of a dead boot."""
-    named = recorded.get(claim.key)
-    return named is None or (claim.nonce != named.nonce and claim.head_epoch >= named.epoch_number)
+def is_claim_pending(claim: BootClaim, recorded: NamedBoots, confirmed: AbstractBitMap) -> bool:
+    """`confirmed` holds the devices that voted only as confirmed in the newest phase 1."""
+    if (named := recorded.get(claim.key)) is None:
+        return True
+    # A claim that precedes the naming of another boot may be the delayed one of a dead boot.
+    is_current = claim.head_epoch >= named.epoch_number
+    return is_current and claim.nonce != named.nonce and claim.device_index not in confirmed
 
 
-def plan_boots(recorded: NamedBoots, claims: Iterable[BootClaim], epoch_number: int) -> NamedBoots:
+def plan_boots(
+    recorded: NamedBoots,
+    claims: Iterable[BootClaim],
+    epoch_number: int,
+    confirmed: AbstractBitMap = NO_DEVICES,
+) -> NamedBoots:
     """Return the boots of the epoch `epoch_number`, whose parent names `recorded`."""
-    pending = (claim for claim in claims if is_claim_pending(claim, recorded))
+    pending = (claim for claim in claims if is_claim_pending(claim, recorded, confirmed))
     return {**recorded, **{claim.key: NamedBoot(claim.nonce, epoch_number) for claim in pending}}

@@ -79,7 +79,8 @@ class ReplicaCore(Acceptor):
         """Return the claim to send in a wave whose root has committed `head_number`, if any."""
         if self._admits_boot(self.head):
             return None
-        return BootClaim(self.boot.node_number, self.incarnation, self.boot.nonce, head_number)
+        boot = self.boot
+        return BootClaim(boot.node_number, self.incarnation, boot.nonce, head_number, self.index)
 
     def is_displaced(self) -> bool:
         """Return whether the head names another boot of this node."""
