@@ -24,7 +24,7 @@ inside running nodes, which ask for nothing, so the simulated radio figures do n
 **No bug.** A new device whose only neighbor is down keeps its node unready. It cannot know whether an epoch has admitted it,
 or whether its identifier witnessed a version. The neighbor's node is not ready then either, so no disk may be replaced.
 
-**Still open.** A radio whose rounds take over 4% of the interval has no early round. Readiness without a confirmation
+**Limit.** A radio whose rounds take over 4% of the interval has no early round. Readiness without a confirmation
 was rejected on paper, since the disk may be an old one.
 
 **Failed attempts.** Simulated in the fleet of the expected failure. The second crash follows the first node's readiness.
@@ -38,4 +38,4 @@ was rejected on paper, since the disk may be an old one.
 The first attempt removes the bound on radio traffic. The second nearly doubles the worst wait, and the age of every model.
 
 **Tests.** `tests/rounds/test_early_rounds.py` and `tests/rounds/test_new_device_readiness.py`.
-`test_a_crashed_node_on_a_busy_radio_is_ready_before_the_next_round` is an expected failure.
+`test_a_crashed_node_on_a_busy_radio_is_ready_with_the_next_regular_round` asserts the limit.

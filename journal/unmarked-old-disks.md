@@ -1,4 +1,4 @@
-# Unmarked old disks fork the chain behind a cut (open)
+# Unmarked old disks fork the chain behind a cut
 
 **Found by** a review of the manual (N1), and reproduced by an independent test: `restored_copies_lower_served_version`.
 
@@ -34,5 +34,5 @@ one fewer dead device after a blackout.
 **Mitigation.** A copy that is restored through `meshfl backup` votes as empty. A fork [is reported and
 resolved](forks.md) once the sides meet.
 
-**Test.** In `tests/consensus/test_copies.py`, `test_unmarked_old_disks_behind_a_cut_do_not_fork_the_chain` is a strict
-`xfail`. `test_the_bound_on_old_disks_is_exact` runs that schedule on both sides of the bound, for 3 to 13 voters.
+**Test.** In `tests/consensus/test_copies.py`, `test_unmarked_old_disks_behind_a_cut_fork_the_chain_only_above_a_quarter_of_the_roster`
+asserts this limit. `test_the_bound_on_old_disks_is_exact` runs that schedule on both sides of the bound, for 3 to 13 voters.

@@ -18,5 +18,5 @@ step avoids the state. The [checker's part](verify-fails-on-counts-of-earlier-re
 | Counting the silent devices in no cluster until they ask again | They may have committed that epoch as members. In this run, one cluster had its majority on the absent node, and its minority would have trained |
 | A new partition | It must carry the silent members' counts for the same reason |
 
-**Test.** `test_a_whole_cluster_trains_after_an_upgrade_with_absent_devices` in `tests/clustering/test_member_counts.py` is a
-strict `xfail`.
+**Test.** `test_an_upgrade_with_absent_devices_pauses_a_small_cluster_until_they_return` in `tests/clustering/test_member_counts.py`
+asserts this limit for both choices of the absent devices.

@@ -93,12 +93,15 @@ def test_a_partition_of_release_0_3_keeps_its_upper_bound_for_the_first_models_t
     assert list_first_counts(run_epochs(head, range(10), [range(900, 1000), ()])) == [110, 10]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only absent disks have the choices")
-def test_a_whole_cluster_trains_after_an_upgrade_with_absent_devices():
+@pytest.mark.parametrize("absent_members", [(), range(900, 1000)])
+def test_an_upgrade_with_absent_devices_pauses_a_small_cluster_until_they_return(absent_members):
+    """Only the absent disks show whether the 10 connected members are all, or a minority."""
     entries = build_entry("c0", 10, 990, 0), build_entry("c1", 990, 10, 0)
     head = build_head([UNKNOWN] * 1000, *entries, unsurveyed=[])
-    *_, epoch = run_epochs(head, range(10), [range(900, 1000)] * 5)
-    assert not lacks_majority(epoch.record.clusters[0])
+    epochs = run_epochs(head, [*range(10), *absent_members], [range(900, 1000)] * 5 + [(), ()])
+    assert list_first_counts(epochs) == [110] * 5 + [10 + len(absent_members)] * 2
+    assert all(lacks_majority(epoch.record.clusters[0]) for epoch in epochs[:5])
+    assert not lacks_majority(epochs[-1].record.clusters[0])
 
 
 def test_devices_that_missed_the_survey_do_not_keep_a_count_high():

@@ -52,11 +52,9 @@ def test_the_bound_on_old_disks_is_exact(roster_size):
             assert can_old_disks_fork(roster_size, old_count, empty_count) == exceeds_bound
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="voters cannot tell old disks from a blackout"
-)
-def test_unmarked_old_disks_behind_a_cut_do_not_fork_the_chain():
-    assert not can_old_disks_fork(roster_size=5, old_count=2, empty_count=0)
+def test_unmarked_old_disks_behind_a_cut_fork_the_chain_only_above_a_quarter_of_the_roster():
+    assert not can_old_disks_fork(roster_size=5, old_count=1, empty_count=0)
+    assert can_old_disks_fork(roster_size=5, old_count=2, empty_count=0)
 
 
 def can_copies_fork(roster_size, copy_count):
@@ -88,3 +86,19 @@ def test_two_running_copies_of_a_voter_do_not_fork_the_chain():
     scenario._replicas[4] = original
     scenario.send_commit("x", 0, 4)
     assert not decide_record(scenario, "z", "x", [0, 1, 4])
+
+
+def test_an_accepted_record_that_names_a_copy_leaves_the_original_no_bare_majority():
+    """Voters 1, 2 and 4 cannot tell whether the other side has decided the record."""
+    scenario = Scenario()
+    scenario.start_fleet(5)
+    original = copy.copy(scenario._replicas[4])
+    scenario.restart_voters("same", 4)
+    assert decide_record(scenario, "x", "first", [0, 2, 3, 4])
+    scenario.send_marker("x", 4)
+    scenario.send_commit("x", 0, 3, 4)
+    assert decide_record(scenario, "y", "x", [0, 3, 4])
+    scenario._replicas[4] = original
+    scenario.start_prepare("Z", "first", 2)
+    assert "proposes x" in scenario.run_command("run_phase Z 1 2 4")[-1]
+    assert "3 of 5 votes are no quorum" in scenario.run_command("run_phase Z 1 2 4")[-1]

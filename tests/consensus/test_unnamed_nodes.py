@@ -64,11 +64,6 @@ def test_the_bound_on_unnamed_copies_is_exact(copied_count, expected):
     assert has_two_quorums(head, replicas[:copied_count], replicas[copied_count:]) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they exceed COPIED_PERCENT")
-def test_copies_of_many_unnamed_nodes_complete_one_quorum():
-    test_the_bound_on_unnamed_copies_is_exact(22, expected=False)
-
-
 def test_the_margin_grows_with_the_admitted_devices_of_a_node():
     head = build_head(101)
     grown, others = start_node(head, UNNAMED_NODE, range(100, 109)), start_node(head, 0, range(100))

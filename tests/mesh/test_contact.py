@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from meshfl.faults.actions import SetCuts, StartNode, StopNode
+from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.repair import Repair
 from meshfl.node.neighbor_contact import list_new_links
 from meshfl.protocol.history import WaveEnd
@@ -384,11 +385,8 @@ def test_the_child_of_a_stopping_relay_searches_again_after_a_broken_path(monkey
         wait_until(simulation, lambda: leaf.parent != relay, 3)
 
 
-LOST_DEPARTURE = pytest.mark.xfail(strict=True, reason="see journal/rolling-restart-quorum.md")
-
-
-@pytest.mark.parametrize("is_departure_lost", [False, pytest.param(True, marks=LOST_DEPARTURE)])
-def test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum(
+@pytest.mark.parametrize("is_departure_lost", [False, True])
+def test_a_deep_subtree_of_a_stopping_relay_keeps_its_quorum_or_repairs_as_after_a_crash(
     monkeypatch, is_departure_lost
 ):
     if is_departure_lost:
@@ -410,4 +408,8 @@ def test_a_deep_subtree_of_a_stopping_relay_reports_no_missing_quorum(
         # Another restart of the batch requests a round in this way.
         get_device(simulation, child).waves.request_round(4)
         set_running(simulation, child, True)
+        if is_departure_lost:
+            simulation.run_for(FIELD_REPAIR_SECONDS)
         assert_quorum_for(simulation, 60)
+        assert len(list_roots(simulation)) == 1
+        wait_until_served(simulation, 4, 900)

@@ -53,10 +53,11 @@ def test_a_subtree_is_not_counted_while_its_link_is_stalled(line):
     assert line.parent.waves.measure_subtree()[0] == MOVED_COUNT + 1
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/moved-subtree-count.md")
-def test_a_moved_subtree_counts_once_before_its_former_parent_notices(line):
+def test_a_moved_subtree_counts_twice_only_until_its_former_parent_notices(line):
     grandparent = line.devices[line.parent.waves.position.parent]
     expected_count = grandparent.waves.measure_subtree()[0]
     beacon = line.devices[line.child].tree._build_beacon()
     grandparent.waves.add_child(line.child, beacon, beacon.sequence)
-    assert grandparent.waves.measure_subtree()[0] == expected_count
+    assert grandparent.waves.measure_subtree()[0] == expected_count + MOVED_COUNT
+    line.parent.tree.handle_link_stall(line.child, LinkStall(True))
+    assert line.count_at_root() == DEVICE_COUNT

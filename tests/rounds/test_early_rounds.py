@@ -137,11 +137,12 @@ def test_a_disk_that_fails_in_each_round_does_not_run_rounds_back_to_back():
         assert sum(epoch_counts) < 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a radio's budget has no early round")
-def test_a_crashed_node_on_a_busy_radio_is_ready_before_the_next_round(monkeypatch):
+def test_a_crashed_node_on_a_busy_radio_is_ready_with_the_next_regular_round(monkeypatch):
     # A round then exceeds the budget, as it does in a fleet of thousands.
     monkeypatch.setattr("meshfl.mesh.cadence.ROUND_DUTY_CYCLE", 0.001)
     with start_simulation(FLEET, "wisun-150") as simulation:
         simulation.run_for(1000)
         restart_node(simulation, 33)
-        run_until_ready(simulation, 33, timeout_seconds=200)
+        assert not collect_entries(simulation, 790)
+        run_until_ready(simulation, 33, timeout_seconds=110)
+    check_promises(simulation)

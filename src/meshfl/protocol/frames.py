@@ -12,7 +12,7 @@ from meshfl.protocol.messages import Message
 from meshfl.protocol.packets import Packet
 from meshfl.protocol.wire import MAX_CLUSTER_COUNT
 
-WIRE_FORMAT_VERSION = 4
+WIRE_FORMAT_VERSION = 5
 MAX_FRAME_BYTES = 16 << 20
 MAX_MODEL_BYTES = 2 << 20
 # On stream links, a message can span frames. A cluster's sum holds an update and two models.
