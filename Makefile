@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST_OPTIONS := --numprocesses auto --maxprocesses 12
+PYTEST_OPTIONS := --numprocesses auto --maxprocesses 16 --dist worksteal
 # Together these use every dependency. The protocol's own tests would only double the time.
 LOWEST_TESTS ?= tests/readings tests/report tests/compatibility tests/end_to_end/test_demo.py \
 	tests/admin/test_placement.py tests/node/test_api.py tests/node/test_field_transport.py \

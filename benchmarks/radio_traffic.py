@@ -15,7 +15,7 @@ from meshfl.simulator.radio_changes import RadioChanges
 from meshfl.simulator.shard import Shard
 
 LISTED_CAUSE_COUNT = 24
-ANSWER_FIELDS = ("sums", "votes", "survey", "health", "witness_filter", "witness_digests")
+ANSWER_FIELDS = ("training", "votes", "membership", "archive", "health")
 
 
 def split_message(message):

@@ -13,6 +13,7 @@ from msgspec import structs
 from meshfl.cluster_trees.wire.messages import SumReply
 from meshfl.device.device import Device
 from meshfl.host.port import DevicePort
+from meshfl.protocol.answers import CollectAnswer
 from meshfl.protocol.history import Candidate, Decide, WaveEnd
 from meshfl.protocol.mesh_messages import Flush, Reply
 from meshfl.protocol.round_messages import ModelPush
@@ -79,8 +80,8 @@ def list_sums(messages):
     for source, target, message in messages:
         if isinstance(message, SumReply) and message.cluster_sum is not None:
             sums.append((source, target, message.cluster_sum))
-        elif isinstance(message, Reply):
-            sums += [(source, target, total) for total in getattr(message.answer, "sums", ())]
+        elif isinstance(message, Reply) and isinstance(message.answer, CollectAnswer):
+            sums += [(source, target, total) for total in message.answer.training.sums]
     return sums
 
 
