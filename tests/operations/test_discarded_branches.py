@@ -12,10 +12,6 @@ from tests.operations.test_change_conflicts import copy_state, run_device_comman
 from tests.support.commands import run_json
 from tests.support.waiting import wait_until
 
-UNKNOWN_REPLACEMENT = pytest.mark.xfail(
-    strict=True, reason="a resolution covers only the replacements that it knows"
-)
-
 
 def wait_for_epochs(fleet):
     for _ in range(3):
@@ -42,9 +38,7 @@ def test_a_device_joins_at_the_index_of_a_discarded_replacement(create_fleet, no
     fleet.wait_for_new_version(node)
 
 
-@pytest.mark.parametrize(
-    "gateway_nodes", [[0], [3, 0], pytest.param([3], marks=UNKNOWN_REPLACEMENT)]
-)
+@pytest.mark.parametrize("gateway_nodes", [[0], [3, 0], [3]])
 def test_the_kept_replacement_votes_after_epochs_recorded_a_later_discarded_one(
     create_fleet, gateway_nodes
 ):

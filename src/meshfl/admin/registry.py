@@ -102,7 +102,8 @@ class Registry(Struct, kw_only=True):
         for revocation in revocations:
             self.branch_revocations.setdefault(revocation.compute_key(), revocation)
             change = open_change(revocation.signed_change, skip_verification)
-            self.last_serial = max(self.last_serial, getattr(change, "minimum_serial", 0))
+            serials = (getattr(change, name, 0) for name in ("minimum_serial", "incarnation"))
+            self.last_serial = max(self.last_serial, *serials)
 
     def update_settings(self, values: Mapping[str, Any]) -> None:
         """Set `values` in the configuration of all present and future nodes."""

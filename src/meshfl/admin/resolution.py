@@ -10,35 +10,23 @@ from meshfl.node.changes import (
     Enrollment,
     LinkChange,
     PolicyChange,
-    map_incarnations,
     open_change,
-    skip_verification,
     split_change,
 )
 from meshfl.protocol.policy import ResolveConflict
-from meshfl.protocol.records import encode_indexes
 
 
 def issue_resolution(state: OperatorState, term: int) -> None:
     """Sign the first change of `term`. The caller saves the registry.
 
-    Epochs may have recorded the incarnations of another branch, and never lower one. So each index
-    whose incarnation is lower on this chain gets a new one, for its present or next device.
+    Serial numbers follow the clock, so its incarnation also exceeds those of an unknown branch.
     """
-    registry, indexes = state.registry, set()
-    kept = registry.build_change_log().incarnations
-    for revocation in registry.branch_revocations.values():
-        change = open_change(revocation.signed_change, skip_verification)
-        for index, incarnation in map_incarnations(change).items():
-            if incarnation > kept.get(index, 0):
-                indexes.add(index)
-                registry.last_serial = max(registry.last_serial, incarnation)
+    registry = state.registry
     resolution = PolicyChange(
         len(registry.changes),
         ResolveConflict(),
         tuple(map(msgpack.encode, registry.branch_revocations.values())),
-        devices=encode_indexes(indexes) if indexes else b"",
-        incarnation=registry.allocate_serial() if indexes else 0,
+        incarnation=registry.allocate_serial(),
     )
     issue_change(state, lambda _: resolution, term)
 

@@ -75,6 +75,10 @@ class ChangeLog(ChangeChain):
         self.revoked_devices: set[int] = set()
         # By device index, the serial number of its last replacement or conflict resolution.
         self.incarnations: dict[int, int] = {}
+        # Epochs may have recorded another branch's incarnation for these indexes, and never lower
+        # one. So each gets at least the serial number of the newest conflict resolution.
+        self._contested_indexes: set[int] = set()
+        self._resolution_serial = 0
         self.directives: dict[int, LinkedDirective] = {}
         self.initial_devices: dict[str, tuple[int, int]] = {}
 
@@ -83,7 +87,10 @@ class ChangeLog(ChangeChain):
         for serials in self._issued_serials.values():
             serials.update(list_issued_serials(change))
         self.incarnations |= map_incarnations(change)
-        if isinstance(change, EnrollmentBatch):
+        if isinstance(change, PolicyChange) and change.incarnation:
+            self._resolution_serial = change.incarnation
+            self._raise_contested_incarnations()
+        elif isinstance(change, EnrollmentBatch):
             for spec in decode_specs(change):
                 self._record_owner(spec.index, change.device_nodes[spec.index])
         elif isinstance(change, Enrollment):
@@ -99,7 +106,10 @@ class ChangeLog(ChangeChain):
                 for sequence in range(fork_count, self.change_count)
             )
             self._issued_serials[fork_count] = set().union(*map(list_issued_serials, own_changes))
-        for change in split_change(open_change(revocation.signed_change, skip_verification), ""):
+        revoking_change = open_change(revocation.signed_change, skip_verification)
+        self._contested_indexes.update(map_incarnations(revoking_change))
+        self._raise_contested_incarnations()
+        for change in split_change(revoking_change, ""):
             if isinstance(change, DeviceRevocation) and change.index < limit:
                 self.revoked_devices.add(change.index)
             elif isinstance(change, CertificateRevocation):
@@ -110,6 +120,11 @@ class ChangeLog(ChangeChain):
                         index: max(change.minimum_serial, self.incarnations.get(index, 0))
                         for index in indexes
                     }
+
+    def _raise_contested_incarnations(self) -> None:
+        for index in self._contested_indexes:
+            if self.incarnations.get(index, 0) < self._resolution_serial:
+                self.incarnations[index] = self._resolution_serial
 
     def is_revoked(self, certificate: NodeCertificate) -> bool:
         return self.is_key_revoked(certificate.name, certificate.key_serial)

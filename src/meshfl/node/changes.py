@@ -124,7 +124,8 @@ class PolicyChange(BaseChange, frozen=True, tag="policy"):
     directive: Directive
     # With ResolveConflict, the encoded BranchRevocations that the operator knows.
     branch_revocations: tuple[bytes, ...] = ()
-    # With ResolveConflict, from encode_indexes: the indexes that get `incarnation`.
+    # With ResolveConflict: each index that another branch replaced gets `incarnation`. Release
+    # 0.4.0 listed the known ones in `devices`, from encode_indexes.
     devices: bytes = b""
     incarnation: int = 0
 
