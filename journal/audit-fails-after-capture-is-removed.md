@@ -9,7 +9,7 @@
 **Fix.** The successor of a captured process is exempt if each process that still captured was also replaced by one without a
 capture while it ran. A single node that restarts without `--capture` still gives exit 2.
 
-**Still open.** A further independent test crashed a node during that rolling restart. Only the direct successor of a captured process is
-exempt, so `audit` exits 2. No fix was tried. `test_a_crash_during_the_removal_of_captures_is_exempt` is an expected failure.
+**Second fix.** A crash during that rolling restart still gave exit 2, since only a direct successor was exempt. The rules now
+apply to a node's consecutive processes with, or without, a capture as one span.
 
 **Test.** `test_only_a_complete_rolling_restart_ends_the_capture` in `tests/checker/test_capture_coverage.py`.

@@ -74,11 +74,36 @@ def test_only_a_complete_rolling_restart_ends_the_capture(
     assert start_times == expected_start_times
 
 
-@pytest.mark.xfail(strict=True, reason="only the direct successor of a captured process is exempt")
-def test_a_crash_during_the_removal_of_captures_is_exempt(tmp_path):
-    crashed = [(10, 14, True), (15, 17, False), (18, 30, False)]
-    files = write_histories(tmp_path, [crashed, [(10, 20, True), (21, 30, False)]], [".jsonl"])
+@pytest.mark.parametrize(
+    ("first_node", "second_node"),
+    [
+        pytest.param(
+            [(10, 14, True), (15, 17, False), (18, 30, False)],
+            [(10, 20, True), (21, 30, False)],
+            id="after_its_restart",
+        ),
+        pytest.param(
+            [(10, 14, True), (15, 30, False)],
+            [(10, 16, True), (17, 20, True), (21, 30, False)],
+            id="before_its_restart",
+        ),
+    ],
+)
+def test_a_crash_during_the_removal_of_captures_is_exempt(tmp_path, first_node, second_node):
+    files = write_histories(tmp_path, [first_node, second_node], [".jsonl"])
     assert find_uncaptured_processes(files) == []
+
+
+def test_a_crash_during_the_addition_of_captures_is_exempt(tmp_path):
+    crashed = [(0, 12, False), (13, 15, False), (16, 30, True)]
+    files = write_histories(tmp_path, [crashed, [(0, 9, False), (10, 30, True)]], [".jsonl"])
+    assert find_uncaptured_processes(files) == []
+
+
+def test_a_crash_does_not_exempt_a_single_node_without_a_capture(tmp_path):
+    crashed = [(10, 14, True), (15, 17, False), (18, 30, False)]
+    files = write_histories(tmp_path, [crashed, [(10, 30, True)]], [".jsonl"])
+    assert [round(process.start_time) for process in find_uncaptured_processes(files)] == [15, 18]
 
 
 @pytest.mark.parametrize("content", [b"", b"a line of a rotated log\n"])

@@ -1,8 +1,8 @@
 """Finds the node processes and devices of an audited run whose messages are in no capture."""
 
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
-from itertools import pairwise
+from dataclasses import dataclass, replace
+from itertools import groupby, pairwise
 from pathlib import Path
 
 from meshfl.checker.capture import CAPTURE_SUFFIX
@@ -63,30 +63,30 @@ def find_uncaptured_processes(files: Sequence[Path]) -> list[RecordedProcess]:
     capture_files = {path.name for path in files if path.suffix == CAPTURE_SUFFIX}
     processes = read_distinct_processes(files)
     captured = [process for process in processes if process.capture_file in capture_files]
+    spans = merge_restarts(processes, capture_files)
+    captured_spans = {spans[process] for process in captured}
     captured_nodes = {process.node for process in captured}
     first_start_time = min((process.start_time for process in captured), default=0.0)
 
     def precedes_rolling_restart(process: RecordedProcess) -> bool:
         """A rolling restart adds --capture to one node after the other."""
-        is_earlier = process.start_time < first_start_time
+        is_earlier = spans[process].start_time < first_start_time
         return is_earlier and not process.capture_file and process.node in captured_nodes
 
-    # By captured process, the next process of its node, if that one has no --capture.
+    # By captured span, the next span of its node, if that one has no --capture.
     successors = {
-        process: successor
-        for process, successor in pairwise(processes)
-        if process.node == successor.node
-        and process.capture_file in capture_files
-        and not successor.capture_file
+        span: successor
+        for span, successor in pairwise(dict.fromkeys(spans.values()))
+        if span.node == successor.node and span in captured_spans and not successor.capture_file
     }
 
-    def follows_rolling_restart(process: RecordedProcess) -> bool:
-        """Each process that still captured at the start of `process` was replaced while it ran."""
-        return process in successors.values() and all(
+    def follows_rolling_restart(span: RecordedProcess) -> bool:
+        """Each node that still captured at the start of `span` stopped capturing during it."""
+        return span in successors.values() and all(
             other in successors
-            and other.start_time <= process.start_time
-            and successors[other].start_time <= process.end_time
-            for other in filter(process.overlaps_process, captured)
+            and other.start_time <= span.start_time
+            and successors[other].start_time <= span.end_time
+            for other in filter(span.overlaps_process, captured_spans)
         )
 
     return [
@@ -95,8 +95,24 @@ def find_uncaptured_processes(files: Sequence[Path]) -> list[RecordedProcess]:
         if process.capture_file not in capture_files
         and any(map(process.overlaps_process, captured))
         and not precedes_rolling_restart(process)
-        and not follows_rolling_restart(process)
+        and not follows_rolling_restart(spans[process])
     ]
+
+
+def merge_restarts(
+    processes: Sequence[RecordedProcess], capture_files: Collection[str]
+) -> dict[RecordedProcess, RecordedProcess]:
+    """Map each process to its *span*: its node's consecutive processes with or without a capture.
+
+    A restart that neither adds nor removes --capture, as after a crash, then changes nothing.
+    """
+    spans: dict[RecordedProcess, RecordedProcess] = {}
+    for _, group in groupby(
+        processes, lambda p: (p.node, bool(p.capture_file), p.capture_file in capture_files)
+    ):
+        members = list(group)
+        spans |= dict.fromkeys(members, replace(members[0], end_time=members[-1].end_time))
+    return spans
 
 
 def read_distinct_processes(files: Sequence[Path]) -> list[RecordedProcess]:
