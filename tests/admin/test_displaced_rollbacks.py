@@ -3,9 +3,11 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from meshfl.admin import recovered_models, recovered_policy
 from meshfl.admin.registry import Generation, SourceEpoch
+from meshfl.errors import InputError
 from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
 from meshfl.protocol.records import NO_EPOCH, ClusterEntry, Version, build_epoch
 from meshfl.protocol.settings import FleetSettings
@@ -27,11 +29,17 @@ def replace_stores(monkeypatch):
             SimpleNamespace(version=Version("c1", number, 1, key)) for number, key in store.items()
         ],
     )
-    monkeypatch.setattr(recovered_models, "archive", archive)
+    monkeypatch.setattr(recovered_models, "layout", archive)
     monkeypatch.setattr(recovered_models, "find_saved_model", find_model)
+    monkeypatch.setattr(recovered_models, "limit_models", limit_models)
     monkeypatch.setattr(
         recovered_models, "open_state_stores", lambda items: [(s, s.models) for s in items]
     )
+
+
+def limit_models(survivor, max_version):
+    versions = (v for v in survivor.models if max_version is None or v <= max_version)
+    return build_survivor(survivor.epoch.record.policy, *versions)
 
 
 def build_survivor(policy, *versions):
@@ -43,14 +51,17 @@ def build_survivor(policy, *versions):
 
 
 def apply_rollbacks(*outcomes):
-    """Return the directives, and the policies before the first and after each of `outcomes`."""
+    """Return the directives, and the policies before the first and after each of `outcomes`.
+
+    The head is at version 4 before the first rollback, and advances by 3 until the next.
+    """
     directives, policies = {}, [Policy()]
     for sequence, (version, is_committed) in enumerate(outcomes):
         rollback = Rollback("c1", version)
         directives[sequence] = linked = LinkedDirective(rollback, 0, b"%d" % sequence)
         policy = policies[-1].apply_directive(sequence, linked, SETTINGS, ["c1"], 9)
         if is_committed is not None:
-            policy = policy.finish_rollback(rollback, is_committed=is_committed)
+            policy = policy.finish_rollback(rollback, 4 + 3 * sequence, is_committed=is_committed)
         policies.append(policy)
     return directives, policies
 
@@ -87,7 +98,7 @@ def test_a_lost_head_is_not_replaced_by_a_withdrawn_model(
 
 def test_a_repeated_recovery_avoids_the_withdrawn_model_of_an_added_disk():
     directives, policies = apply_rollbacks((2, True))
-    policy, survivors = Policy(change_count=1), [build_survivor(policies[0], 2, 4)]
+    policy, survivors = replace(policies[1], rollbacks=()), [build_survivor(policies[0], 2, 4)]
     source = recovered_models.select_source(
         Version("gnew-1"), policy, survivors, [build_generation({})], directives
     )
@@ -109,15 +120,52 @@ def test_only_a_rollback_that_had_a_model_excludes_the_added_head(first_model, e
     assert recovered_models._find_origin(head, Policy(), survivors, generations) == expected_source
 
 
-@pytest.mark.xfail(strict=True, reason="a committed rollback whose repetition fails looks the same")
 def test_a_rollback_that_failed_twice_selects_no_model():
     directives, policies = apply_rollbacks((2, False), (2, False))
     survivors = [build_survivor(policies[0], 2, 3, 4), build_survivor(policies[-1])]
     assert recovered_models.select_source(HEAD, policies[-1], survivors, [], directives)[0] == 4
 
 
-@pytest.mark.xfail(strict=True, reason="journal/recover-takes-withdrawn-model-of-witness.md")
 def test_a_withdrawn_model_is_avoided_without_a_disk_from_before_the_rollback():
     directives, policies = apply_rollbacks((2, True))
     survivors = [build_survivor(policies[1], 2, 4)]
     assert recovered_models.select_source(HEAD, policies[1], survivors, [], directives) == (2, b"2")
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "versions", "expected_version"),
+    [
+        pytest.param([(2, True)], [1, 3, 4], 1, id="older_than_the_target"),
+        pytest.param([(2, True)], [3, 4], None, id="only_withdrawn"),
+        pytest.param([(2, True), (6, True)], [2, 4, 7], 2, id="withdrawn_by_the_first"),
+        pytest.param([(2, True), (4, True)], [2, 3, 6], 3, id="restored_by_the_second"),
+    ],
+)
+def test_a_lost_target_is_replaced_by_its_newest_ancestor(outcomes, versions, expected_version):
+    directives, policies = apply_rollbacks(*outcomes)
+    survivors = [build_survivor(policies[-1], *versions)]
+    source = recovered_models.select_source(HEAD, policies[-1], survivors, [], directives)
+    assert (source and source[0]) == expected_version
+
+
+def test_a_rollback_of_an_earlier_release_needs_the_head_or_the_operator():
+    directives, policies = apply_rollbacks((2, True))
+    policy = replace(policies[1], withdrawals=(), first_recorded_rollback=None)
+
+    def select_version(policy, *versions):
+        survivors = [build_survivor(policy, *versions)]
+        return recovered_models.select_source(HEAD, policy, survivors, [], directives)[0]
+
+    assert (select_version(policy, 4, 9), select_version(policy, 2)) == (9, 2)
+    with pytest.raises(InputError, match=r"version 4, .* --train-from c1=VERSION"):
+        select_version(policy, 2, 4)
+    assert select_version(replace(policy, rollbacks=(Rollback("c1", 4),)), 2, 4) == 4
+
+
+def test_a_rollback_that_a_recovery_took_withdraws_the_former_head():
+    generations = [build_generation({"c1": (2,)})]
+    assert recovered_models.list_taken_rollbacks("gnew-1", 9, generations) == []
+    withdrawals = recovered_models.list_taken_rollbacks("gnew-1", 2, generations)
+    policy, head = Policy(withdrawals=tuple(withdrawals)), Version("gnew-1", 22, 2, b"22")
+    survivors = [build_survivor(Policy(), 2, 9)]
+    assert recovered_models.select_source(head, policy, survivors, generations, {}) == (2, b"2")

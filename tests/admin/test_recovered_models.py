@@ -6,15 +6,18 @@ from collections import Counter
 import pytest
 
 from meshfl import api
+from meshfl.admin.survivors import read_newest_models
 from meshfl.archive.layout import (
     ARCHIVE_PREFIXES,
+    NAMED_PREFIX,
+    SAVED_PREFIX,
     build_version_name,
     read_model,
     read_newest_epoch,
 )
 from meshfl.errors import MeshflError
 from meshfl.node.storage.export import open_snapshot
-from meshfl.protocol.records import compute_hash
+from meshfl.protocol.records import NO_EPOCH, compute_hash
 from meshfl.storage.data_directory import STATE_FILE, read_identity
 from meshfl.storage.store import SqliteStore
 from tests.support.commands import run_command, run_json
@@ -257,8 +260,7 @@ def test_export_reports_the_last_round_that_a_recovery_lacks(create_fleet, tmp_p
     head, directory = read_head(fleet, 0), fleet.get_directory(0) / "data"
     # As on a disk that has committed the last versions, but not witnessed them.
     names = tuple(build_version_name(head.version + offset, head.cluster_id) for offset in (0, 1))
-    with SqliteStore(directory / STATE_FILE) as store:
-        store.write_batch({k: None for k, _ in store.scan_prefix(b"host/") if k.endswith(names)})
+    delete_rows(directory, lambda key: key.endswith(names))
     for _ in range(2):
         run_json("recover", "--state", fleet.state)
     expected = f"round {head.round}, the last of {head.cluster_id}, was not found"
@@ -294,3 +296,64 @@ def test_export_reports_the_last_round_that_only_a_rejoined_disk_knows(create_fl
     arguments = "export", "--cluster", head.cluster_id, "--output", tmp_path / "models"
     with pytest.raises(MeshflError, match=f"round {head.round}, the last of {head.cluster_id}"):
         run_command(*arguments, "--state", fleet.state)
+
+
+def delete_rows(directory, is_deleted):
+    with SqliteStore(directory / STATE_FILE) as store:
+        store.write_batch({key: None for key, _ in store.scan_prefix(b"host/") if is_deleted(key)})
+
+
+def test_a_disk_that_knows_a_rollback_supplies_no_withdrawn_model(create_fleet, monkeypatch):
+    fleet = create_fleet(6, 1)
+    fleet.start_all()
+    client, directory = fleet.get_client(0), fleet.get_directory(0) / "data"
+    first = wait_until(client.list_versions)[0]
+    post_next_reading(client, fleet.get_device_id(0))
+    wait_until(lambda: client.get_fleet().clusters[0].model_hash != first.model_hash)
+    wait_for_frozen_model(fleet, 0)
+    withdrawn = client.get_fleet().clusters[0]
+    api.roll_back_cluster(fleet.state, "c1", first.version)
+    fleet.stop_node(0)
+    # As on a disk that has witnessed no version since the rollback.
+    head = read_head(fleet, 0)
+    numbers = range(withdrawn.version + 1, head.version + 1)
+    delete_rows(
+        directory, lambda key: key.endswith(tuple(build_version_name(n, "c1") for n in numbers))
+    )
+    monkeypatch.setattr("meshfl.admin.recovered_models._find_head", lambda *_: None)
+    monkeypatch.setattr(
+        "meshfl.admin.survivors.read_newest_models",
+        lambda store, _, *limit: read_newest_models(store, NO_EPOCH, *limit),
+    )
+
+    def select_version(*options):
+        result = run_json("recover", "--state", fleet.state, "--dry-run", *options)
+        return result["clusters"][0]["source_version"]
+
+    assert select_version() == first.version
+    assert select_version("--train-from", f"c1={withdrawn.version}") == withdrawn.version
+    for value in (f"c1={head.version + 1}", f"c2={first.version}", "c1"):
+        with pytest.raises(api.InputError, match=f"--train-from {value}"):
+            select_version("--train-from", value)
+
+
+def test_versions_without_known_witnesses_outlast_disk_replacements_after_a_recovery(create_fleet):
+    fleet = create_fleet(9, 3)
+    fleet.start_all()
+    fleet.kill_nodes(0, 1, 2)
+    head = max((read_head(fleet, node) for node in range(3)), key=lambda head: head.version)
+    directories = [fleet.get_directory(node) / "data" for node in range(3)]
+    # As if the nodes had missed the announcement, and the witnesses' disks were lost.
+    name = build_version_name(head.version, head.cluster_id)
+    for directory in directories:
+        delete_rows(directory, (SAVED_PREFIX + name, NAMED_PREFIX + name).__contains__)
+    run_json("recover", "--state", fleet.state)
+    fleet.start_all()
+    for node, directory in enumerate(directories):
+        wait_until(lambda: all(fleet.get_client(n).is_ready() for n in range(3)))
+        fleet.stop_node(node)
+        shutil.rmtree(directory)
+        fleet.start_node(node)
+    selection = "--cluster", head.cluster_id, "--version", head.version
+    [saved] = run_json("export", "--url", fleet.get_entry(0).api_url, *selection)
+    assert saved["model_hash"] == head.model_hash.hex()

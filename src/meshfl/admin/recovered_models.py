@@ -1,11 +1,13 @@
 """Chooses the surviving model that each cluster of a new generation begins at."""
 
+import math
 from collections.abc import Iterator, Mapping, Sequence
 
 from meshfl.admin.registry import Generation, SourceEpoch
-from meshfl.admin.survivors import Survivor, find_saved_model, open_state_stores
+from meshfl.admin.survivors import Survivor, find_saved_model, limit_models, open_state_stores
 from meshfl.archive import layout
-from meshfl.protocol.policy import LinkedDirective, Policy, Rollback
+from meshfl.errors import InputError
+from meshfl.protocol.policy import LinkedDirective, Policy, Rollback, Withdrawal
 from meshfl.protocol.records import Version, get_cluster_number
 
 # A version number and its model.
@@ -34,82 +36,75 @@ def _list_sources(
     directives: Mapping[int, LinkedDirective],
 ) -> Iterator[Source | None]:
     """Yield the candidates in descending preference."""
+    # An earlier recovery may have lacked the disks that hold the model under a former identifier.
+    heads = [head, *(former for _, former in _list_former_heads(head, generations))]
     for item in reversed(policy.rollbacks):
-        if item.cluster_id == head.cluster_id and item.state == "pending":
-            yield _find_version(survivors, head.cluster_id, item.version)
+        if item.state == "pending" and any(item.cluster_id == h.cluster_id for h in heads):
+            yield _find_version(survivors, item.cluster_id, item.version)
     if head.round == 0:
         yield _find_origin(head, policy, survivors, generations)
-    yield _find_head(survivors, head)
-    for item in reversed(policy.rollbacks):
-        if item.cluster_id == head.cluster_id and item.state == "committed":
-            # The newest model of an older disk may be the one that the operator has withdrawn.
-            directive = Rollback(item.cluster_id, item.version)
-            sequences = [n for n, linked in directives.items() if linked.directive == directive]
-            sequence = max((n for n in sequences if n < policy.change_count), default=-1)
-            informed = [
-                survivor
-                for survivor in survivors
-                if item in (known := survivor.epoch.record.policy).rollbacks
-                and known.change_count > sequence
-            ]
-            yield _find_after_rollback(item, informed, survivors)
-    yield _find_unwithdrawn(head.cluster_id, policy, survivors, directives)
-    # An earlier recovery may have lacked the disks that hold the model under a former identifier.
-    for _, former in _list_former_heads(head, generations):
-        source = _find_head(survivors, former) or _find_unwithdrawn(
-            former.cluster_id, policy, survivors, directives
-        )
-        yield source if source and source[0] >= policy.min_version else None
+    for chain_head in heads:
+        source = _find_unwithdrawn(chain_head, policy, survivors)
+        if source and (chain_head is head or source[0] >= policy.min_version):
+            if source[0] < chain_head.version:
+                _check_recorded_rollbacks(chain_head.cluster_id, source[0], policy, directives)
+            yield source
 
 
 def _find_unwithdrawn(
-    cluster_id: str,
-    policy: Policy,
-    survivors: Sequence[Survivor],
-    directives: Mapping[int, LinkedDirective],
+    head: Version, policy: Policy, survivors: Sequence[Survivor]
 ) -> Source | None:
-    """Return the newest model, avoiding those that a signed rollback may have withdrawn.
+    """Return the newest model of the cluster that no rollback has withdrawn.
 
-    A later rollback erases the outcome of a finished one, which then counts as committed.
+    After a rollback from version 4 to version 2, the order is ..., 6, 5, 2, 1.
     """
-    rollbacks = {
-        sequence: linked.directive
-        for sequence, linked in directives.items()
-        if isinstance(linked.directive, Rollback) and linked.directive.cluster_id == cluster_id
-    }
-
-    def get_state(known: Policy, sequence: int) -> str:
-        if sequence >= known.change_count or not known.follows_chain(directives):
-            return "pending"
-        rollback = rollbacks[sequence]
-        if any(sequence < n < known.change_count and r == rollback for n, r in rollbacks.items()):
-            # `known` lists only the state of the repetition.
-            return "committed"
-        states = {(item.cluster_id, item.version): item.state for item in known.rollbacks}
-        return states.get((cluster_id, rollback.version), "committed")
-
-    for sequence in sorted(rollbacks, reverse=True):
-        states = [get_state(survivor.epoch.record.policy, sequence) for survivor in survivors]
-        if get_state(policy, sequence) == "committed" and "failed" not in states:
-            informed = [
-                s for s, state in zip(survivors, states, strict=True) if state == "committed"
-            ]
-            if source := _find_after_rollback(rollbacks[sequence], informed, survivors):
-                return source
-    return _find_newest(survivors, cluster_id)
+    source = _find_head(survivors, head) or _find_newest(survivors, head.cluster_id)
+    max_version = math.inf
+    for withdrawal in reversed(policy.withdrawals):
+        # A later rollback may have returned to a version from before this one.
+        is_ancestor = (
+            withdrawal.cluster_id == head.cluster_id and withdrawal.last_version < max_version
+        )
+        if is_ancestor and source and source[0] <= withdrawal.last_version:
+            max_version = withdrawal.target_version
+            if source[0] > max_version:
+                source = _find_newest(survivors, head.cluster_id, max_version)
+    return source
 
 
-def _find_after_rollback(
-    rollback: Rollback, informed: Sequence[Survivor], survivors: Sequence[Survivor]
-) -> Source | None:
-    """`informed` holds the `survivors` whose epoch follows the commit of `rollback`."""
-    newest = _find_newest(informed, rollback.cluster_id)
-    if newest:
-        # A witness keeps withdrawn models. Versions up to an older disk's epoch precede the commit.
-        first_informed_epoch = min(survivor.epoch.number for survivor in informed)
-        if not any(newest[0] <= s.epoch.number < first_informed_epoch for s in survivors):
-            return newest
-    return _find_version(survivors, rollback.cluster_id, rollback.version) or newest
+def _check_recorded_rollbacks(
+    cluster_id: str, version: int, policy: Policy, directives: Mapping[int, LinkedDirective]
+) -> None:
+    """Raise an InputError if a rollback of an earlier release may have withdrawn `version`."""
+    first_recorded = policy.first_recorded_rollback
+    for sequence, linked in directives.items():
+        if (
+            sequence < (policy.change_count if first_recorded is None else first_recorded)
+            and isinstance(rollback := linked.directive, Rollback)
+            and rollback.cluster_id == cluster_id
+            and rollback.version < version
+        ):
+            raise InputError(
+                f"the newest surviving model of {cluster_id} is version {version}, which the "
+                f"rollback to version {rollback.version} may have withdrawn: releases up to 0.4.0 "
+                f"did not record that; pass --train-from {cluster_id}=VERSION with this or another "
+                "version that `meshfl export --data-dir` lists"
+            )
+
+
+def list_taken_rollbacks(
+    cluster_id: str, source_version: int | None, generations: Sequence[Generation]
+) -> list[Withdrawal]:
+    """Return the withdrawal of a pending rollback whose target a recovery has selected."""
+    return [
+        Withdrawal(former_id, version, generations[-1].first_epoch)
+        for generation in generations
+        if generation.source
+        for former_id, versions in generation.source.rollback_versions.items()
+        for version in versions
+        if version == source_version
+        and get_cluster_number(former_id) == get_cluster_number(cluster_id)
+    ][:1]
 
 
 def _list_former_heads(
@@ -164,6 +159,8 @@ def _find_version(survivors: Sequence[Survivor], cluster_id: str, version: int) 
     return (version, model) if model else None
 
 
-def _find_newest(survivors: Sequence[Survivor], cluster_id: str) -> Source | None:
-    sources = (survivor.newest_models.get(cluster_id) for survivor in survivors)
+def _find_newest(
+    survivors: Sequence[Survivor], cluster_id: str, max_version: int | None = None
+) -> Source | None:
+    sources = (limit_models(s, max_version).newest_models.get(cluster_id) for s in survivors)
     return max(filter(None, sources), default=None)

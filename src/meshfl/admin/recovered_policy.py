@@ -2,8 +2,6 @@
 
 from collections.abc import Callable, Mapping
 
-from msgspec.structs import replace
-
 from meshfl.protocol.directive_targets import resolve_directive
 from meshfl.protocol.policy import LinkedDirective, Policy, SetFrozen
 from meshfl.protocol.records import Epoch
@@ -28,13 +26,7 @@ def recover_policy(
         policy = policy.apply_directive(
             sequence, renamed, settings, previous.cluster_indexes, first_epoch
         )
-    # A new rollback displaces a committed one, which still applies if no disk has the new model.
-    displaced = (
-        item
-        for item in previous.record.policy.rollbacks
-        if item.state == "committed" and item not in policy.rollbacks
-    )
-    return replace(policy, rollbacks=(*displaced, *policy.rollbacks))
+    return policy
 
 
 def list_rollback_versions(

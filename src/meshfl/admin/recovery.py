@@ -40,7 +40,7 @@ from meshfl.admin.generations import (
     write_generations,
 )
 from meshfl.admin.life_cycle import list_nodes_with_revoked_keys
-from meshfl.admin.recovered_models import format_cluster_prefix, select_source
+from meshfl.admin.recovered_models import format_cluster_prefix, list_taken_rollbacks, select_source
 from meshfl.admin.recovered_policy import list_rollback_versions, recover_policy
 from meshfl.admin.registry import Generation, OperatorState, SourceEpoch, open_operator_state
 from meshfl.admin.survivors import (
@@ -57,7 +57,7 @@ from meshfl.archive.wire.round_coverage import list_final_rounds
 from meshfl.clustering.partition import decode_partition, rename_clusters
 from meshfl.errors import InputError
 from meshfl.protocol.member_table import UNCOUNTED, UNKNOWN
-from meshfl.protocol.policy import Policy
+from meshfl.protocol.policy import Policy, Rollback
 from meshfl.protocol.records import (
     ClusterEntry,
     Epoch,
@@ -99,6 +99,7 @@ def recover_fleet(
     state_directory: Path,
     data_directories: Sequence[Path] = (),
     *,
+    source_versions: Mapping[str, int] = {},
     dry_run: bool = False,
     report_progress: Callable[[str], None] = lambda message: None,
 ) -> RecoveryResult:
@@ -106,6 +107,7 @@ def recover_fleet(
 
     The default is every node whose data directory in `state_directory` has been used. Other
     data directories in `state_directory` contribute their models and become replacements.
+    `source_versions` gives, by cluster identifier, the version to train from, as a rollback would.
     """
     with open_operator_state(state_directory) as operator, ExitStack() as locks:
         generations, change_count = read_generations(operator), -1
@@ -132,6 +134,8 @@ def recover_fleet(
         settings = operator.registry.nodes[0].config.settings
         find_model = partial(find_saved_model, survivors)
         policy = recover_policy(newest_epoch, directives, settings, first_epoch)
+        requested = tuple(Rollback(*item) for item in source_versions.items())
+        policy = replace(policy, rollbacks=policy.rollbacks + requested)
         targets = list_rollback_versions(policy, find_model)
         source = SourceEpoch(
             source_fleet_id, newest_epoch.number, newest_epoch.record.lineage, heads, targets
@@ -143,14 +147,25 @@ def recover_fleet(
         epoch, models, clusters = build_first_epoch(
             operator, generation, newest_epoch, policy, survivors, voters
         )
+        for item in requested:
+            if find_model(item.cluster_id, item.version) is None or not any(
+                cluster.source_version == item.version for cluster in clusters
+            ):
+                raise InputError(
+                    f"--train-from {item.cluster_id}={item.version}: no surviving disk has that "
+                    "version of a present cluster; list them with `meshfl export --data-dir`"
+                )
         if not dry_run:
+            specs = list_devices(operator, survivors)
             write_generations(operator)
             fleet_ids.append(generation.fleet_id)
             # A voter's store keeps the partition for the next run if this one is interrupted.
             for survivor in sorted(survivors, key=lambda survivor: survivor.node not in voters):
-                devices = voters.get(survivor.node, [])
+                devices, indexes = specs.get(survivor.node, []), voters.get(survivor.node, [])
                 discard_forked_chain(survivor, generations)
-                convert_directory(survivor, fleet_ids, operator.registry, devices, epoch, models)
+                convert_directory(
+                    survivor, fleet_ids, operator.registry, devices, indexes, epoch, models
+                )
                 report_progress(f"Converted {survivor.node}")
             write_fleet_id(operator, configs, generation.fleet_id)
     surviving_names = {survivor.node for survivor in survivors}
@@ -186,9 +201,10 @@ def rejoin_directories(state_directory: Path, data_directories: Sequence[Path]) 
         )
         survivors = [limit_models(s, find_max_valid_version(s, generations)) for s in survivors]
         configs = read_configs(operator, {survivor.node for survivor in survivors})
+        specs = list_devices(operator, survivors)
         for survivor in survivors:
             discard_forked_chain(survivor, generations)
-            convert_directory(survivor, fleet_ids, operator.registry)
+            convert_directory(survivor, fleet_ids, operator.registry, specs.get(survivor.node, []))
         write_configs(configs, fleet_ids[-1])
     return [survivor.node for survivor in survivors]
 
@@ -279,7 +295,12 @@ def build_first_epoch(
     exceptions = (
         c.cluster_id for c in clusters if c.previous_cluster_id in policy.freeze_exceptions
     )
-    policy = replace(policy, freeze_exceptions=tuple(exceptions), rollbacks=())
+    withdrawals = list(policy.withdrawals)
+    for cluster in clusters:
+        withdrawals += list_taken_rollbacks(cluster.cluster_id, cluster.source_version, generations)
+    policy = replace(
+        policy, freeze_exceptions=tuple(exceptions), rollbacks=(), withdrawals=tuple(withdrawals)
+    )
     epoch = build_epoch(
         generation.first_epoch,
         roster,

@@ -157,8 +157,10 @@ def read_rivals(store: Store) -> dict[Epoch, int]:
 
 def limit_models(survivor: Survivor, max_version: int | None) -> Survivor:
     """Return `survivor` with its newest models up to `max_version`, unless that is None."""
-    if max_version is None:
+    if max_version is None or max_version >= survivor.max_version:
         return survivor
+    if not survivor.newest_models:
+        return replace(survivor, max_version=max_version)
     with open_snapshot(survivor.data_directory) as store:
         models = read_newest_models(store, survivor.epoch, max_version)
     return replace(survivor, newest_models=models, max_version=max_version)
@@ -181,7 +183,9 @@ def read_newest_models(
 def find_saved_model(survivors: Sequence[Survivor], cluster_id: str, version: int) -> bytes | None:
     # A higher version than a survivor's newest one is superseded.
     holders = [s for s in survivors if s.newest_models.get(cluster_id, (0,))[0] >= version]
-    for _, store in open_state_stores(holders):
+    for survivor, store in open_state_stores(holders):
+        if (newest := survivor.newest_models.get(cluster_id)) and newest[0] == version:
+            return newest[1]
         for stored in layout.list_versions(store):
             is_requested = (stored.version.cluster_id, stored.version.version) == (
                 cluster_id,
@@ -240,11 +244,12 @@ def convert_directory(
     survivor: Survivor,
     fleet_ids: Sequence[str],
     registry: Registry,
+    devices: Sequence[DeviceSpec],
     voters: Sequence[int] = (),
     epoch: Epoch = NO_EPOCH,
     models: Sequence[bytes] = (),
 ) -> None:
-    """Give the stores to the last of `fleet_ids`. Devices other than `voters` become empty.
+    """Give the stores to the last of `fleet_ids`. `devices` other than `voters` become empty.
 
     A readings store that stayed on the device is converted by the node, from GENERATIONS_KEY.
     """
@@ -260,12 +265,26 @@ def convert_directory(
             batch = retire_protocol_state(store, (previous or identity).fleet_id)
             if file_name == STATE_FILE:
                 batch |= build_final_round_rows(find_unlisted_rounds(survivor, store, epoch))
+                batch |= name_holder(store, devices[0].device_id) if devices else {}
                 batch |= build_replacement_batch(store, signed_changes)
                 batch |= build_revocation_rows(registry.branch_revocations.values())
                 if (stored := read_stored_changes(store)) != signed_changes[: len(stored)]:
                     discarded = list_discarded_revocations(stored, signed_changes)
                     batch |= build_revocation_rows(discarded)
             store.write_batch(batch | rows)
+
+
+def name_holder(store: Store, device_id: str) -> dict[bytes, bytes]:
+    """Return the rows that make `device_id` a witness of each stored version that has none.
+
+    No later proposer certifies those versions, and only a witness's versions get further copies.
+    """
+    rows = {}
+    for stored in layout.list_versions(store):
+        name = layout.build_version_name(stored.version.version, stored.version.cluster_id)
+        if not stored.witnesses and store.read_value(layout.NAMED_PREFIX + name) is None:
+            rows[layout.NAMED_PREFIX + name] = layout.encode_witnesses((device_id,))
+    return rows
 
 
 def find_unlisted_rounds(survivor: Survivor, store: Store, first_epoch: Epoch) -> dict[str, int]:

@@ -26,6 +26,15 @@ def run_recover(
             "Default: those in the state directory.",
         ),
     ] = None,
+    source_options: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--train-from",
+            metavar="CLUSTER=VERSION",
+            help="The surviving version that a cluster continues from. Repeatable. "
+            "Default: the newest one that no rollback has withdrawn.",
+        ),
+    ] = None,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Print the result and change nothing.")
     ] = False,
@@ -43,8 +52,10 @@ def run_recover(
     from meshfl.admin.recovery import recover_fleet, rejoin_directories
 
     if rejoin:
-        if dry_run or not data_directories:
-            raise InputError("--rejoin needs at least one --data-dir, and excludes --dry-run")
+        if dry_run or source_options or not data_directories:
+            raise InputError(
+                "--rejoin needs at least one --data-dir, and excludes --dry-run and --train-from"
+            )
         names = rejoin_directories(state_directory, data_directories)
         if as_json:
             print_json({"rejoining_nodes": names})
@@ -55,6 +66,7 @@ def run_recover(
         result = recover_fleet(
             state_directory,
             data_directories or (),
+            source_versions=dict(map(parse_source_option, source_options or ())),
             dry_run=dry_run,
             report_progress=progress.update,
         )
@@ -66,6 +78,13 @@ def run_recover(
         print("Dry run: nothing was changed.")
     else:
         print(f"Every node needs its updated node.toml from {state_directory}.")
+
+
+def parse_source_option(text: str) -> tuple[str, int]:
+    cluster_id, _, version = text.rpartition("=")
+    if not (cluster_id and version.isdecimal()):
+        raise InputError(f"got --train-from {text}, expected CLUSTER=VERSION, such as c1=42")
+    return cluster_id, int(version)
 
 
 def print_result(result: "RecoveryResult") -> None:

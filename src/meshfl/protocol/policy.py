@@ -43,6 +43,14 @@ class Rollback(Struct, frozen=True, tag="rollback"):
     state: Literal["pending", "committed", "failed"] = "pending"
 
 
+class Withdrawal(Struct, frozen=True, array_like=True):
+    """A committed rollback, which withdrew the versions in (target_version, last_version]."""
+
+    cluster_id: str
+    target_version: int
+    last_version: int
+
+
 class StartFleet(Struct, frozen=True, tag="start"):
     """Lets the installed devices, over half of the first roster, decide epoch 1 by themselves."""
 
@@ -79,6 +87,11 @@ class Policy(Struct, frozen=True, array_like=True):
     # Those of the newest applied directive. Release 0.2 recorded no hash.
     chain_hash: bytes = b""
     term: int = 0
+    # In the order of their commits. `meshfl recover` selects no withdrawn version.
+    withdrawals: tuple[Withdrawal, ...] = ()
+    # `withdrawals` omits the rollbacks with a lower sequence number, or all if this is None.
+    # Releases up to 0.4.0 applied those.
+    first_recorded_rollback: int | None = None
 
     @property
     def position(self) -> tuple[int, int]:
@@ -146,6 +159,7 @@ class Policy(Struct, frozen=True, array_like=True):
                         is_frozen=False,
                         freeze_exceptions=(),
                         rollbacks=(),
+                        withdrawals=(),
                     )
             case SetFrozen(is_frozen, cluster_id):
                 if cluster_id is None:
@@ -160,11 +174,21 @@ class Policy(Struct, frozen=True, array_like=True):
                     if item.cluster_id != directive.cluster_id
                     or (item.state == "pending" and item != directive)
                 )
-                return replace(policy, rollbacks=(*earlier, directive))
+                first = self.first_recorded_rollback
+                return replace(
+                    policy,
+                    rollbacks=(*earlier, directive),
+                    first_recorded_rollback=sequence if first is None else min(first, sequence),
+                )
         return policy
 
-    def finish_rollback(self, rollback: Rollback, *, is_committed: bool) -> "Policy":
-        """Only a committed `rollback` cancels the earlier ones of its cluster."""
+    def finish_rollback(
+        self, rollback: Rollback, head_version: int, *, is_committed: bool
+    ) -> "Policy":
+        """Only a committed `rollback` cancels the earlier ones of its cluster.
+
+        `head_version` is the cluster's newest version before the commit.
+        """
         index = self.rollbacks.index(rollback)
         earlier = (
             item
@@ -172,7 +196,12 @@ class Policy(Struct, frozen=True, array_like=True):
             if item.cluster_id != rollback.cluster_id or not is_committed
         )
         finished = replace(rollback, state="committed" if is_committed else "failed")
-        return replace(self, rollbacks=(*earlier, finished, *self.rollbacks[index + 1 :]))
+        withdrawal = Withdrawal(rollback.cluster_id, rollback.version, head_version)
+        return replace(
+            self,
+            rollbacks=(*earlier, finished, *self.rollbacks[index + 1 :]),
+            withdrawals=(*self.withdrawals, withdrawal) if is_committed else self.withdrawals,
+        )
 
 
 DEFAULT_POLICY = Policy()
