@@ -9,9 +9,11 @@ import signal
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
+
+if TYPE_CHECKING:
+    from meshfl.node.assembly import Node
 
 SUMMARY = "Run one node in the foreground."
 CHURN_HELP = "Fraction of devices that leave per hour. One round stands for 15 minutes."
@@ -63,6 +65,7 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     _import_http_server()
     from meshfl.admin.settings import convert_values, find_current_run
+    from meshfl.launcher.pid_file import remove_pid, write_pid
     from meshfl.launcher.preloading import wait_for_start_request
     from meshfl.node import process
     from meshfl.node.history_file import get_history_path
@@ -88,11 +91,19 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
         "replay_steps": arguments.replay,
         "fault_control": arguments.fault_control,
     }
-    prepare_node = None
-    if any(faults.values()):
-        from meshfl.launcher.fault_control import install_faults
+    # As for a node of `up`, and for the command that `up` prints.
+    history_path = get_history_path(arguments.config)
+    has_pid_file = arguments.history is not None and arguments.history.resolve() == history_path
 
-        prepare_node = partial(install_faults, **faults)
+    def prepare_node(node: "Node") -> None:
+        """The node has locked its data directory, so no other process of it runs."""
+        if has_pid_file:
+            write_pid(history_path.parent, os.getpid())
+        if any(faults.values()):
+            from meshfl.launcher.fault_control import install_faults
+
+            install_faults(node, **faults)
+
     settings = {
         "round_interval_seconds": arguments.round_interval,
         "train_fraction": arguments.train_fraction,
@@ -107,6 +118,7 @@ def run_node(command_line: Sequence[str]) -> NoReturn:
         prepared_readings=wait_for_start_request(),
     )
     exit_code = process.run_node(options, prepare_node=prepare_node)
+    remove_pid(history_path.parent, os.getpid())
     for stream in filter(None, (sys.stdout, sys.stderr)):
         with suppress(OSError):
             stream.flush()

@@ -13,10 +13,10 @@ from meshfl.client.results import is_results_archive, read_results
 from meshfl.errors import InputError
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import CONFIG_FILE
-from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Vote
+from meshfl.protocol.history import Boot, Entry, Persist, Provision, Start, Stop, Traffic, Vote
 from meshfl.protocol.settings import FleetSettings
 from meshfl.readings.fleet import Fleet
-from meshfl.report.observer import RunObserver
+from meshfl.report.observer import SHUTDOWN_SECONDS, RunObserver
 from meshfl.report.served import ModelReader
 from meshfl.storage.data_directory import STATE_FILE
 
@@ -55,6 +55,7 @@ def load_run(fleet: Fleet, paths: Sequence[Path]) -> CollectedRun:
     data_directories = [path.parent for path in find_files(directories, STATE_FILE)]
     observer = observe_histories(fleet, list(histories.values()))
     observer.end_time = _select_end_time(end_times, histories.values())
+    _annotate_exits(observer, list(histories.values()))
     return CollectedRun(
         observer,
         _select_settings(settings, histories.values()),
@@ -103,6 +104,24 @@ def _mark_process_ends(history: list[Entry], observer: RunObserver) -> Iterator[
         if is_last and entry.node in observer.node_devices:
             time = entry.time + (FINAL_STOP_DELAY_SECONDS if following is None else 0.0)
             yield Entry(time, entry.node, observer.node_devices[entry.node].tolist(), Stop())
+
+
+def _annotate_exits(observer: RunObserver, histories: Sequence[list[Entry]]) -> None:
+    """Add an event for each process that ended before the run did."""
+    end_time = observer.end_time or max(h[-1].time for h in histories) - SHUTDOWN_SECONDS
+    for history in histories:
+        entries = [entry for entry in history if not isinstance(entry.event, Traffic)]
+        for entry, following in zip(entries, [*entries[1:], None], strict=True):
+            if isinstance(following.event, Boot) if following else entry.time < end_time:
+                node, has_stopped = entry.node, isinstance(entry.event, Stop)
+                text = f"{node} stopped" if has_stopped else f"{node} crashed, or its history ends"
+                if (
+                    not following
+                    and node in observer.node_devices
+                    and not observer.has_member(node)
+                ):
+                    text += "; its devices are revoked"
+                observer.add_annotation(text, entry.time)
 
 
 def _select_end_time(

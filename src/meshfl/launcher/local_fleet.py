@@ -18,6 +18,7 @@ from meshfl.launcher.external_nodes import ExternalNodes
 from meshfl.launcher.file_tail import LogTail
 from meshfl.launcher.history_tail import HistoryTail
 from meshfl.launcher.node_process import NodeProcess
+from meshfl.launcher.pid_file import read_pid, remove_pid
 from meshfl.launcher.preloading import PreloadedProcesses
 from meshfl.launcher.stored_models import StoredModels
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry, read_node_list
@@ -173,6 +174,7 @@ class LocalFleet:
         for name, path in self._current_history_paths.items():
             if path in ended_paths:
                 self.observer.stop_node(name)
+                remove_pid(path.parent, read_pid(path.parent))
                 self.add_annotation(f"{name}, which was started by hand, has ended")
         for path in started_paths:
             name = self._external_nodes.entries[path].name

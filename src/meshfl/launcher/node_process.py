@@ -15,13 +15,13 @@ from pathlib import Path
 import psutil
 
 from meshfl.launcher.fault_commands import FaultCommand, encode_command
+from meshfl.launcher.pid_file import read_pid, remove_pid, write_pid
 from meshfl.launcher.preloading import PreloadedProcesses, StartRequest
 from meshfl.node.config import DATA_DIRECTORY, NodeEntry
 from meshfl.node.history_file import get_history_path
 
-# In the node directory, and outside the data directory so that they outlast a replaced disk.
+# In the node directory, and outside the data directory so that it outlasts a replaced disk.
 LOG_FILE = "node.log"
-PID_FILE = "node.pid"
 
 
 def build_arguments(config_path: str, options: Sequence[str]) -> list[str]:
@@ -76,7 +76,7 @@ class NodeProcess:
                 )
         if self._process.stdin is not None:
             os.set_blocking(self._process.stdin.fileno(), False)
-        (self.directory / PID_FILE).write_text(f"{self._process.pid}\n")
+        write_pid(self.directory, self._process.pid)
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self._process is not None:
@@ -111,9 +111,9 @@ class NodeProcess:
             return None
         if self._process.stdin is not None:
             self._process.stdin.close()
+        remove_pid(self.directory, self._process.pid)
         self._process = None
         self._pending_commands.clear()
-        (self.directory / PID_FILE).unlink(missing_ok=True)
         return exit_code
 
     def wait_for_exit(self, timeout_seconds: float) -> int | None:
@@ -139,8 +139,10 @@ class NodeProcess:
 
     def find_orphan(self) -> psutil.Process | None:
         """Return this node's process if it outlived the launcher that started it."""
-        with suppress(FileNotFoundError, ValueError, psutil.Error):
-            process = psutil.Process(int((self.directory / PID_FILE).read_text()))
+        if (pid := read_pid(self.directory)) is None:
+            return None
+        with suppress(ValueError, psutil.Error):
+            process = psutil.Process(pid)
             # The identifier may have been reused, or the state directory copied.
             if {"meshfl", "node", str(self.history_path)} <= set(process.cmdline()):
                 return process

@@ -151,6 +151,15 @@ class RunObserver:
         present_count = self.connected_count + self._unobserved_count
         return self.connected_count > 0 and 2 * present_count > self.epochs.roster_size
 
+    def has_member(self, node: str) -> bool:
+        return bool((self._exclusions[self.node_devices[node]] & _REMOVED == 0).any())
+
+    def count_nodes(self) -> int:
+        """Count the nodes that host a member. Copies of a node have the same first device."""
+        return len(
+            {self.node_devices[node][0] for node in filter(self.has_member, self.node_devices)}
+        )
+
     def count_never_served(self) -> int:
         is_observed_member = self.is_member & ~self._is_unobserved
         return int(np.count_nonzero(self._served_positions[is_observed_member] < 0))

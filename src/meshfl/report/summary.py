@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -95,7 +96,7 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
     return {
         "format_version": REPORT_FORMAT_VERSION,
         "device_count": observer.member_count,
-        "node_count": len(observer.node_devices),
+        "node_count": observer.count_nodes(),
         "epoch": observer.epoch,
         "clusters": [
             {
@@ -139,7 +140,10 @@ def build_summary(observer: RunObserver, fleet: Fleet, settings: FleetSettings) 
             "mean": round(byte_rates.mean()),
             "max": round(byte_rates.max()),
         },
-        "events": [{"seconds": seconds, "text": text} for seconds, text in observer.annotations],
+        "events": [
+            {"seconds": seconds, "text": text}
+            for seconds, text in sorted(observer.annotations, key=itemgetter(0))
+        ],
         "error": dict.fromkeys(ERROR_NAMES),
         "load_error": None,
     }
