@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from msgspec.structs import replace
+from pyroaring import FrozenBitMap
 
 from meshfl.archive.holder_routes import HolderRoutes
 from meshfl.archive.missed_announcements import recover_announcement
@@ -72,6 +73,7 @@ from meshfl.protocol.workload import Platform
 # A match in the witness filter starts a pass only while at most this many devices of the roster
 # are expected to match by chance. Otherwise the device waits for a comparison.
 MAX_FALSE_POSITIVE_COUNT = 32
+_NO_DEVICES = FrozenBitMap()
 
 
 class RestoredReplica(Protocol):
@@ -96,7 +98,7 @@ class Restorer:
     """Decides when one boot of a device makes a pass, and answers the searches of others."""
 
     __slots__ = (
-        "_covered_revoked_count",
+        "_covered_revocations",
         "_device_id",
         "_filter",
         "_filter_requests",
@@ -170,9 +172,9 @@ class Restorer:
         # As of the newest comparison, which a new holder or a revocation can outdate.
         self._has_unreachable_rounds = self._is_comparison_outdated = False
         self._has_uncovered_revocation = False
-        # At the root: a revoked device took part in the newest comparison, and the number of
-        # revoked devices at the newest one that accounted for all rounds without any of them.
-        self._has_revoked_voters, self._covered_revoked_count = False, 0
+        # At the root: a revoked device took part in the newest comparison, and the revoked
+        # devices at the newest one that accounted for all rounds without any of them.
+        self._has_revoked_voters, self._covered_revocations = False, _NO_DEVICES
         # At the root: the newest comparison lacked a head, which may merely be uncertified.
         self._is_head_unreported = False
         # The requests for a comparison since the device last needed none.
@@ -194,7 +196,7 @@ class Restorer:
         it. So is each custodian until an epoch has committed the revocation, or without a proposer.
         """
         revoked, head = self._port.get_revoked_devices(), self._replica.head
-        if len(revoked) == self._covered_revoked_count or not head.record.clusters:
+        if revoked == self._covered_revocations or not head.record.clusters:
             return False
         if self._tree.is_root and self._has_quorum():
             is_uncovered = self._has_uncovered_revocation or self._has_unreachable_rounds
@@ -263,12 +265,12 @@ class Restorer:
             lacking = replace(lacking, has_unreachable_rounds=True)
             witness_filter = encode_filter(int.from_bytes(witness_filter) | ALL_OLDER_WITNESSES)
         self._has_revoked_voters = has_revoked_voters
-        revoked_count = len(self._port.get_revoked_devices())
+        revoked = self._port.get_revoked_devices()
         if has_revoked_voters or self._is_head_unreported:
             self._schedule_request()
         elif not lacking.has_unreachable_rounds:
-            self._covered_revoked_count = revoked_count
-        if revoked_count != self._covered_revoked_count:
+            self._covered_revocations = FrozenBitMap(revoked)
+        if revoked != self._covered_revocations:
             lacking = replace(lacking, has_uncovered_revocation=True)
         if has_all_voters or has_field_links:
             self.routes.finish_settling()
