@@ -349,25 +349,23 @@ async def test_a_concurrent_backfill_after_a_correction_hides_no_reading(tmp_pat
         assert get_newest_timestamp(node) == START
 
 
-@pytest.mark.xfail(strict=True, reason="a corrected clock has the same input")
-@pytest.mark.parametrize("delay_seconds", [0, 7800])
 @run_async
-async def test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading(
-    tmp_path, monkeypatch, delay_seconds
+async def test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction(
+    tmp_path, monkeypatch
 ):
-    now, end = START + DAY, START + 4 * DAY
-    monkeypatch.setattr("time.time", lambda: end)
+    """A limit in docs/guarantees.md: the later readings are reported, and return with the clock."""
+    now = end = START + 4 * DAY
+    monkeypatch.setattr("time.time", lambda: now)
     async with ReadingNode(tmp_path / "store") as node:
         await node.post_readings(1, range(START, end + 1, 900), np.ones(385))
-        monkeypatch.setattr("time.time", lambda: now)
-        for timestamp in (now - 900, now):
-            await node.post_readings(1, [timestamp], [2])
-        now += delay_seconds - 1
-        get_newest_timestamp(node)
-        now += 1
-        assert get_newest_timestamp(node) == end
+        now = START + DAY
+        await node.post_readings(1, [now], [2])
+        assert (get_newest_timestamp(node), node.buffer.outlying_posts) == (now, {1: end})
     async with ReadingNode(tmp_path / "store") as node:
-        assert get_newest_timestamp(node) == end
+        assert (get_newest_timestamp(node), node.buffer.outlying_posts) == (now, {1: end})
+        now = end
+        assert (get_newest_timestamp(node), node.buffer.outlying_posts) == (end, {})
+        assert node.buffer.get_window(1).values.tolist() == [1] * 96 + [2] + [1] * 288
 
 
 @pytest.mark.parametrize("post_count", [1, 2])
@@ -456,11 +454,16 @@ async def test_a_corrected_history_file_sets_future_posts_aside(
     await correct_future_file(tmp_path, monkeypatch, timestamps, skew_seconds)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow clock stores the same")
 @run_async
 async def test_future_posts_without_a_gap_are_set_aside(tmp_path, monkeypatch):
     timestamps = range(FIRST_TIMESTAMP, FIRST_TIMESTAMP + 3 * DAY, 900)
     await correct_future_file(tmp_path, monkeypatch, timestamps)
+    async with ReadingNode(tmp_path / "store") as node:
+        for timestamp in range(FIRST_TIMESTAMP + 900, FIRST_TIMESTAMP + 10 * DAY, 13 * 900):
+            # The sensor's clock is a minute ahead.
+            monkeypatch.setattr("time.time", lambda now=timestamp - 60: now)
+            await node.post_readings(0, [timestamp], [2])
+            assert get_newest_timestamp(node, 0) == timestamp
 
 
 @run_async
@@ -485,9 +488,11 @@ async def test_a_file_that_is_corrected_hours_later_sets_future_posts_aside(tmp_
         assert get_newest_timestamp(node, 0) == now
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a post stores the correction")
 @run_async
-async def test_a_corrected_file_is_remembered_without_a_post(tmp_path, monkeypatch):
+async def test_a_corrected_file_that_regains_its_end_counts_as_the_former_one(
+    tmp_path, monkeypatch
+):
+    """A limit in docs/guarantees.md: the future post is used until the device posts again."""
     now = FIRST_TIMESTAMP
     monkeypatch.setattr("time.time", lambda: now)
     later_history = Series(FIRST_TIMESTAMP // 900 - 768, HISTORIES[0].values)
@@ -499,7 +504,9 @@ async def test_a_corrected_file_is_remembered_without_a_post(tmp_path, monkeypat
     now += 2 * DAY
     monkeypatch.setitem(globals(), "HISTORIES", [later_history, *HISTORIES[1:]])
     async with ReadingNode(tmp_path / "store") as node:
-        assert get_newest_timestamp(node, 0) == now - 900
+        assert get_newest_timestamp(node, 0) == FIRST_TIMESTAMP + 5 * DAY
+        await node.post_readings(0, [now], [2])
+        assert get_newest_timestamp(node, 0) == now
 
 
 @run_async

@@ -39,6 +39,8 @@ Entries = NDArray[np.void]
 MAX_CHUNK_READINGS = 960
 # `clock_bound` lies this far after the time of its write. A smaller step back can go unnoticed.
 CLOCK_BOUND_SECONDS = 60
+# A history file that ends in the future admits posts up to this long after its end.
+ADMITTED_SECONDS = 7 * 86_400
 
 _JOURNAL_KEY = struct.Struct(">cQ")
 _CHUNK_KEY = struct.Struct(">cIQ")
@@ -62,9 +64,9 @@ class RowReader(Protocol):
 
 
 class ClockCorrection(NamedTuple):
-    """Records that a device has followed the node's clock back in time."""
+    """Records that a device has followed the node's clock, behind its own logged readings."""
 
-    # It applies until the clock passes this bound again.
+    # It applies until the clock passes this bound, which none of those readings lies far beyond.
     clock_bound: int
     # The newest reading that the device has posted since.
     newest_us: int
@@ -108,7 +110,7 @@ class ReadingLog:
 
     def get_clock_correction(self, device: int) -> ClockCorrection | None:
         correction = self._clock_corrections.get(self._get_slot(device))
-        return correction if correction and correction.clock_bound == self.clock_bound else None
+        return correction if correction and correction.clock_bound >= self.clock_bound else None
 
     def build_correction_row(
         self, device: int, newest_us: int, kept_stop_us: int
@@ -118,12 +120,11 @@ class ReadingLog:
         earlier = self._submitted_newest_us.get(slot, 0), correction.newest_us if correction else 0
         newest_us = max([newest_us, *(value for value in earlier if value < kept_stop_us)])
         self._submitted_newest_us[slot] = newest_us
-        value = _CORRECTION_FORMAT.pack(int(self.clock_bound), newest_us)
+        bound = max(
+            int(self.clock_bound), self.get_admitting_history_end(device) + ADMITTED_SECONDS
+        )
+        value = _CORRECTION_FORMAT.pack(bound, newest_us)
         return {_CLOCK_KEY + slot.to_bytes(4): value}
-
-    @property
-    def has_admission_rows(self) -> bool:
-        return bool(self._admitting_history_ends)
 
     def get_admitting_history_end(self, device: int) -> int:
         return self._admitting_history_ends.get(self._get_slot(device), 0)

@@ -2,9 +2,9 @@
 
 A logged reading lies in the future if the clock was set back, or if a history file that ended in
 the future admitted it. Either that clock or file has been corrected, or the clock is wrong now. Two
-facts each show a correction: the device has posted a new, current load since the clock was set
-back, or its readings jump from the past to the future. Each device decides by its own readings, so
-that no post hides those of another.
+facts each show a correction: the device posts a new, current load while no file ends in the future,
+or its readings jump from the past to the future. Each device decides by its own readings, so that
+no post hides those of another.
 """
 
 from collections.abc import Callable
@@ -12,6 +12,7 @@ from collections.abc import Callable
 import numpy as np
 
 from meshfl.readings.log import (
+    ADMITTED_SECONDS,
     CLOCK_BOUND_SECONDS,
     READING_TYPE,
     Entries,
@@ -23,7 +24,7 @@ from meshfl.readings.log import (
 )
 from meshfl.readings.outliers import MAX_CLOCK_SKEW_SECONDS, MIN_PLAUSIBLE_TIMESTAMP
 from meshfl.readings.posted import MAX_TIMESTAMP_US, MICROSECONDS_PER_SECOND
-from meshfl.readings.series import DAY_SECONDS, MAX_TIMESTAMP
+from meshfl.readings.series import MAX_TIMESTAMP
 
 
 def compute_usable_range(history_end: int, now: float) -> range:
@@ -31,7 +32,7 @@ def compute_usable_range(history_end: int, now: float) -> range:
     first, last = MIN_PLAUSIBLE_TIMESTAMP, min(now + MAX_CLOCK_SKEW_SECONDS, MAX_TIMESTAMP)
     # A history that ends outside this range shows that the device has its own time scale.
     if history_end > last:
-        last = history_end + 7 * DAY_SECONDS
+        last = history_end + ADMITTED_SECONDS
     elif 0 <= history_end < first:
         first = 0
     # The timestamp 0 stands for all before 1970.
@@ -62,6 +63,7 @@ def find_logged_range(
 
     gap_start_us = now_us
     if not is_set_back:
+        # Release 0.4 stored 0 for a file that it knew to be corrected.
         is_same_file = 0 < log.get_admitting_history_end(device) <= history_end
         if is_same_file or accepted == usable or not has_reading(usable.stop, accepted.stop):
             return accepted
@@ -74,50 +76,31 @@ def find_logged_range(
     return accepted
 
 
-def build_admission_rows(
+def build_clock_rows(
     log: ReadingLog,
     entries: Entries,
     get_history_end: Callable[[int], int],
     step_seconds: int,
     now: float,
 ) -> dict[bytes, bytes]:
-    """Return a row for each device whose `entries` only a history that ends after `now` admits.
-
-    A new, current load shows that the history was wrong and not the clock, and resets the row.
-    """
-    limit, current = now + MAX_CLOCK_SKEW_SECONDS, _compute_current_range(step_seconds, now)
-    loads = entries[~np.isnan(entries["load_kw"])]
-    rows: dict[bytes, bytes] = {}
-    for device, records in split_entries(loads) if log.has_admission_rows else ():
-        readings = np.frombuffer(records, READING_TYPE)
-        if log.get_admitting_history_end(device) and _follows_clock(
-            log, device, readings, current, now
-        ):
-            rows |= log.build_admission_row(device, 0)
-    for device in set(loads["device"][loads["timestamp_us"] >= current.stop].tolist()):
-        if (history_end := get_history_end(device)) > limit:
-            rows |= log.build_admission_row(device, int(history_end))
-    return rows
-
-
-def _compute_current_range(step_seconds: int, now: float) -> range:
-    return range(
-        int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
-        int((now + MAX_CLOCK_SKEW_SECONDS) * MICROSECONDS_PER_SECOND) + 1,
-    )
-
-
-def build_clock_rows(
-    log: ReadingLog, entries: Entries, step_seconds: int, now: float
-) -> dict[bytes, bytes]:
-    """Return the rows on the clock that must be stored with `entries` at `now`."""
-    if now > log.clock_bound:
-        return build_clock_row(now)
-    rows: dict[bytes, bytes] = {}
+    """Return the rows on the clock and the history files to store with `entries` at `now`."""
+    rows = build_clock_row(now) if now > log.clock_bound else {}
     is_set_back = now < log.clock_bound - CLOCK_BOUND_SECONDS
-    current = _compute_current_range(step_seconds, now)
-    for device, records in split_entries(entries[~np.isnan(entries["load_kw"])]):
-        if not ((correction := log.get_clock_correction(device)) or is_set_back):
+    limit = now + MAX_CLOCK_SKEW_SECONDS
+    current = range(
+        int((now - MAX_CLOCK_SKEW_SECONDS - step_seconds) * MICROSECONDS_PER_SECOND),
+        int(limit * MICROSECONDS_PER_SECOND) + 1,
+    )
+    loads = entries[~np.isnan(entries["load_kw"])]
+    for device, records in split_entries(loads):
+        correction = log.get_clock_correction(device)
+        is_file_outdated = (
+            MIN_PLAUSIBLE_TIMESTAMP
+            <= now
+            < log.get_admitting_history_end(device) + ADMITTED_SECONDS
+            and get_history_end(device) <= limit
+        )
+        if not (correction or is_set_back or is_file_outdated):
             continue
         readings = np.frombuffer(records, READING_TYPE)
         newest_us = int(readings["timestamp_us"].max())
@@ -125,6 +108,9 @@ def build_clock_rows(
             rows |= log.build_correction_row(device, newest_us, current.stop)
         elif correction:
             rows |= log.build_correction_row(device, newest_us, MAX_TIMESTAMP_US)
+    for device in set(loads["device"][loads["timestamp_us"] >= current.stop].tolist()):
+        if (history_end := get_history_end(device)) > limit:
+            rows |= log.build_admission_row(device, int(history_end))
     return rows
 
 

@@ -9,7 +9,7 @@ from meshfl.errors import CorruptStoreError, StorageError
 from meshfl.node.event_loop import yield_until_idle
 from meshfl.readings.buffer import ReadingBuffer
 from meshfl.readings.log import Entries, ReadingLog, build_journal_key
-from meshfl.readings.post_dates import build_admission_rows, build_clock_rows
+from meshfl.readings.post_dates import build_clock_rows
 from meshfl.storage.store_writer import StoreWriter
 
 # A compaction rewrites one chunk per device. It starts at this many pending readings per device,
@@ -60,8 +60,7 @@ class ReadingWriter:
     async def _store_entries(self, entries: Entries, now: float) -> None:
         if self._count_excess_readings() > MAX_BACKLOG_READINGS:
             await self.wait_for_compaction()
-        clock_rows = build_clock_rows(self._log, entries, self._buffer.step_seconds, now)
-        clock_rows |= build_admission_rows(
+        clock_rows = build_clock_rows(
             self._log, entries, self._buffer.get_history_end, self._buffer.step_seconds, now
         )
         journal_entries = self._log.build_journal_entries(entries)
