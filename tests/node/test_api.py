@@ -1,16 +1,21 @@
 import hashlib
 import json
+import math
 import random
 import shutil
 import socket
 from contextlib import closing, suppress
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from meshfl.client.node import NodeClient, NodeError
-from meshfl.client.schema import DeviceReading, ReadingReceipt
+from meshfl.client.openapi import OPERATIONS
+from meshfl.client.schema import DeviceReading, Reading, ReadingReceipt
+from meshfl.errors import InputError
 from meshfl.node.addresses import parse_address
 from meshfl.node.config import read_config, write_config
 from tests.support.process_fleet import ProcessFleet
@@ -143,10 +148,75 @@ def test_invalid_readings_are_refused_without_an_echo(fleet, body):
         ("/v1/models/" + "0" * 64, 404),
         ("/v1/models/not-a-hash", 404),
         ("/v1/versions?limit=-1", 400),
+        ("/v1/versions?limit=1&limit=2", 400),
+        ("/v1/versions?Limit=1", 400),
+        (f"/v1/fleet/versions/c1/{2**53 - 1}/model", 404),
+        (f"/v1/fleet/versions/c1/{2**53}/model", 400),
+        (f"/v1/fleet/versions/c1/{2**64}/model", 400),
+        (f"/v1/fleet/versions?max_version={2**53}", 400),
+        ("/v1/fleet/versions/%ed%a0%80%00/1/model", 404),
     ],
 )
 def test_invalid_paths_are_refused(fleet, path, status):
     assert get_error(fleet.get_client(0).send_request, "GET", path).status == status
+
+
+@pytest.mark.parametrize("operation", OPERATIONS, ids=lambda operation: operation.operation_id)
+def test_every_route_refuses_an_unknown_parameter(fleet, operation):
+    values = {"id": fleet.get_device_id(0), "model_hash": "0" * 64, "cluster_id": "c", "version": 1}
+    path = operation.path.format(**values) + "?percentile=99"
+    method, body = ("POST", b"[]") if operation.request else ("GET", None)
+    error = get_error(fleet.get_client(0).send_request, method, path, body)
+    assert error.status == 400 and "'percentile'" in error.cause
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        b"/v1/fleet/versions/\xff/1/model",
+        b"/v1/fleet/versions?cluster_id=\xff",
+        b"/v1/versions?cluster_id=\xed\xa0\x80",
+    ],
+)
+def test_a_target_that_is_not_text_is_refused(fleet, target):
+    assert b" 400 " in send_bytes(fleet, b"GET %b HTTP/1.1\r\nHost: localhost\r\n\r\n" % target)
+
+
+@pytest.mark.parametrize(
+    ("host", "status"),
+    [
+        *[(host, 200) for host in ("LocalHost:80", "127.0.0.1", "[::1]:8000", "upstream")],
+        *[(host, 403) for host in ("site.example", "localhost.site.example:80", "site:8000")],
+        *[(host, 403) for host in ("127.0.0.1.site.example", "a@localhost", "0.0.0.0", "[::1")],
+    ],
+)
+def test_loopback_refuses_a_foreign_host_header(fleet, host, status):
+    response = send_bytes(fleet, f"GET /v1/devices HTTP/1.1\r\nHost: {host}\r\n\r\n".encode())
+    assert response.startswith(b"HTTP/1.1 %d " % status)
+
+
+@pytest.mark.parametrize(
+    "load",
+    [
+        *(math.nan, math.inf, -math.inf, Decimal("NaN"), Decimal("Infinity")),
+        *(np.float64("nan"), np.float32("inf"), np.float16("nan"), np.ma.masked, np.array(np.nan)),
+    ],
+    ids=repr,
+)
+def test_the_client_sends_no_load_that_is_not_finite(fleet, load):
+    client, device_id = fleet.get_client(0), fleet.get_device_id(0)
+    timestamp = client.get_forecast(device_id).timestamps[0]
+    client.post_readings(device_id, [Reading(timestamp, 1.0)])
+    for post in (
+        lambda: client.post_readings(device_id, iter([Reading(timestamp, load)])),
+        lambda: client.post_readings(device_id, [{"timestamp": timestamp, "load_kw": load}]),
+        lambda: client.post_node_readings([DeviceReading(device_id, timestamp, load)]),
+    ):
+        with pytest.raises(InputError):
+            post()
+    assert client.get_forecast(device_id).origin == timestamp
+    client.post_readings(device_id, [Reading(timestamp, None)])
+    assert client.get_forecast(device_id).origin < timestamp
 
 
 def test_malformed_requests_cost_only_their_connection(fleet):

@@ -1,11 +1,12 @@
 """A typed, blocking client of one node's HTTP API."""
 
 import ipaddress
+import math
 import random
 import ssl
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import closing, suppress
 from datetime import datetime
 from functools import lru_cache
@@ -133,6 +134,30 @@ def convert_reading_field(value: object) -> float | str:
     )
 
 
+def _get_load(reading: object) -> object:
+    if isinstance(reading, Mapping):
+        return reading.get("load_kw")
+    return getattr(reading, "load_kw", None)
+
+
+def encode_readings(readings: Iterable[Reading | DeviceReading]) -> bytes:
+    """Refuse a load that is not finite: msgspec encodes it as null, which withdraws a reading."""
+    encoder = msgspec.json.Encoder(enc_hook=convert_reading_field, decimal_format="number")
+    readings = list(readings)
+    try:
+        body = encoder.encode(readings)
+    except (ValueError, OverflowError) as error:
+        raise InputError(f"a reading cannot be encoded, and nothing was sent: {error}") from None
+    for index, reading in enumerate(readings if b"null" in body else ()):
+        load = _get_load(reading)
+        if load is not None and encoder.encode(load) == b"null":
+            raise InputError(
+                f"load_kw at index {index} is {load}, and nothing was sent; omit the reading of a "
+                "gap, or pass None to withdraw the load of that timestamp"
+            )
+    return body
+
+
 def build_device_path(device_id: str) -> str:
     return f"/v1/devices/{quote(device_id, safe='')}"
 
@@ -160,6 +185,8 @@ class NodeClient:
         write_token_file: Path | str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
+        if not 0 < timeout_seconds < math.inf:
+            raise InputError(f"timeout_seconds must be positive and finite, not {timeout_seconds}")
         self.url = url.rstrip("/")
         self.name = name or self.url
         self.timeout_seconds = timeout_seconds
@@ -323,9 +350,7 @@ class NodeClient:
     def _send_readings(
         self, path: str, readings: Iterable[Reading | DeviceReading]
     ) -> ReadingReceipt:
-        encoder = msgspec.json.Encoder(enc_hook=convert_reading_field, decimal_format="number")
-        body = encoder.encode(list(readings))
-        return self._request_json("POST", path, ReadingReceipt, body)
+        return self._request_json("POST", path, ReadingReceipt, encode_readings(readings))
 
     def _get_json(self, path: str, body_type: type[Body]) -> Body:
         return self._request_json("GET", path, body_type)

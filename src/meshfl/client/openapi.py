@@ -8,11 +8,13 @@ from typing import Any
 
 import msgspec
 
+from meshfl.archive.wire.messages import MAX_VERSION
 from meshfl.client import schema
 
 API_VERSION = "1"
 BINARY = "application/octet-stream"
 TEXT = "text/plain"
+VERSION_SCHEMA = {"type": "integer", "minimum": 0, "maximum": MAX_VERSION}
 
 
 @dataclass(frozen=True)
@@ -38,8 +40,8 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
     "start": ("Sequence number of the first change", {"type": "integer", "minimum": 0}),
     "cluster_id": ("Return only the versions of this cluster", {"type": "string"}),
-    "version": ("Version number", {"type": "integer", "minimum": 0}),
-    "max_version": ("Return no version above this number", {"type": "integer", "minimum": 0}),
+    "version": ("Version number", VERSION_SCHEMA),
+    "max_version": ("Return no version above this number", VERSION_SCHEMA),
     "newest_only": ("Return one version per cluster", {"type": "boolean", "default": False}),
     "include_unsaved": (
         "Add committed versions that this node does not know to be saved",
@@ -47,16 +49,16 @@ PARAMETERS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
 }
 UNKNOWN_DEVICE = {404: "The device is not on this node"}
-INVALID_QUERY = {400: "A query parameter is invalid"}
 MESH_QUERY_ERRORS = {503: "No device of the node runs, or the witnesses did not answer in time"}
 OVERLOAD_ERROR = "With Retry-After: the node is overloaded, and the request had no effect"
 COMMON_ERRORS = {
+    400: "A parameter is invalid, unknown or repeated",
     401: "The API does not listen on loopback, and the token is missing or wrong",
-    403: "The token does not permit this request",
+    403: "The token does not permit this request, or the Host header on loopback is foreign",
 }
 POST_ERRORS = {
-    400: "The body is invalid",
-    403: "The token does not permit this request, or it has an Origin header",
+    400: "The body is invalid, or the URL has a query",
+    403: f"{COMMON_ERRORS[403]}, or the request has an Origin header",
     413: "The body is too large",
     503: "The disk is full or failing; repeat the request later",
 }
@@ -67,7 +69,6 @@ OPERATIONS = (
         "/v1/summary",
         "This node's devices, grouped by status",
         schema.NodeSummary,
-        INVALID_QUERY,
         query=("devices",),
     ),
     Operation("listDevices", "/v1/devices", "This node's devices", list[schema.DeviceInfo]),
@@ -113,7 +114,6 @@ OPERATIONS = (
         "/v1/versions",
         "Saved versions on this node, oldest first",
         list[schema.SavedVersion],
-        INVALID_QUERY,
         query=("limit", "include_unsaved", "cluster_id", "max_version", "newest_only"),
     ),
     Operation(
@@ -121,7 +121,7 @@ OPERATIONS = (
         "/v1/fleet/versions",
         "Each cluster's newest versions, up to 128, on the witnesses that the mesh reaches",
         list[schema.SavedVersion],
-        INVALID_QUERY | MESH_QUERY_ERRORS,
+        MESH_QUERY_ERRORS,
         query=("limit", "cluster_id", "max_version"),
     ),
     Operation(
@@ -143,7 +143,6 @@ OPERATIONS = (
         "/v1/change-log",
         "The signed changes on this node",
         schema.ChangePage,
-        INVALID_QUERY,
         query=("start", "limit"),
     ),
     Operation(

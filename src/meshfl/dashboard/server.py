@@ -7,9 +7,9 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from meshfl.client.node import is_loopback
 from meshfl.dashboard.monitor import FleetMonitor
 from meshfl.errors import InputError
+from meshfl.node.http.host_header import check_host_header
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 MONITOR = web.AppKey("monitor", FleetMonitor)
@@ -25,9 +25,7 @@ routes.static("/static", STATIC_DIRECTORY)
 
 @web.middleware
 async def restrict_access(request: web.Request, handler: Handler) -> web.StreamResponse:
-    # Another Host value means that a foreign site resolves to this address (DNS rebinding).
-    if not is_loopback(request.url.host or ""):
-        raise web.HTTPForbidden(text="the Host header must be localhost or a loopback address")
+    check_host_header(request)
     response = await handler(request)
     response.headers.update(RESPONSE_HEADERS)
     return response

@@ -1,7 +1,7 @@
 """Request parsing and response encoding, shared by the HTTP handlers."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from http import HTTPStatus
 from typing import TypeVar
@@ -116,6 +116,20 @@ def decode_body(body: bytearray, body_type: type[T], expected: str) -> T:
         raise InputError(f"{error}; expected {expected}") from None
     except (UnicodeDecodeError, RecursionError):
         raise InputError(f"the body is not valid JSON; expected {expected}") from None
+
+
+def check_target(request: web.Request, names: Sequence[str]) -> None:
+    """Refuse a target that is not text, and a query parameter that would have no effect."""
+    try:
+        request.raw_path.encode()
+    except UnicodeEncodeError:
+        raise InputError("the URL is not UTF-8 text; percent-encode it") from None
+    for name in request.query:
+        if name not in names:
+            expected = f"only {', '.join(names)}" if names else "none"
+            raise InputError(f"unknown query parameter {name[:64]!r}; this route takes {expected}")
+        if len(request.query.getall(name)) > 1:
+            raise InputError(f"query parameter {name!r} is repeated; give it once")
 
 
 def parse_query(request: web.Request, query_type: type[T]) -> T:

@@ -18,7 +18,7 @@ from meshfl.archive.wire.messages import (
     VersionQuery,
 )
 from meshfl.client.schema import SavedVersion
-from meshfl.errors import CorruptStoreError
+from meshfl.errors import CorruptStoreError, InputError
 from meshfl.node.assembly import Node
 from meshfl.node.http.requests import build_json, parse_query
 from meshfl.node.request_gate import RequestGate
@@ -55,7 +55,7 @@ class VersionHandlers:
         self._model_semaphore = asyncio.Semaphore(MAX_MESH_QUERY_COUNT)
 
     def build_routes(self) -> list[web.RouteDef]:
-        model_path = "/v1/fleet/versions/{cluster_id:[^/]{1,64}}/{version:[0-9]{1,16}}/model"
+        model_path = "/v1/fleet/versions/{cluster_id:[^/]{1,64}}/{version:[0-9]{1,32}}/model"
         return [
             web.get("/v1/versions", self._list_node_versions),
             web.get("/v1/fleet/versions", self._list_fleet_versions),
@@ -118,6 +118,13 @@ class VersionHandlers:
         return max_version if max_valid_version is None else min(max_version, max_valid_version)
 
     async def _query_mesh(self, query: VersionQuery) -> tuple[ArchivedVersion, ...]:
+        try:
+            # A peer drops its link after a message that violates the schema.
+            msgspec.msgpack.decode(msgspec.msgpack.encode(query), type=VersionQuery)
+        except (msgspec.ValidationError, OverflowError, UnicodeError):
+            raise InputError(
+                f"expected a version up to {MAX_VERSION} and a cluster_id that is UTF-8 text"
+            ) from None
         query = msgspec.structs.replace(query, max_version=self._limit_version(query.max_version))
         results: asyncio.Queue[tuple[ArchivedVersion, ...]] = asyncio.Queue()
         semaphore = self._model_semaphore if query.includes_model else self._listing_semaphore
