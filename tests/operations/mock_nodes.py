@@ -38,7 +38,7 @@ class MockNodes(ThreadingHTTPServer):
             for number, count in enumerate(member_counts, 1)
         ]
         bounds = {"lower_bound": 0.001, "conductance": 0.004, "upper_bound": 0.063}
-        certificate = {"member_counts": member_counts, "verdict": "separated", **bounds}
+        certificate = {"member_counts": member_counts, "verdict": "separated", "epoch": 3, **bounds}
         fleet = schema.FleetInfo("fleet", 8, "dd", len(device_ids), clusters, [certificate])
         versions = [schema.SavedVersion("c1", 7, 6, "bb", "ee", "ff", device_ids[:3])]
         for node in range(node_count):

@@ -26,11 +26,24 @@ const LOAD_BINS = [
   { maxTenths: 255, label: "over 5×", color: 0xd7191c },
 ];
 
+// By identifier, the palette index of each current cluster.
+const paletteIndexes = new Map();
+
+// A cluster gets the color of its number, so that all pages agree, or the next one that is free.
+function assignPaletteIndexes(clusterIds) {
+  for (const id of paletteIndexes.keys()) if (!clusterIds.includes(id)) paletteIndexes.delete(id);
+  const getNumber = (id) => Number(id.match(/\d*$/)[0]) || 1;
+  const newIds = clusterIds.filter((id) => !paletteIndexes.has(id));
+  for (const id of newIds.sort((first, second) => getNumber(first) - getNumber(second))) {
+    const usedIndexes = new Set(paletteIndexes.values());
+    const indexes = CLUSTER_COLORS.map((_, offset) => (getNumber(id) - 1 + offset) % CLUSTER_COLORS.length);
+    paletteIndexes.set(id, indexes.find((index) => !usedIndexes.has(index)) ?? indexes[0]);
+  }
+}
+
 export function getClusterColor(snapshot, clusterId) {
-  const index = (snapshot.fleet?.clusters ?? []).findIndex(
-    (cluster) => cluster.cluster_id === clusterId,
-  );
-  return index < 0 ? NO_CLUSTER_COLOR : CLUSTER_COLORS[index % CLUSTER_COLORS.length];
+  assignPaletteIndexes((snapshot.fleet?.clusters ?? []).map((cluster) => cluster.cluster_id));
+  return CLUSTER_COLORS[paletteIndexes.get(clusterId)] ?? NO_CLUSTER_COLOR;
 }
 
 const describeState = (state) => ({

@@ -134,7 +134,10 @@ function renderClusters(snapshot) {
   const rows = (snapshot.fleet?.clusters ?? []).map((cluster) => {
     const { chain, typical_days } = snapshot.details[cluster.cluster_id];
     return [
-      createColorLabel(getClusterColor(snapshot, cluster.cluster_id), cluster.cluster_id),
+      createLines(
+        createColorLabel(getClusterColor(snapshot, cluster.cluster_id), cluster.cluster_id),
+        cluster.conductance?.toFixed(3),
+      ),
       createLines(
         formatCount(cluster.member_count),
         createStateCounts(countMembers(snapshot, cluster)),
@@ -142,12 +145,11 @@ function renderClusters(snapshot) {
       createDayChart(typical_days),
       createLossChart(chain),
       createLines(cluster.round ? cluster.version : null, createChain(chain), ...createPolicyLabels(cluster)),
-      cluster.conductance?.toFixed(3),
     ];
   });
   const headers = [
-    "Cluster", "Members", "Typical day (weekend dashed)", "Validation loss by round",
-    "Version, newest rounds", "Conductance",
+    "Cluster, conductance", "Members", "Typical day (weekend dashed)", "Validation loss by round",
+    "Version, newest rounds",
   ];
   const emptyText = snapshot.fleet ? "The fleet has no clusters yet." : "No node has responded.";
   renderTable("clusters", headers, rows, emptyText);
@@ -187,10 +189,11 @@ function renderBridges({ busiest_devices, mean_sent_bytes, traffic_period_second
 function renderCertificates({ fleet }) {
   const rows = (fleet?.cut_certificates ?? []).map((cut) => [
     cut.member_counts.map(formatCount).join(" | "),
+    cut.epoch === null ? "at the last partition" : `in epoch ${cut.epoch}`,
     ...[cut.lower_bound, cut.conductance, cut.upper_bound].map((value) => value.toExponential(1)),
     cut.verdict,
   ]);
-  const headers = ["Devices on each side", "λ₂/2", "Conductance", "√(2λ₂)", "Verdict"];
+  const headers = ["Devices on each side", "Estimated", "λ₂/2", "Conductance", "√(2λ₂)", "Verdict"];
   renderTable("certificates", headers, rows, "No cut is recorded.");
 }
 
