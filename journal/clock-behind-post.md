@@ -20,7 +20,7 @@ wrong and a device corrects its own reading for just that hour, its later readin
 **Test.** `test_a_post_under_a_clock_that_is_behind_hides_no_reading` and the test after it in
 `tests/node/test_reading_writer.py`.
 
-## A late load for the hour of the wrong clock (open)
+## A late load for the hour of the wrong clock
 
 The device's later readings stay set aside until the clock is right. No rule on posts and clock values can fix that:
 `test_continuous_readings_outrank_the_clock_until_a_current_post` and `test_a_clock_correction_outlasts_an_outage`
@@ -30,4 +30,4 @@ have the same kind of input, and need the opposite result.
 - Waiting for a second post, or deleting corrections altogether, leaves the origin in the future after every real
   correction. Those are likelier than a late load for just the hour that a wrong clock shows.
 
-`test_a_late_load_for_the_hour_of_a_wrong_clock_hides_no_reading` is expected to fail.
+It is a limit in docs/guarantees.md, which `test_a_late_load_for_the_hour_of_a_wrong_clock_counts_as_a_correction` asserts.
