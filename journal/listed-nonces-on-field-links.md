@@ -8,7 +8,7 @@ python -m benchmarks.radio_field --meshes feeders --devices 20000 --seeds 1 \
     --conditions restarts --warm-up-minutes 30 --intervals 1
 ```
 
-**Trace.** The run was repeated with a log of every request for a marker and every reply. The device's first request crossed over 140 hops, and
+**Trace.** The run was repeated with a log of every request for a marker and every reply. The device's first request crossed over 130 hops, and
 links on that path failed in each round.
 
 | Record | The request reached the root | The reply | The device's nonce in the proposal |
