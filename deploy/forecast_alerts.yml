@@ -33,6 +33,10 @@ groups:
         expr: meshfl_change_conflict == 1
         annotations:
           summary: "The signed changes of {{ $labels.instance }} conflict; see `meshfl status`"
+      - alert: MeshflProposerFailed
+        expr: max by (job) (meshfl_fleet_problem_devices{problem="failed_proposer"}) > 0
+        annotations:
+          summary: "A proposer stepped down because its models kept failing; see `meshfl status`"
       - alert: MeshflCertificateExpiring
         expr: meshfl_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:

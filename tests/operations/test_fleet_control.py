@@ -103,16 +103,19 @@ def test_changes_need_not_wait_for_the_next_round_and_invalid_ones_are_refused(c
     fleet.check_histories()
 
 
-def test_a_model_that_the_nodes_cannot_import_is_reported_and_can_be_undone(
+def test_a_model_that_the_nodes_cannot_import_is_refused_and_a_later_change_applies(
     create_fleet, tmp_path, monkeypatch
 ):
     (tmp_path / "operator_only.py").write_text("from meshfl.learning.mlp import MlpModel")
     monkeypatch.syspath_prepend(tmp_path)
     fleet = create_fleet(12, 3)
     fleet.start_all()
-    control_fleet(fleet, "set", "model=operator_only:MlpModel")
-    wait_until(lambda: "cannot be imported" in (fleet.get_client(0).list_devices()[0].reason or ""))
-    assert {forecast.source for forecast in fleet.get_client(0).list_forecasts()} == {"local"}
+    cluster_ids = {cluster.cluster_id for cluster in fleet.get_client(0).get_fleet().clusters}
+    with pytest.raises(api.InputError, match=r"12 of 12 devices .*No module named 'operator_only'"):
+        control_fleet(fleet, "set", "model=operator_only:MlpModel")
+    fleet.wait_for_new_version(0, 1, 2)
+    wait_for_forecasts(fleet, lambda forecast: forecast.serving.cluster_id in cluster_ids)
+    assert "Refused `meshfl fleet set`" in run_command("status", "--state", fleet.state).output
     control_fleet(fleet, "set", "model=linear", "horizon=2")
     wait_for_forecasts(fleet, lambda forecast: len(forecast.load_kw) == 2)
     fleet.wait_for_new_version(0, 1, 2)

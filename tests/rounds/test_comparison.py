@@ -29,10 +29,10 @@ from tests.support.simulated_fleet import (
 
 @pytest.fixture
 def worsening_model(monkeypatch):
-    """A model is its own loss as text, and each candidate is 5% worse than its base."""
+    """A model is its own loss as text, and each candidate is 2% worse than its base."""
 
     def build_candidate(_, model, update):
-        return b"%r" % (1.05 * float(model) if model else 0.1)
+        return b"%r" % (1.02 * float(model) if model else 0.1)
 
     def score_models(_, devices, models):
         return [tuple(map(float, models))] * len(devices)
@@ -60,7 +60,7 @@ def test_a_worsening_model_stops_near_its_best_version_also_under_a_new_proposer
             losses += list_served_losses(simulation, 10)
         simulation.run_for(15)
         statuses = simulation.get_statuses().values()
-    assert max(losses) == pytest.approx(0.105)
+    assert max(losses) == pytest.approx(0.102)
     assert all(status.serving and "validates clearly worse" in status.reason for status in statuses)
 
 
@@ -85,7 +85,7 @@ def test_a_model_that_is_worse_only_beyond_the_nearest_members_is_rolled_back(
     )
     with create_simulation(LightFleet(400, 5, 1)) as simulation:
         losses = list_served_losses(simulation, 12)
-    assert 0.11 < max(losses) < 0.125
+    assert 0.103 < max(losses) < 0.107
     assert 0.1 in losses[losses.index(max(losses)) :]
 
 
@@ -123,7 +123,7 @@ def test_the_best_version_still_limits_the_loss_after_each_disk_was_replaced(
             run_until_ready(simulation, node)
         simulation.issue_directive(0, SetFrozen(False))
         losses += list_served_losses(simulation, 10)
-    assert 0.104 < max(losses) <= 0.11
+    assert 0.1019 < max(losses) <= 0.103
 
 
 @pytest.mark.usefixtures("worsening_model")
@@ -134,7 +134,7 @@ def test_a_best_model_that_only_the_archives_hold_still_limits_the_loss():
             for device in host._devices.values():
                 del device.models.models[host.newest_epoch.record.clusters[0].best_hash]
         losses += list_served_losses(simulation, 10)
-    assert max(losses) <= 0.11
+    assert max(losses) <= 0.103
 
 
 @pytest.mark.usefixtures("worsening_model")
@@ -177,5 +177,5 @@ def test_the_best_version_limits_the_loss_if_no_sampled_member_has_history(monke
     monkeypatch.setattr("meshfl.rounds.trainer.draw_integer", lambda *_: 1)
     with create_simulation(LightFleet(40, 5, 1), {"aggregation_mode": mode}) as simulation:
         losses = list_served_losses(simulation, 12)
-    assert 0.104 < max(losses) <= 0.11
+    assert 0.1019 < max(losses) <= 0.103
     check_promises(simulation)

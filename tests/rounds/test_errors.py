@@ -51,7 +51,8 @@ def test_an_error_on_one_model_pauses_only_its_cluster(monkeypatch, owner, metho
                 assert status.stale_reason
                 reasons.add(status.reason)
             else:
-                assert (status.state, status.serving.round) == ("training", rounds[index] + 5)
+                # Each new proposer starts with a round of its own.
+                assert status.state == "training" and status.serving.round >= rounds[index] + 5
         assert any(f"raised {error_type.__name__}" in reason for reason in reasons)
         assert len(list_events(simulation, Start)) == start_count
 

@@ -69,4 +69,4 @@ def test_a_model_that_worsens_every_round_stays_near_its_first_version(create_cu
         wait_until(lambda: len(list_saved_versions(fleet)) >= 6)
         models = [model for _, model in sorted(list_saved_versions(fleet))]
     offsets = [safetensors.numpy.load(model)["offset"][0] for model in models]
-    assert max(offsets) < 1.12 * offsets[0]
+    assert max(offsets) < 1.04 * offsets[0]

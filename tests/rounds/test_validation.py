@@ -32,8 +32,8 @@ def test_members_in_distinct_domains_are_preferred():
         ((1.0, 0.9, 0.8), 1.0, (b"blend", 0.8, b"head hash")),
         ((1.0, 1.02, 1.5), 1.0, (b"candidate", 1.02, b"head hash")),
         ((1.0, 1.3, 1.2), 2.0, (b"head", 1.0, b"head hash")),
-        ((1.0, 1.02, 1.5), 0.95, (b"candidate", 1.02, b"best hash")),
-        ((1.0, 1.06, 1.5), 0.95, (b"head", 1.0, b"best hash")),
+        ((1.0, 1.01, 1.5), 0.99, (b"candidate", 1.01, b"best hash")),
+        ((1.0, 1.025, 1.5), 0.99, (b"head", 1.0, b"best hash")),
     ],
 )
 def test_validation_picks_the_model_to_commit(losses, best_loss, expected):

@@ -23,6 +23,7 @@ from meshfl.node.config import build_first_roster
 from meshfl.protocol.directive_targets import resolve_cluster_id, resolve_directive
 from meshfl.protocol.policy import (
     DEFAULT_POLICY,
+    FROZEN_REFUSAL,
     Directive,
     Policy,
     Rollback,
@@ -39,9 +40,6 @@ if TYPE_CHECKING:
     from meshfl.admin.registry import Registry
 
 POLL_SECONDS = 0.2
-_FROZEN_MESSAGE = (
-    "another horizon or model would replace frozen models; run `meshfl fleet resume` first"
-)
 _REFUSAL_REASONS = {
     "seed": "the signatures depend on it; create a new fleet with `meshfl init`",
     "train_fraction": "it applies to one run of a node; pass --train-fraction to that",
@@ -78,12 +76,13 @@ def set_settings(
         if fleet.applied_change_count < policy.change_count or not fleet.clusters:
             is_frozen = policy.has_frozen_cluster([c.cluster_id for c in fleet.clusters])
         if is_frozen and restarts_training(old, values):
-            raise InputError(_FROZEN_MESSAGE)
+            raise InputError(FROZEN_REFUSAL)
         return SetSettings(tuple(values.items()))
 
     fleet = _issue_directive(Path(state_directory), build_directive, **arguments)
     if fleet and not values.items() <= fleet.changed_settings.items():
-        raise InputError(f"epoch {fleet.epoch} lacks the new values: {_FROZEN_MESSAGE}")
+        cause = fleet.refusal or "the change was refused, or a later one has replaced it"
+        raise InputError(f"epoch {fleet.epoch} lacks the new values: {cause}")
     return fleet
 
 

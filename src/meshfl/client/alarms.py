@@ -47,6 +47,13 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
     if names := [device.device_id for device in worst if device.cause == "stuck_sensor"]:
         faults.append(("sensors may be stuck", names))
     lines = [f"{text}, such as {', '.join(names[:MAX_NAME_COUNT])}" for text, names in faults]
+    if health.failed_proposer_count:
+        names = [device.device_id for device in worst if device.cause == "failed_proposer"]
+        examples = f", such as {', '.join(names[:MAX_NAME_COUNT])}" if names else ""
+        lines.append(
+            f"{health.failed_proposer_count:,} devices stepped down as the proposer because their "
+            f"models kept failing{examples}; if the clusters train now, check those nodes"
+        )
     if health.expiring_certificate_count:
         lines.append(
             f"the certificates of {health.expiring_certificate_count:,} devices expire within "
@@ -56,8 +63,8 @@ def describe_fleet_faults(health: FleetHealth, *, include_paused: bool) -> list[
 
 
 def list_notices(fleet: FleetInfo) -> list[str]:
-    """Describe the freeze and each cluster's newest rollback, which any node knows."""
-    notices = []
+    """Describe a refused change, the freeze and each cluster's newest rollback."""
+    notices = [f"Refused `meshfl fleet set`: {fleet.refusal}"] if fleet.refusal else []
     if frozen_ids := [cluster.cluster_id for cluster in fleet.clusters if cluster.frozen]:
         names = "all clusters" if len(frozen_ids) == len(fleet.clusters) else ", ".join(frozen_ids)
         notices.append(f"Frozen until `meshfl fleet resume`: {names}")

@@ -109,6 +109,8 @@ class ClusterInfo(Struct, frozen=True):
     validation_loss: float | None
     frozen: bool = False
     rollback: RollbackInfo | None = None
+    # The newest rounds in a row whose solution was not finite, raised or validated too badly.
+    failed_round_count: int = 0
 
 
 class ProblemDevice(Struct, frozen=True):
@@ -148,6 +150,8 @@ class FleetHealth(Struct, frozen=True):
     expiring_certificate_count: int = 0
     # Devices that report a fork of the chain, or a node that runs twice.
     fork_count: int = 0
+    # Devices that stepped down as the proposer in the last day, as their solutions kept failing.
+    failed_proposer_count: int = 0
 
 
 class FleetInfo(Struct, frozen=True):
@@ -172,6 +176,8 @@ class FleetInfo(Struct, frozen=True):
     revoked_voter_count: int = 0
     # An earlier epoch had a cluster that `clusters` lacks.
     has_former_clusters: bool = False
+    # Why the newest `meshfl fleet set` was refused; null if it took effect.
+    refusal: str | None = None
     # By identifier, the last round of each cluster that has ended in this generation.
     final_rounds: dict[str, int] = {}
 

@@ -134,6 +134,7 @@ def build_outcome(candidate_set: CandidateSet, aggregator: int) -> Outcome:
         candidate_set.is_rejected,
         candidate_set.lacks_updates,
         candidate_set.stall_reason,
+        candidate_set.has_failed,
     )
 
 
@@ -143,6 +144,7 @@ def open_outcome(outcome: Outcome, entry: ClusterEntry, models: ModelCache) -> D
         outcome.total,
         models.get_model(entry.head.model_hash),
         is_rejected=outcome.is_rejected,
+        has_failed=outcome.has_failed,
         lacks_updates=outcome.lacks_updates,
         stall_reason=outcome.stall_reason,
         aggregator=outcome.aggregator,

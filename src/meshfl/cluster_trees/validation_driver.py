@@ -54,6 +54,8 @@ class ClusterValidationDriver(ValidationDriver):
             if has_aggregators
             and collect.uses_cluster_trees
             and total.member_count >= WITNESS_COUNT
+            # The aggregator itself may be at fault.
+            and not inputs.entries[index].failure_count
             and index not in (*collect.substitutes, *inputs.forced_hashes)
         }
 

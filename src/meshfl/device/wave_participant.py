@@ -118,6 +118,7 @@ class WaveParticipant:
             port=self._port,
             waves=self._waves,
             replica=self._replica,
+            device_id=self._device_id,
             trainer=self.trainer,
             surveyor=self._surveyor,
             restorer=self._restorer,

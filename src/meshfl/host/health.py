@@ -46,6 +46,7 @@ class HostHealth:
         )
         self.is_certificate_expiring: Callable[[], bool] = lambda: False
         self.has_duplicate: Callable[[], bool] = lambda: False
+        self.get_failed_proposer: Callable[[], int | None] = lambda: None
         self._get_status = get_status
         # By device, the count of epochs and of sent bytes at its previous assessment.
         self._traffic_marks: dict[int, tuple[int, int]] = {}
@@ -92,8 +93,10 @@ class HostHealth:
         counts = [0] * len(STATES) + [int(lag_rounds > 0), int(is_stale), int(has_failing_disk)]
         counts.append(int(self.is_certificate_expiring()))
         counts.append(int(status.has_fork or self.has_duplicate()))
+        counts.append(int(is_failed_proposer := spec.index == self.get_failed_proposer()))
         counts[state_index := STATES.index(status.state)] = 1
-        severity = has_failing_disk, lag_rounds, CAUSES.index(select_cause(status, stale_causes))
+        cause = "failed_proposer" if is_failed_proposer else select_cause(status, stale_causes)
+        severity = has_failing_disk, lag_rounds, CAUSES.index(cause)
         epoch_count = head.record.ancestor_count
         marked_count, marked_bytes = self._traffic_marks.get(spec.index, (epoch_count, sent_bytes))
         self._traffic_marks[spec.index] = epoch_count, sent_bytes

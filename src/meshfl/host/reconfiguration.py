@@ -9,11 +9,15 @@ from collections.abc import Callable
 from typing import Any, NoReturn, cast
 
 from meshfl.host.jobs import JobQueue
-from meshfl.protocol.policy import DEFAULT_POLICY, Policy
+from meshfl.protocol.policy import DEFAULT_POLICY, Policy, SettingValues
 from meshfl.protocol.settings import FleetSettings
 from meshfl.protocol.workload import ModelUnavailableError, Platform, Workload
 
 WorkloadLoader = Callable[[FleetSettings], Workload]
+# Raises an exception, whose message may leave the node, if it cannot run the settings.
+TrialRunner = Callable[[FleetSettings], None]
+# An import error with its advice fits.
+MAX_TRIAL_ERROR_LENGTH = 400
 # The methods of a workload and of its aggregation whose results depend on the model.
 _MODEL_METHODS = ("compute_updates", "refine_updates", "score_models", "build_candidate")
 
@@ -22,15 +26,32 @@ _logger = logging.getLogger(__name__)
 
 class Reconfiguration:
     def __init__(
-        self, settings: FleetSettings, jobs: JobQueue, load_workload: WorkloadLoader | None
+        self,
+        settings: FleetSettings,
+        jobs: JobQueue,
+        load_workload: WorkloadLoader | None,
+        run_trial: TrialRunner | None,
     ) -> None:
         """`jobs` has the workload for `settings`. It stays if `load_workload` is None."""
         self._jobs = jobs
         self._load_workload = load_workload
+        self._run_trial = run_trial
+        self._trial_errors: dict[tuple[SettingValues, bytes], str] = {}
         self._settings = settings
         self._policy = DEFAULT_POLICY
         # The workload cannot decode the models of lower versions.
         self.min_version: float = 0
+
+    def try_settings(self, values: SettingValues, head_hash: bytes) -> str:
+        if (key := (values, head_hash)) not in self._trial_errors:
+            self._trial_errors = {key: ""}
+            try:
+                if self._run_trial is not None:
+                    self._run_trial(Policy(settings=values).override_settings(self._settings))
+            except Exception as error:
+                _logger.error("cannot run the planned settings: %s", error)
+                self._trial_errors[key] = " ".join(str(error).split())[:MAX_TRIAL_ERROR_LENGTH]
+        return self._trial_errors[key]
 
     def apply_policy(self, platform: Platform, policy: Policy) -> None:
         if policy.position <= self._policy.position:

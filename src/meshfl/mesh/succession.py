@@ -5,7 +5,7 @@
 - A device that becomes a root has its nearest descendants contact other nodes. Trees thus merge
   next to the failure, and keep their paths elsewhere.
 - A root that is far from the center of its tree hands its role to the center.
-- A root that cannot load the model hands it to a node that can.
+- A root that cannot load the model, or whose solutions fail, hands it to a node that can solve.
 - A root whose disk fails hands it to another machine. On field links, so does one that stops.
 
 Only the last two apply on field links, where the others cost handshakes or bytes in each round.
@@ -47,9 +47,9 @@ class Succession:
         """Make a device outside `failure_domain` the root, if the subtree has one."""
         self._forward_transfer(RootTransfer(failure_domain))
 
-    def transfer_root_to_model(self, failure_domain: int) -> None:
-        """Make a device whose node can load the model the root, if the tree has one."""
-        self._search_model(RootTransfer(failure_domain, needs_model=True))
+    def transfer_root_to_solver(self, failure_domain: int) -> None:
+        """Make a device whose node can solve models the root, if the tree has one."""
+        self._search_solver(RootTransfer(failure_domain, needs_solver=True))
 
     def leave_tree(self, failure_domain: int) -> None:
         """Call before a planned stop. Stream links report a stop by themselves."""
@@ -68,17 +68,17 @@ class Succession:
         self._search_border(BorderSearch(node_hop_count=1))
 
     def handle_message(
-        self, source: int, message: BorderSearch | RootCentering | RootTransfer, *, has_model: bool
+        self, source: int, message: BorderSearch | RootCentering | RootTransfer, *, can_solve: bool
     ) -> None:
         if source != self._waves.position.parent:
-            is_search = isinstance(message, RootTransfer) and message.needs_model
+            is_search = isinstance(message, RootTransfer) and message.needs_solver
             if is_search and source in self._waves.children:
-                self._search_model(message, source)
+                self._search_solver(message, source)
             return
         if isinstance(message, RootTransfer):
-            self._handle_transfer(message, has_model)
+            self._handle_transfer(message, can_solve)
         elif isinstance(message, RootCentering):
-            self._handle_centering(message, has_model)
+            self._handle_centering(message, can_solve)
         elif not self._port.is_remote(source):
             self._search_border(message)
         elif message.node_hop_count:
@@ -94,17 +94,17 @@ class Succession:
     def _is_outside(self, failure_domain: int) -> bool:
         return has_other_domain(self._waves.own_domains, failure_domain)
 
-    def _handle_transfer(self, transfer: RootTransfer, has_model: bool) -> None:
-        if transfer.needs_model and not has_model:
-            self._search_model(transfer)
-        elif not (transfer.needs_model or self._is_outside(transfer.failure_domain)):
+    def _handle_transfer(self, transfer: RootTransfer, can_solve: bool) -> None:
+        if transfer.needs_solver and not can_solve:
+            self._search_solver(transfer)
+        elif not (transfer.needs_solver or self._is_outside(transfer.failure_domain)):
             self._forward_transfer(transfer)
         elif transfer.standby_epoch is not None:
             self._tree.standby_epoch = transfer.standby_epoch
         else:
             self._tree.take_over_root()
 
-    def _search_model(self, transfer: MeshMessage, previous_child: int = NO_DEVICE) -> None:
+    def _search_solver(self, transfer: MeshMessage, previous_child: int = NO_DEVICE) -> None:
         """Continue a depth-first search at the next child by index, or return it to the parent."""
         waves = self._waves
         children = [
@@ -123,10 +123,10 @@ class Succession:
         if targets:
             self._port.send(max(targets)[1], transfer)
 
-    def _handle_centering(self, centering: RootCentering, has_model: bool) -> None:
+    def _handle_centering(self, centering: RootCentering, can_solve: bool) -> None:
         if (
             not self._forward_centering(centering)
-            and has_model
+            and can_solve
             and centering.hop_count >= MIN_HOP_COUNT
             and self._is_outside(centering.failure_domain)
             and self._port.get_time() - self._waves.entry_time >= MIN_TREE_SECONDS

@@ -16,12 +16,20 @@ from meshfl.protocol.wire import ClusterIndex, Count, WireStruct
 
 STATES: tuple[State, ...] = get_args(State)
 StateIndex = Annotated[int, Meta(ge=0, lt=len(STATES))]
-COUNT_NAMES = (*STATES, "lagging", "stale", "failing_disk", "expiring_certificate", "fork")
+COUNT_NAMES = (
+    *STATES,
+    "lagging",
+    "stale",
+    "failing_disk",
+    "expiring_certificate",
+    "fork",
+    "failed_proposer",
+)
 # Each entry costs every device about 15 bytes up and 15 bytes down the tree.
 MAX_WORST_COUNT = 5
 MAX_RELAY_COUNT = 3
 # In order of severity. "waiting" is any other state than training, except for a freeze.
-Cause = Literal["none", "waiting", "old_readings", "stuck_sensor", "paused"]
+Cause = Literal["none", "waiting", "old_readings", "stuck_sensor", "paused", "failed_proposer"]
 CAUSES: tuple[Cause, ...] = get_args(Cause)
 # Every round gathers the fleet's health, unless rounds are closer together than the sum of these
 # times. That bounds its share of the time of nodes that host thousands of devices.

@@ -14,6 +14,11 @@ from meshfl.protocol.settings import FleetSettings
 
 # Each of these determines the layout of a model file, so another value restarts all chains.
 MODEL_SETTINGS = ("horizon", "model")
+# A node may be unable to run these, so the fleet tries a change of one before it takes effect.
+TRIED_SETTINGS = frozenset((*MODEL_SETTINGS, "holidays"))
+FROZEN_REFUSAL = (
+    "another horizon or model would replace frozen models; run `meshfl fleet resume` first"
+)
 # Larger values overflow a message's field or keep a round from ending, so that no epoch could undo
 # them. A stored policy of release 0.2 may hold one, which counts as the limit.
 SETTING_LIMITS = {
@@ -92,6 +97,8 @@ class Policy(Struct, frozen=True, array_like=True):
     # `withdrawals` omits the rollbacks with a lower sequence number, or all if this is None.
     # Releases up to 0.4.0 applied those.
     first_recorded_rollback: int | None = None
+    # Why the newest SetSettings has no effect; empty if it has.
+    refusal: str = ""
 
     @property
     def position(self) -> tuple[int, int]:
@@ -137,17 +144,22 @@ class Policy(Struct, frozen=True, array_like=True):
         settings: FleetSettings,
         cluster_ids: Collection[str],
         epoch_number: int,
+        trial_refusal: str = "",
     ) -> "Policy":
         """Return the policy after change `sequence`, for the record of `epoch_number`.
 
         `settings` are those of node.toml, or of this or an earlier policy. A directive that would
-        replace a frozen model is refused: it only advances the position.
+        replace a frozen model is refused: it only advances the position. With a `trial_refusal`, so
+        is any that names one of TRIED_SETTINGS.
         """
         policy = replace(
             self, change_count=sequence + 1, chain_hash=linked.chain_hash, term=linked.term
         )
         match directive := linked.directive:
+            case SetSettings(values) if trial_refusal and TRIED_SETTINGS & dict(values).keys():
+                return replace(policy, refusal=trial_refusal)
             case SetSettings(values):
+                policy = replace(policy, refusal="")
                 merged = tuple((dict(self.settings) | dict(values)).items())
                 if not restarts_training(self.override_settings(settings), dict(values)):
                     return replace(policy, settings=merged)
@@ -161,6 +173,7 @@ class Policy(Struct, frozen=True, array_like=True):
                         rollbacks=(),
                         withdrawals=(),
                     )
+                return replace(policy, refusal=FROZEN_REFUSAL)
             case SetFrozen(is_frozen, cluster_id):
                 if cluster_id is None:
                     return replace(policy, is_frozen=is_frozen, freeze_exceptions=())
@@ -209,6 +222,12 @@ DEFAULT_POLICY = Policy()
 
 def restarts_training(settings: FleetSettings, values: Mapping[str, object]) -> bool:
     return any(values[name] != getattr(settings, name) for name in values.keys() & MODEL_SETTINGS)
+
+
+def select_trial_settings(current: Policy, planned: Policy) -> SettingValues:
+    """Return the settings of `planned` if nodes must try them, or else none."""
+    changed = set(planned.settings) - set(current.settings)
+    return planned.settings if TRIED_SETTINGS & dict(changed).keys() else ()
 
 
 def find_exceeded_limits(values: Mapping[str, Any]) -> dict[str, int]:

@@ -13,7 +13,7 @@ from typing import Protocol
 
 from meshfl.archive.wire.messages import Archive
 from meshfl.protocol.boots import NodeBoot
-from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings
+from meshfl.protocol.policy import LinkedDirective, Policy, SetSettings, SettingValues
 from meshfl.protocol.settings import FleetSettings
 
 # Two lines of a terminal. A description can travel to every device in each round.
@@ -131,6 +131,9 @@ class Platform:
     archive: Archive
     # Applies the policy of a committed epoch, unless a newer one was applied.
     apply_policy: Callable[["Platform", Policy], None]
+    # Returns why the node cannot run with these values, or "". It takes the hash of the head too,
+    # and repeats the trial only for another.
+    try_settings: Callable[[SettingValues, bytes], str]
     # The verified directives, by ascending sequence number.
     directives: Mapping[int, LinkedDirective]
     # By device index: the incarnations that this process runs, and the newest verified ones.
@@ -139,10 +142,21 @@ class Platform:
     boot: NodeBoot
     # False while the node cannot load the model that the policy names.
     has_model: bool = True
+    # The device that last stepped down as the proposer here, and until when that counts.
+    failed_proposer: tuple[int, float] | None = None
     _provisioned_interval_seconds: float = field(init=False)
 
     def __post_init__(self) -> None:
         self._provisioned_interval_seconds = self.settings.round_interval_seconds
+
+    def get_failed_proposer(self, now: float) -> int | None:
+        if self.failed_proposer is None or now >= self.failed_proposer[1]:
+            return None
+        return self.failed_proposer[0]
+
+    def can_solve(self, now: float) -> bool:
+        """Return whether the node's devices accept the proposer's role from another device."""
+        return self.has_model and self.get_failed_proposer(now) is None
 
     def compute_max_round_interval(self) -> float:
         """Return the longest interval that a device which missed directives may still follow."""

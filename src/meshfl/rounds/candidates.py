@@ -104,10 +104,12 @@ def _add_candidates(candidate_set: CandidateSet, aggregation: Aggregation) -> No
     best_model = total.comparison and total.comparison.best_model
     if best_model and compute_regression(total.comparison) > MAX_LOSS_RATIO:
         candidate_set.candidates, candidate_set.is_rollback = [best_model], True
+        candidate_set.has_failed = True
         return
     candidate = aggregation.build_candidate(head_model or total.base_model, total.update)
     if candidate is None:
         candidate_set.stall_reason = "the model's next parameters are not finite"
+        candidate_set.has_failed = True
         return
     candidate_set.candidates.append(candidate)
     # Training is deterministic, so a rejected candidate would be rejected for ever.
@@ -124,5 +126,5 @@ def _contain_errors(candidate_set: CandidateSet) -> Iterator[None]:
     except Exception as error:
         cluster_id = candidate_set.entry.head.cluster_id
         _logger.error("the model failed on cluster %s\n%s", cluster_id, format_traceback(error))
-        candidate_set.candidates = []
+        candidate_set.candidates, candidate_set.has_failed = [], True
         candidate_set.stall_reason = f"the model raised {describe_error(error)}"

@@ -6,9 +6,10 @@ sample can come from the whole mesh without a transfer or a wave of its own.
 
 from meshfl.rounds.wire.reports import Comparison
 
-# No version's loss may exceed the best earlier one's by this factor. A lower one would reject
-# sound candidates for the noise of a small sample.
-MAX_LOSS_RATIO = 1.1
+# No version's loss may exceed the best earlier one's by this factor, so it bounds the harm of a
+# faulty node. A lower one would reject sound candidates for the noise of a small sample; see
+# journal/faulty-proposer.md.
+MAX_LOSS_RATIO = 1.03
 # The least expected size of a sample. Each member in it scores two models.
 COMPARISON_SAMPLE_SIZE = 16
 

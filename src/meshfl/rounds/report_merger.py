@@ -5,8 +5,9 @@ from msgspec import Struct, field
 from meshfl.protocol.locations import merge_locations
 from meshfl.protocol.workload import Aggregation
 from meshfl.rounds.member_distances import Distances
+from meshfl.rounds.settings_trial import merge_failures
 from meshfl.rounds.sums import compact_sum, merge_sums
-from meshfl.rounds.wire.reports import ClusterSum, TrainingReport
+from meshfl.rounds.wire.reports import ClusterSum, TrainingReport, TrialFailures
 
 
 class TrainingMerger(Struct, eq=False):
@@ -17,6 +18,8 @@ class TrainingMerger(Struct, eq=False):
     distances: dict[int, Distances] = field(default_factory=dict)
     domains: tuple[int, ...] = ()
     origin_models: frozenset[bytes] = frozenset()
+    # Those that were not yet forwarded.
+    trial_failures: TrialFailures | None = None
 
     def add_report(self, child: int, report: TrainingReport) -> None:
         for cluster_sum in report.sums:
@@ -31,6 +34,8 @@ class TrainingMerger(Struct, eq=False):
             self.origin_models = self.origin_models.union(report.origin_models)
         if report.distances is not None:
             self.distances[child] = report.distances
+        if report.trial_failures is not None:
+            self.trial_failures = merge_failures(self.trial_failures, report.trial_failures)
 
     def take_sums(
         self, max_cluster_index: int, aggregation: Aggregation, is_compact: bool

@@ -6,6 +6,7 @@ earlier version. The product of the two ratios limits a candidate's loss relativ
 After a rejection, the head's model is committed again.
 """
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -33,8 +34,8 @@ BLEND_SAMPLE_SIZE = 32
 LARGE_CLUSTER_SIZE = 2000
 # A blend with another cluster's model replaces the candidate if its loss is below this factor.
 BLEND_LOSS_RATIO = 0.99
-# After this many rejections in a row, a step of 1/4096 of the length has failed too.
-REPORTED_REJECTION_COUNT = 12
+# After this many failures in a row, shorter steps and three further proposers have failed too.
+REPORTED_FAILURE_COUNT = 12
 
 
 class Selection(NamedTuple):
@@ -47,6 +48,12 @@ class Selection(NamedTuple):
 
 # By cluster index.
 Selections = Mapping[int, Selection]
+
+
+class RoundOutcome(NamedTuple):
+    selections: Selections
+    # By cluster index, CandidateSet.has_failed where it is known.
+    failures: Mapping[int, bool]
 
 
 @dataclass
@@ -62,6 +69,8 @@ class CandidateSet:
     # The only candidate is the best earlier model, which replaces a clearly worse head.
     is_rollback: bool = False
     is_rejected: bool = False
+    # Whether the solution of the sum, or the head before it, proved unusable. None if unknown.
+    has_failed: bool | None = None
     # Enough members answered, but too few of their updates arrived.
     lacks_updates: bool = False
     # Why the cluster gets no new model, unless too few members answered.
@@ -105,13 +114,13 @@ class CandidateSet:
         self.holders, self.selection = result.witnesses, self._select_model(result)
         is_scored = result.scored_count + result.failed_count > 0
         self.is_open = bool(self.candidates) and self.selection is None and not is_scored
-        has_failed = self.selection is None and result.failed_count > result.scored_count
+        has_raised = self.selection is None and result.failed_count > result.scored_count
         is_too_small = 0 < result.scored_count < MIN_SCORED_COUNT <= self.total.update_count
-        may_pass = has_failed and result.failed_count < self.total.member_count
+        may_pass = has_raised and result.failed_count < self.total.member_count
         if (may_pass or is_too_small) and self.scope == ValidationScope.SAMPLE:
             # The members nearest to the root may share one faulty node, or be unrepresentative.
             self.is_open = True
-        elif has_failed:
+        elif has_raised:
             self.stall_reason = (
                 f"validation raised an exception on {result.failed_count} members, "
                 "whose status names it"
@@ -150,12 +159,16 @@ class CandidateSet:
         winner = min(range(len(losses)), key=losses.__getitem__)
         if losses[winner] > BLEND_LOSS_RATIO * losses[0]:
             winner = 0
-        is_worse = regression * losses[winner] > MAX_LOSS_RATIO * result.loss_sums[0]
-        if not is_worse or self.head_model is None or self.is_rollback:
+        is_limited = self.head_model is not None and not self.is_rollback
+        max_loss = MAX_LOSS_RATIO * result.loss_sums[0] / regression if is_limited else math.inf
+        if not self.is_rollback:
+            # A shorter step or a blend can pass although the solution itself is wrong.
+            self.has_failed = losses[0] > max_loss
+        if self.head_model is None or losses[winner] <= max_loss:
             mean_loss = losses[winner] / result.scored_count
             return Selection(self.candidates[winner], mean_loss, best_hash)
         self.is_rejected = True
-        if self.rejection_count >= REPORTED_REJECTION_COUNT:
+        if self.entry.failure_count >= REPORTED_FAILURE_COUNT:
             self.stall_reason = "every candidate validates clearly worse than its best version"
         # A restarted member serves only a version that is newer than its boot.
         return Selection(self.head_model, result.loss_sums[0] / result.scored_count, best_hash)

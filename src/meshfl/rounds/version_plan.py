@@ -8,7 +8,7 @@ from meshfl.consensus.events import ProposeRecord
 from meshfl.protocol.policy import Policy
 from meshfl.protocol.records import Epoch, Version, compute_hash
 from meshfl.rounds.sampling import compute_training_stride
-from meshfl.rounds.selection import Selections
+from meshfl.rounds.selection import RoundOutcome
 from meshfl.rounds.wire.reports import ClusterSum
 
 
@@ -26,11 +26,14 @@ def add_training_strides(
 
 
 def plan_versions(
-    record: ProposeRecord, number: int, selections: Selections, policy: Policy
+    record: ProposeRecord, number: int, outcome: RoundOutcome, policy: Policy
 ) -> ProposeRecord:
-    """Make `selections` the heads of their clusters, as version `number`."""
+    """Make the selections of `outcome` the heads of their clusters, as version `number`."""
     entries = list(record.clusters)
-    for index, (model, validation_loss, best_hash) in selections.items():
+    for index, has_failed in outcome.failures.items():
+        failure_count = entries[index].failure_count + 1 if has_failed else 0
+        entries[index] = replace(entries[index], failure_count=failure_count)
+    for index, (model, validation_loss, best_hash) in outcome.selections.items():
         parent = entries[index].head
         version = Version(
             parent.cluster_id, number, parent.round + 1, compute_hash(model), parent.record_hash

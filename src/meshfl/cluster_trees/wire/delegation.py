@@ -26,6 +26,7 @@ class Outcome(WireStruct, frozen=True):
     is_rejected: bool = False
     lacks_updates: bool = False
     stall_reason: str | None = None
+    has_failed: bool | None = None
 
 
 class Delegation(WireStruct, frozen=True):

@@ -58,6 +58,7 @@ class NodeCollector(Collector):
             "failing_disk": health.failing_disk_count,
             "expiring_certificate": health.expiring_certificate_count,
             "fork": health.fork_count,
+            "failed_proposer": health.failed_proposer_count,
         }
         yield _build_gauge("fleet_problem_devices", "The same by problem.", "problem", problems)
         relay_bytes = max((relay.bytes_per_round for relay in health.busiest_relays), default=0)

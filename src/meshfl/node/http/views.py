@@ -121,6 +121,7 @@ def build_fleet_health(node: Node) -> schema.FleetHealth | None:
         expiring_certificate_count=counts["expiring_certificate"],
         # A halted node gets no further reports.
         fork_count=max(counts["fork"], node.host.health.count_forked_devices()),
+        failed_proposer_count=counts["failed_proposer"],
         busiest_relays=[schema.Relay(name, byte_count) for byte_count, name in health.relays],
     )
 
@@ -139,6 +140,7 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
             validation_loss=entry.validation_loss,
             frozen=policy.is_cluster_frozen(entry.head.cluster_id),
             rollback=rollbacks.get(entry.head.cluster_id),
+            failed_round_count=entry.failure_count,
         )
         for entry, member_count in zip(epoch.record.clusters, member_counts, strict=True)
     ]
@@ -157,5 +159,6 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         changed_settings=dict(policy.settings),
         revoked_voter_count=len(BitMap(node.changes.revoked_devices) & epoch.roster),
         has_former_clusters=bool(epoch.partition) and has_former_clusters(epoch.partition),
+        refusal=policy.refusal or None,
         final_rounds=dict(epoch.record.final_rounds),
     )

@@ -28,6 +28,15 @@ class ClusterSum(WireStruct, frozen=True):
     unsampled_count: Count = 0
 
 
+class TrialFailures(WireStruct, frozen=True):
+    """The devices whose nodes cannot run Collect.trial_settings."""
+
+    device_count: Count
+    member_counts: dict[ClusterIndex, Count]
+    # That of one of them, which names it.
+    error: str
+
+
 class TrainingReport(WireStruct, frozen=True):
     """Merged by meshfl.rounds.report_merger."""
 
@@ -41,3 +50,4 @@ class TrainingReport(WireStruct, frozen=True):
     origin_models: tuple[bytes, ...] = ()
     # By cluster index, further members that answered, whose updates are on another path.
     diverted_counts: dict[ClusterIndex, Count] | None = None
+    trial_failures: TrialFailures | None = None

@@ -1,0 +1,88 @@
+"""A change of settings that the fleet cannot run is refused before it ends any chain."""
+
+import pytest
+
+from meshfl.errors import InputError
+from meshfl.learning.registry import BUILT_IN_MODELS
+from meshfl.learning.trial import run_trial
+from meshfl.protocol.policy import SetSettings
+from meshfl.protocol.settings import FleetSettings
+from meshfl.simulator.light_fleet import LightFleet, LightWorkload, compute_signature_pool
+from tests.rounds.faulty_models import FAILURE_PATH_VARIABLE
+from tests.rounds.support import run_rounds, run_to_round
+from tests.support.simulated_fleet import check_promises, get_newest_epoch, start_simulation
+
+NEW_MODEL = SetSettings((("model", "custom:Model"),))
+
+
+def raise_import_error(settings):
+    raise ImportError(f"no module for {settings.model}")
+
+
+def set_trial(simulation, nodes, run_trial):
+    for node in nodes:
+        simulation.get_hosts()[node]._reconfiguration._run_trial = run_trial
+
+
+def list_served_clusters(simulation):
+    return {status.serving.cluster_id for status in simulation.get_statuses().values()}
+
+
+@pytest.mark.parametrize("profile", ["lan", "wisun-150"])
+@pytest.mark.parametrize("faulty_nodes", [range(5), range(3), range(2, 5)])
+def test_a_model_that_most_nodes_lack_is_refused_until_they_have_it(profile, faulty_nodes):
+    fleet = LightFleet(60, 5, 2, round_interval_seconds=100)
+    with start_simulation(fleet, profile) as simulation:
+        run_to_round(simulation, 3)
+        cluster_ids = list_served_clusters(simulation)
+        set_trial(simulation, faulty_nodes, raise_import_error)
+        simulation.issue_directive(0, NEW_MODEL)
+        simulation.issue_directive(1, SetSettings((("gossip_steps", 2),)))
+        simulation.issue_directive(2, NEW_MODEL)
+        run_rounds(simulation, 3)
+        policy = get_newest_epoch(simulation).record.policy
+        assert (policy.change_count, policy.settings) == (3, (("gossip_steps", 2),))
+        assert policy.refusal.startswith(f"{12 * len(faulty_nodes)} of 60 devices cannot run")
+        assert policy.refusal.endswith("no module for custom:Model")
+        assert list_served_clusters(simulation) == cluster_ids
+
+        set_trial(simulation, faulty_nodes, None)
+        simulation.issue_directive(3, NEW_MODEL)
+        simulation.run_for(500)
+        assert not get_newest_epoch(simulation).record.policy.refusal
+        assert all(name.startswith("m4-") for name in list_served_clusters(simulation))
+    check_promises(simulation)
+
+
+@pytest.mark.parametrize(("group_count", "is_refused"), [(1, False), (2, True)])
+def test_a_minority_of_the_fleet_refuses_only_if_a_cluster_needs_it(
+    monkeypatch, group_count, is_refused
+):
+    groups = compute_signature_pool()
+
+    def compute_signatures(_, devices):
+        return [groups[device < 12 and group_count - 1][device] for device in devices]
+
+    monkeypatch.setattr(LightWorkload, "compute_signatures", compute_signatures)
+    with start_simulation(LightFleet(60, 5, 1)) as simulation:
+        run_to_round(simulation, 3)
+        assert len(list_served_clusters(simulation)) == group_count
+        set_trial(simulation, [0], raise_import_error)
+        simulation.issue_directive(0, NEW_MODEL)
+        simulation.run_for(5)
+        policy = get_newest_epoch(simulation).record.policy
+    assert (bool(policy.refusal), not policy.settings) == (is_refused, is_refused)
+
+
+@pytest.mark.parametrize("step_seconds", [900, 3600, 86_400])
+@pytest.mark.parametrize("model", [*BUILT_IN_MODELS, "examples.custom_model:TrendModel"])
+def test_a_sound_model_passes_its_trial(model, step_seconds):
+    settings = FleetSettings(fleet_id="fleet", model=model, step_seconds=step_seconds, horizon=2)
+    assert run_trial(settings) is None
+
+
+def test_a_model_that_loads_but_cannot_train_fails_its_trial(monkeypatch, tmp_path):
+    monkeypatch.setenv(FAILURE_PATH_VARIABLE, str(tmp_path))
+    model = "tests.rounds.faulty_models:FailingSolveModel"
+    with pytest.raises(InputError, match="raised ValueError in a trial round"):
+        run_trial(FleetSettings(fleet_id="fleet", model=model))
