@@ -1,13 +1,19 @@
 """A device without a label is a member only where it knows that it is counted."""
 
 import pytest
+from msgspec import msgpack
 from pyroaring import BitMap
 
+from meshfl.clustering.encoding import DIMENSION
 from meshfl.clustering.partition import decode_partition, plan_partition, rename_clusters
 from meshfl.membership.membership import Membership
-from meshfl.membership.partition_ids import add_carried_devices, set_partition_nonce
+from meshfl.membership.partition_ids import (
+    add_carried_devices,
+    compute_partition_id,
+    set_partition_nonce,
+)
 from meshfl.protocol.member_table import UNKNOWN
-from meshfl.protocol.records import ClusterEntry, Version, build_epoch
+from meshfl.protocol.records import ClusterEntry, Version, build_epoch, compute_hash
 from meshfl.simulator.light_fleet import compute_signature_pool
 from tests.clustering.point_clouds import summarize_fleet
 
@@ -68,3 +74,11 @@ def test_a_choice_that_did_not_reach_the_proposer_does_not_make_a_member(partiti
     membership.choose_cluster(partitions[1])
     carrying = add_carried_devices(partitions[1], partitions[0], BitMap([0]))
     assert commit_partition(membership, carrying) is None
+
+
+def test_a_partition_of_release_0_4_keeps_its_identifier():
+    landmark = bytes(DIMENSION), b"\0", b"\1"
+    stored = msgpack.encode([2, "", 2, [1], [3], b"", False, *landmark, 5, [], []])
+    expected = compute_hash(stored)[:8]
+    assert compute_partition_id(stored) == expected
+    assert compute_partition_id(set_partition_nonce(stored, 5, epoch=7)) == expected

@@ -75,6 +75,10 @@ def test_revoked_cluster_leaves_a_page_without_the_state_directory(browser, crea
         expected = sorted(cluster.member_count for cluster in kept)
         wait_until(lambda: sorted(browser.execute_script(MEMBER_COUNTS_SCRIPT)) == expected)
         wait_until(lambda: "unknown" not in get_text(browser, "legend"))
+        newest = client.get_fleet()
+        (epoch,) = {certificate["epoch"] for certificate in newest.cut_certificates}
+        assert 0 <= epoch < newest.epoch
+        wait_for_text(browser, "certificates", f"in epoch {epoch}")
 
 
 def test_member_counts_add_up_through_a_repartition(browser, tmp_path, start_command):

@@ -48,6 +48,8 @@ class PartitionRecord(Struct, frozen=True, array_like=True, omit_defaults=True):
     carried: tuple[tuple[bytes, bytes], ...] = ()
     # The clusters that a repartition carried over, and that no survey has included since.
     stale_numbers: tuple[int, ...] = ()
+    # The newest epoch when the certificates' counts were estimated; None up to release 0.4.
+    estimate_epoch: int | None = None
 
 
 @dataclass(frozen=True, slots=True, eq=False)

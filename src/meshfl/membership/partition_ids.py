@@ -7,7 +7,7 @@ holds the partition, also after its clusters are renamed. No other request has i
 from functools import lru_cache
 
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from pyroaring import AbstractBitMap
 
 from meshfl.clustering.partition import decode_record
@@ -18,8 +18,9 @@ PARTITION_ID_BYTES = 8
 MAX_CARRIED_PARTITION_COUNT = 4
 
 
-def set_partition_nonce(partition: bytes, nonce: int) -> bytes:
-    return msgpack.encode(replace(decode_record(partition), nonce=nonce))
+def set_partition_nonce(partition: bytes, nonce: int, epoch: int | None = None) -> bytes:
+    """`epoch` is the head on which the partition was planned."""
+    return msgpack.encode(replace(decode_record(partition), nonce=nonce, estimate_epoch=epoch))
 
 
 @lru_cache(maxsize=16)
@@ -27,7 +28,9 @@ def compute_partition_id(partition: bytes) -> bytes:
     if not partition:
         return b""
     record = replace(decode_record(partition), prefix="", carried=())
-    return compute_hash(msgpack.encode(record))[:PARTITION_ID_BYTES]
+    # Stored partitions name earlier ones by identifier, so a field added since 0.4 must not count.
+    fields = astuple(record)[: record.__struct_fields__.index("estimate_epoch")]
+    return compute_hash(msgpack.encode(fields))[:PARTITION_ID_BYTES]
 
 
 def add_carried_devices(partition: bytes, previous: bytes, devices: AbstractBitMap) -> bytes:

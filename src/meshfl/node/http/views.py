@@ -11,7 +11,7 @@ import msgspec
 from pyroaring import BitMap
 
 from meshfl.client import schema
-from meshfl.clustering.partition import decode_partition, has_former_clusters
+from meshfl.clustering.partition import decode_partition, decode_record, has_former_clusters
 from meshfl.membership.member_entries import count_serving_members
 from meshfl.node.assembly import STOPPED_STATUS, Node
 from meshfl.node.storage.export import describe_version
@@ -144,14 +144,19 @@ def build_fleet_info(node: Node) -> schema.FleetInfo:
         )
         for entry, member_count in zip(epoch.record.clusters, member_counts, strict=True)
     ]
-    certificates = decode_partition(epoch.partition).certificates if epoch.partition else ()
+    certificates = [
+        msgspec.to_builtins(certificate) | {"epoch": decode_record(epoch.partition).estimate_epoch}
+        for certificate in (
+            decode_partition(epoch.partition).certificates if epoch.partition else ()
+        )
+    ]
     return schema.FleetInfo(
         fleet_id=node.config.settings.fleet_id,
         epoch=epoch.number,
         epoch_hash=epoch.hash.hex(),
         roster_size=len(epoch.roster),
         clusters=clusters,
-        cut_certificates=msgspec.to_builtins(list(certificates)),
+        cut_certificates=certificates,
         health=build_fleet_health(node),
         applied_change_count=policy.change_count,
         applied_change_hash=policy.chain_hash.hex(),
