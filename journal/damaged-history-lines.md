@@ -18,3 +18,6 @@ Bisecting a block with the strict parser was rejected without a trial: a file in
 when `load_kw` is the first column.
 
 **Tests.** `tests/readings/test_damaged_lines.py` cuts a row at every byte, in four layouts.
+
+**Cost.** Measured on 3 million rows and 2 cores of a busy machine: a clean file takes 0.66 to 0.69 s, against 0.69 to 0.72 s in 0.4.0 (three
+alternating runs). With a cut line in every block, it takes 7.3 s (one run).

@@ -78,7 +78,7 @@ def test_revoked_cluster_leaves_a_page_without_the_state_directory(browser, crea
         newest = client.get_fleet()
         (epoch,) = {certificate["epoch"] for certificate in newest.cut_certificates}
         assert 0 <= epoch < newest.epoch
-        wait_for_text(browser, "certificates", f"in epoch {epoch}")
+        wait_for_text(browser, "certificates", f"after epoch {epoch}")
 
 
 def test_member_counts_add_up_through_a_repartition(browser, tmp_path, start_command):

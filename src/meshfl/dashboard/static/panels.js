@@ -189,7 +189,7 @@ function renderBridges({ busiest_devices, mean_sent_bytes, traffic_period_second
 function renderCertificates({ fleet }) {
   const rows = (fleet?.cut_certificates ?? []).map((cut) => [
     cut.member_counts.map(formatCount).join(" | "),
-    Number.isInteger(cut.epoch) ? `in epoch ${cut.epoch}` : "at the last partition",
+    Number.isInteger(cut.epoch) ? `after epoch ${cut.epoch}` : "at the last partition",
     ...[cut.lower_bound, cut.conductance, cut.upper_bound].map((value) => value.toExponential(1)),
     cut.verdict,
   ]);
