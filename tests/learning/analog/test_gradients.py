@@ -6,6 +6,7 @@ import pytest
 from meshfl.learning.analog.examples import Examples, select_examples
 from meshfl.learning.analog.inputs import Inputs
 from meshfl.learning.analog.loss import compute_gradients, compute_losses
+from meshfl.learning.analog.network import Stabilizers
 from meshfl.learning.analog.optimizer import orthogonalize_matrix
 from meshfl.learning.analog.parameters import (
     OUTPUT_LAYER,
@@ -34,7 +35,7 @@ def test_gradient_matches_finite_differences(examples, name):
         np.mean(weights * compute_losses(parameters | {name: parameters[name] + change}, examples))
         for change in (step, -step)
     )
-    gradient = compute_gradients(parameters, examples, weights)[1][name]
+    gradient = compute_gradients(parameters, examples, weights, None, Stabilizers(np.inf))[1][name]
     assert np.vdot(gradient, step) == pytest.approx((higher - lower) / 2, rel=1e-3, abs=0)
 
 

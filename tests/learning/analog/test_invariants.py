@@ -91,7 +91,7 @@ def test_extreme_readings_give_finite_ordered_forecasts(step_seconds):
     assert np.isfinite(forecasts).all()
     assert (forecasts[LOWER] <= forecasts[MEDIAN]).all()
     assert (forecasts[MEDIAN] <= forecasts[UPPER]).all()
-    np.testing.assert_allclose(forecasts[:, 0], 0, atol=1e-6)
+    assert not forecasts[:, :2].any()
 
 
 def test_forecasts_and_training_need_no_scipy():

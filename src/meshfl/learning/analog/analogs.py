@@ -21,7 +21,7 @@ from meshfl.learning.arrays import Floats
 DAILY_ANALOG_COUNT = MIN_HISTORY_DAYS
 NEIGHBOR_COUNT = 20
 ANALOG_COUNT = DAILY_ANALOG_COUNT + NEIGHBOR_COUNT
-ANALOG_FEATURE_COUNT = 37
+ANALOG_FEATURE_COUNT = 38
 SHIFT_COUNT, FACTOR_COUNT = 4, 3
 _NEIGHBOR_LAG_WEIGHTS = 0.8 ** np.arange(12, dtype=np.float32)
 # A neighbor has at least this many later steps.
@@ -41,6 +41,8 @@ class Analogs(NamedTuple):
     # [row, span, analog]: what maps the analog's scaled loads to the newest, over several spans.
     shifts: Floats
     factors: Floats
+    # [row, feature]: how well the best analogs match, which is poorly after a change of load.
+    best_errors: Floats
 
 
 def select_analogs(history: History) -> Analogs:
@@ -80,10 +82,20 @@ def select_analogs(history: History) -> Analogs:
     mean_errors = sum_spans(fill_missing(errors), spans) / counts
     ages = ((origin - columns) / day_steps).astype(np.float32)
     overlaps = np.divide(counts[..., -1], period)
+    raw_errors = encode_errors(past, 0)
+    adjusted_errors = [encode_errors(np.arcsinh(loads), 2) for loads in adjusted_pasts]
+    daily_errors = (
+        raw_errors[2],
+        raw_errors[4],
+        *(e[1 + i % 2] for i, e in enumerate(adjusted_errors)),
+    )
+    best_errors = np.fmin.reduce(np.stack(daily_errors, 1)[..., :DAILY_ANALOG_COUNT], -1)
+    best_errors = np.column_stack([best_errors, np.fmin.reduce(raw_errors[2], -1)])
     features = [
-        *encode_errors(past, 0),
+        *raw_errors,
+        history.encode_magnitude(compute_mean(np.abs(errors[..., -9:]))),
         *np.moveaxis(history.encode_difference(mean_errors), -1, 0),
-        *(f for loads in adjusted_pasts for f in encode_errors(np.arcsinh(loads), 2)),
+        *np.concatenate(adjusted_errors),
         history.encode_magnitude(compute_median(np.abs(errors))),
         history.encode_difference(compute_mean(future) - compute_mean(recent)),
         history.encode_magnitude(compute_mean(np.abs(np.diff(past)))),
@@ -105,6 +117,7 @@ def select_analogs(history: History) -> Analogs:
         overlaps,
         np.stack(shifts, 1),
         np.stack(factors, 1),
+        best_errors,
     )
 
 

@@ -50,7 +50,7 @@ class Episode:
     def draw_age(self, min_steps: float) -> int:
         """Draw a number of newest steps. Young events are the hardest, and the most frequent."""
         max_steps = min(_MAX_EVENT_AGE_DAYS * self.day_steps, self.stop - self.start)
-        min_steps = max(min_steps, self.draw_choice(0, 0, self.day_steps / 3))
+        min_steps = max(min_steps, self.draw_choice(0, 0, 0, self.day_steps / 2))
         return round(self.draw_size(min(min_steps, max_steps), max_steps))
 
     def draw_ended_run(self, min_hours: float, max_hours: float) -> slice:
@@ -69,13 +69,15 @@ class Episode:
 def inject_events(episode: Episode) -> None:
     """Inject one event, and sometimes more."""
     random = episode.random
-    if episode.day_steps in (48, 96) and random.random() < 0.08:
+    if episode.day_steps in (48, 96) and random.random() < 0.15:
         episode.repeat_count = episode.day_steps // int(episode.draw_choice(24, 24, 48))
     count = 1 + (random.random() < 0.25)
     # The order of _EVENT_SHARES lets a fault overwrite a change.
     for index in np.sort(np.searchsorted(_CUMULATIVE_SHARES, random.random(count))):
         _EVENTS[index](episode)
     if episode.repeat_count > 1:
+        if random.random() < 0.2:
+            _inject_lone_faults(episode)
         _repeat_readings(episode)
 
 
@@ -85,6 +87,12 @@ def shorten_history(episode: Episode) -> None:
     length = max(round(episode.draw_size(min_steps, 28 * day_steps)), 1)
     episode.start = max(episode.start, episode.stop - length)
     episode.readings[: episode.start] = np.nan
+    if length < 2 * day_steps and episode.random.random() < 0.6:
+        # Serving rounds the readings of a new sensor to as few as 2 significant bits.
+        fractions, exponents = np.frexp(episode.readings)
+        levels = 2 ** episode.draw_choice(2, 2, 3, 4, 5, 6)
+        fractions = (np.trunc(fractions * levels) + np.sign(fractions) / 2) / levels
+        episode.readings[:] = np.ldexp(fractions, exponents)
 
 
 def _draw_constant(episode: Episode) -> Change:
@@ -105,7 +113,7 @@ def _draw_sign_reversal(episode: Episode) -> Change:
 
 def _draw_active_days(episode: Episode) -> NDArray[np.bool_] | bool:
     choice = episode.random.random()
-    return True if choice < 0.4 else ~episode.is_rest_day if choice < 0.85 else episode.weekdays < 6
+    return True if choice < 0.3 else ~episode.is_rest_day if choice < 0.92 else episode.weekdays < 6
 
 
 def _draw_schedule(episode: Episode) -> Change:
@@ -150,7 +158,9 @@ def _inject_lasting_change(episode: Episode) -> None:
     gain, offset = change = _draw_change(episode)
     # The first run of a schedule cannot be foreseen.
     min_steps = episode.day_steps * 0.7 if np.ndim(gain) or np.ndim(offset) else 0
-    columns = slice(episode.stop - episode.draw_age(max(min_steps, 2 * episode.repeat_count)), None)
+    age = episode.draw_age(max(min_steps, 1.5 * episode.repeat_count))
+    age = min(-(-age // episode.repeat_count) * episode.repeat_count, episode.stop)
+    columns = slice(episode.stop - max(age, 2 * episode.repeat_count), None)
     for loads in episode.readings, episode.true_loads:
         _apply_change(loads, change, columns)
     episode.error_factor *= max(float(np.mean(np.abs(gain))), 0.5)
@@ -158,7 +168,17 @@ def _inject_lasting_change(episode: Episode) -> None:
 
 
 def _inject_ended_change(episode: Episode) -> None:
-    _apply_change(episode.readings, _draw_change(episode), episode.draw_ended_run(2, 200))
+    choice = episode.random.random()
+    draw_change = (
+        _draw_outage
+        if choice < 0.3
+        else _draw_constant
+        if choice < 0.55
+        else _draw_factor
+        if choice < 0.75
+        else _draw_change
+    )
+    _apply_change(episode.readings, draw_change(episode), episode.draw_ended_run(2, 200))
 
 
 def _inject_wrong_scale(episode: Episode) -> None:
@@ -187,10 +207,12 @@ def _inject_stuck_value(episode: Episode) -> None:
 
 def _inject_lone_faults(episode: Episode) -> None:
     value, size = _draw_placeholder(episode), episode.repeat_count
-    for _ in range(int(episode.draw_choice(1, 1, 1, 2, 4))):
-        ages = 1, 1, 1, 1 + size, episode.draw_age(1), episode.stop - episode.start
-        # A fault that is almost a day old lies where the next leads look for yesterday's load.
-        age = episode.draw_choice(*ages, max(episode.day_steps - episode.draw_choice(0, 1, 2), 1))
+    first_age = episode.stop - episode.start
+    # A fault that is almost a day old lies where the next leads look for yesterday's load.
+    day_age = max(episode.day_steps - episode.draw_choice(0, 1, 2), 1)
+    ages = [episode.draw_choice(1, 1, 1, 1 + size, episode.draw_age(1), first_age, day_age)]
+    ages += [episode.draw_age(4 * size) for _ in range(int(episode.draw_choice(0, 0, 0, 1, 3)))]
+    for age in ages:
         stop = episode.stop - (int(age) - 1) // size * size
         if stop > episode.start and episode.stop - episode.start > 2 * size:
             episode.readings[max(stop - size, episode.start) : stop] = value
@@ -227,13 +249,13 @@ _CHANGE_SHARES = {
     _draw_constant: 5,
     _draw_factor: 5,
     _draw_outage: 2.5,
-    _draw_sign_reversal: 1,
-    _draw_schedule: 3.5,
+    _draw_sign_reversal: 1.5,
+    _draw_schedule: 5,
     _draw_daily_peak: 1.5,
-    _draw_solar_plant: 1.5,
+    _draw_solar_plant: 3,
 }
 _EVENT_SHARES = {
-    _inject_lasting_change: 10,
+    _inject_lasting_change: 12,
     _inject_ended_change: 3,
     _inject_wrong_scale: 2.5,
     _inject_stuck_value: 0.7,

@@ -15,7 +15,7 @@ from meshfl.learning.analog.windows import Indexes, count_history_columns, cut_w
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import count_slots
 from meshfl.learning.codec import Parameters
-from meshfl.learning.window import slice_batch
+from meshfl.learning.window import MIN_SCALE_KW, slice_batch
 from meshfl.readings.series import SeriesBatch
 
 MODEL_ORIGIN_COUNT = MODEL_SCORED_STEPS + MODEL_SCORED_LEAD + 1
@@ -58,6 +58,8 @@ def forecast_loads(
         windows = cut_windows(chunk, np.arange(len(columns)), columns, horizon)
         model = None if model_forecasts is None else select_model_forecasts(model_forecasts[rows])
         inputs = build_inputs(windows, windows.lead_offsets, model)
-        loads = apply_network(parameters, inputs)[0] * inputs.scales[:, None, None]
+        # Readings that are all 0 or missing have no scale.
+        scales = np.where(inputs.scales > MIN_SCALE_KW, inputs.scales, 0)
+        loads = apply_network(parameters, inputs)[0] * scales[:, None, None]
         forecasts[:, rows] = np.moveaxis(loads, -1, 0)
     return forecasts

@@ -31,10 +31,10 @@ from meshfl.learning.analog.reductions import (
 from meshfl.learning.analog.windows import Indexes, Windows
 from meshfl.learning.arrays import Floats
 
-FORM_COUNT = 1 + SHIFT_COUNT + FACTOR_COUNT
-PAIR_FEATURE_COUNT = 13
+FORM_COUNT = 2 + SHIFT_COUNT + FACTOR_COUNT
+PAIR_FEATURE_COUNT = 17
 SIMPLE_EXPERT_COUNT = 13
-LEAD_FEATURE_COUNT = 51
+LEAD_FEATURE_COUNT = 63
 # The cluster's model is scored on this many of the newest steps, at the first lead and at this one.
 MODEL_SCORED_STEPS, MODEL_SCORED_LEAD = 20, 4
 
@@ -100,7 +100,13 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
     same_days = np.where(is_same_type, continuations, np.float32(np.nan))[..., :DAILY_ANALOG_COUNT]
     low, typical, high = compute_quantiles(same_days, [0.2, 0.5, 0.8])
     typical = fill_missing(typical, profile)
-    recent_days = fill_missing(compute_median(continuations[..., :3]), typical)
+    ranks = np.cumsum(same_days == same_days, -1, np.float32)
+    newest_days = np.stack([np.argmax(ranks > rank, -1) for rank in range(3)], -1)
+    newest_days = np.take_along_axis(same_days, newest_days, -1)
+    last_day = fill_missing(newest_days[..., 0], typical)
+    recent_days = fill_missing(compute_median(newest_days), typical)
+    recencies = np.zeros_like(continuations)
+    recencies[..., :DAILY_ANALOG_COUNT] = 2 * (same_days == same_days) / ranks
     lagged = [fill_missing(past[:, -1 - lag, None], newest) for lag in (1, 2, 3)]
     model_loads, model_features = _describe_model(history, model)
     simple_experts = [
@@ -110,17 +116,20 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
         *(fill_missing(compute_median(recent[:, -span:])[:, None], newest) for span in spans[3:]),
         typical,
         recent_days,
-        *(fill_missing(continuations[..., age - 1], typical) for age in (1, 7)),
+        last_day,
+        fill_missing(continuations[..., 0], typical),
         profile,
         regression,
         level + level_model.forecasts,
         fill_missing(model_loads, regression),
     ]
 
-    before, after, previous_day = (
-        take_columns(history.loads, np.maximum(analog_targets + offset, 0))
-        for offset in (-1, 1, -day_steps)
-    )
+    before, after = (take_columns(history.loads, analog_targets + offset) for offset in (-1, 1))
+    # The newest load at each lead's time of day, and the load equally long before each analog's.
+    day_lags = -(-leads // day_steps) * day_steps
+    previous_columns = targets - day_lags, analog_targets - day_lags[..., None]
+    own_previous, analog_previous = (take_columns(history.loads, c) for c in previous_columns)
+    previous_errors = history.encode_difference(own_previous[..., None] - analog_previous)
     recent_low, recent_high = compute_quantiles(recent, [0.03, 0.97])[..., None, None]
     deviations = history.encode_difference(continuations - typical[..., None])
     analog_origins = take_columns(history.loads, analogs.columns)[:, None]
@@ -128,6 +137,8 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
         is_same_type,
         take_columns(windows.weekdays, analog_targets)
         == take_columns(windows.weekdays, targets)[..., None],
+        recencies,
+        history.encode_magnitude(np.abs(continuations - last_day[..., None])),
         deviations,
         np.abs(deviations),
         history.encode_difference(continuations - newest[..., None]),
@@ -135,7 +146,9 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
         history.encode_magnitude(np.abs(continuations - recent_days[..., None])),
         history.encode_magnitude(np.abs(continuations - regression[..., None])),
         history.encode_difference((before + after) / 2 - continuations),
-        history.encode_difference(continuations - previous_day),
+        history.encode_difference(continuations - analog_previous),
+        previous_errors,
+        np.abs(previous_errors),
         history.encode_difference(continuations - continuations.clip(recent_low, recent_high)),
         (continuations == before) | (continuations == after),
         continuations != continuations,
@@ -147,17 +160,21 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
         *_describe_newest_loads(history, quantiles),
         np.log1p(count_values(same_days)) - 2,
         history.encode_magnitude(high - low),
+        history.encode_difference(last_day - typical),
         *history.encode_difference(anomalies[:, -2:]).T[..., None],
         *history.encode_difference(average_spans(anomalies, (*spans[3:], 3 * spans[4]))).T[
             ..., None
         ],
-        *history.encode_magnitude(average_spans(np.abs(anomalies), spans[3:])).T[..., None],
+        *history.encode_magnitude(
+            average_spans(np.abs(anomalies), (*spans[3:], 3 * spans[4], 8 * spans[4]))
+        ).T[..., None],
         history.encode_magnitude(anomaly_model.deviations),
         history.encode_magnitude(level_model.deviations),
         2 * take_columns(correlations, leads),
         2 * take_columns(level_model.correlations, leads),
         *(3 * correlations[:, day_count * day_steps, None] for day_count in (1, 7)),
         2 * level_model.correlations[:, day_steps, None],
+        *analogs.best_errors.T[..., None],
         model_loads == model_loads,
         *model_features,
     ]
@@ -165,7 +182,7 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
         analog_features=analogs.features,
         analog_weights=analogs.overlaps / (analogs.overlaps.sum(1, keepdims=True) + 0.1),
         pair_features=stack_features(pair_features, continuations.shape, 2),
-        forms=_build_forms(history, analogs, analog_targets),
+        forms=_build_forms(history, analogs, analog_targets, previous_columns),
         simple_experts=stack_features(simple_experts, leads.shape, 2),
         lead_features=stack_features(lead_features, leads.shape, 2),
         units=history.units,
@@ -173,11 +190,17 @@ def build_inputs(windows: Windows, leads: Indexes, model: ModelForecasts | None 
     )
 
 
-def _build_forms(history: History, analogs: Analogs, analog_targets: Indexes) -> Floats:
+def _build_forms(
+    history: History,
+    analogs: Analogs,
+    analog_targets: Indexes,
+    previous_columns: tuple[Indexes, Indexes],
+) -> Floats:
     loads = take_columns(history.scaled_loads, analog_targets)[:, :, None]
-    forms = np.concatenate(
-        [loads, loads + analogs.shifts[:, None], loads * analogs.factors[:, None]], 2
-    )
+    own, analog = (take_columns(history.scaled_loads, columns) for columns in previous_columns)
+    day_shifts = fill_missing(own[..., None] - analog)[:, :, None]
+    shifts, factors = analogs.shifts[:, None], analogs.factors[:, None]
+    forms = np.concatenate([loads, loads + day_shifts, loads + shifts, loads * factors], 2)
     np.arcsinh(clip_scaled_loads(forms), out=forms)
     np.copyto(forms, history.newest[..., None, None], where=loads != loads)
     return forms
@@ -205,7 +228,8 @@ def _describe_newest_loads(history: History, quantiles: Floats) -> list[ArrayLik
     past, newest, spans = history.past_loads, history.newest, history.spans
     counts = count_values(past)[:, None]
     changes = np.diff(past[:, -spans[-1] - 1 :])
-    excess = past[:, -2:] - past[:, -2:].clip(quantiles[0], quantiles[-1])
+    lagged = past[:, [-1, -2, -3, -5]]
+    excess = lagged - lagged.clip(quantiles[1], quantiles[-2])
     return [
         np.log(history.units[:, None]) / 2 + 1,
         np.log1p(counts) / 2 - 3,
@@ -214,7 +238,11 @@ def _describe_newest_loads(history: History, quantiles: Floats) -> list[ArrayLik
         newest == 0,
         np.log(np.count_nonzero(past == 0, axis=1, keepdims=True) / (counts + 1) + 0.01) / 2 + 2,
         np.log1p(np.argmax(past[:, ::-1] != newest, axis=1, keepdims=True)) - 0.7,
-        2 * np.count_nonzero(changes == 0, axis=1, keepdims=True) / spans[-1],
+        -np.log(
+            1.1
+            - np.count_nonzero(changes == 0, axis=1, keepdims=True)
+            / (count_values(changes)[:, None] + 0.01)
+        ),
         *history.encode_difference(changes[:, -2:]).T[..., None],
         *history.encode_magnitude(average_spans(np.abs(changes), spans[2:])).T[..., None],
         *history.encode_difference(excess).T[..., None],

@@ -8,7 +8,7 @@ from collections.abc import Collection
 import numpy as np
 
 from meshfl.learning.analog.examples import Examples
-from meshfl.learning.analog.network import MEAN, MEDIAN, Gradients, apply_network
+from meshfl.learning.analog.network import MEAN, MEDIAN, Gradients, Stabilizers, apply_network
 from meshfl.learning.analog.parameters import PARAMETER_SHAPES
 from meshfl.learning.analog.reductions import fill_missing
 from meshfl.learning.arrays import Floats
@@ -32,14 +32,17 @@ def compute_gradients(
     examples: Examples,
     weights: Floats | None = None,
     names: Collection[str] | None = None,
+    stabilizers: Stabilizers | None = None,
 ) -> tuple[Floats, Gradients]:
-    """Return the losses, and the gradient of mean(weights * losses) for the tensors in `names`."""
+    """Return the losses, and the gradient of mean(weights * losses) for the tensors in `names`.
+
+    It is exact only with Stabilizers(max_norm=inf).
+    """
     forecasts, backward = apply_network(parameters, examples.inputs)
     losses, d_forecasts = _score_forecasts(forecasts, examples)
-    if weights is not None:
-        d_forecasts *= weights[:, None, None]
-    d_forecasts /= len(losses)
-    return losses, backward(d_forecasts, names or PARAMETER_SHAPES)
+    weights = np.divide(np.ones_like(losses) if weights is None else weights, len(losses))
+    names, stabilizers = names or PARAMETER_SHAPES, stabilizers or Stabilizers()
+    return losses, backward(d_forecasts, weights, names, stabilizers)
 
 
 def _score_forecasts(forecasts: Floats, examples: Examples) -> tuple[Floats, Floats]:

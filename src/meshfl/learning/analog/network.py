@@ -32,6 +32,16 @@ _MIN_LOGIT = -25
 _MAX_LOG_WIDTH = 3
 
 
+class Stabilizers(NamedTuple):
+    """Deviations from the exact gradient that make training converge. See the journal."""
+
+    # An example's gradient is scaled down until its norm at the output layer is at most this.
+    max_norm: float = 1.0
+    # Adds this multiple of the mean of -log(gate) to the loss. Without it, the first faulty
+    # readings close most gates, and an expert behind a closed gate never learns.
+    gate_penalty: float = 0.0
+
+
 class _Heads(NamedTuple):
     # [row, lead, head]: weighted means of the analogs' loads, and mean distances from them.
     means: Floats
@@ -42,10 +52,11 @@ class _Heads(NamedTuple):
 
 def apply_network(
     parameters: Parameters, inputs: Inputs
-) -> tuple[Floats, Callable[[Floats, Collection[str]], Gradients]]:
+) -> tuple[Floats, Callable[[Floats, Floats, Collection[str], Stabilizers], Gradients]]:
     """Return [row, lead, output] in units of `inputs.scales`, and the backward function.
 
-    The backward function takes the gradient of the result and the names of the required tensors.
+    The backward function takes the gradient of each row's loss by its result, a weight for each
+    row, and the names of the required tensors. It returns the weighted sum of the rows' gradients.
     """
     gradients: Gradients = {}
     lead_states, pair_states, encoding_backward = _encode_inputs(parameters, gradients, inputs)
@@ -62,8 +73,19 @@ def apply_network(
     controls, output_backward = _apply_layer(parameters, gradients, "output", state, is_linear=True)
     loads, mixture_backward = _mix_experts(controls, experts, heads.spreads[..., 0], units[..., 0])
 
-    def backward(d_loads: Floats, names: Collection[str]) -> Gradients:
+    def backward(
+        d_loads: Floats, weights: Floats, names: Collection[str], stabilizers: Stabilizers
+    ) -> Gradients:
         d_controls, d_experts, d_first_spreads = mixture_backward(d_loads * np.cosh(loads))
+        norms = np.linalg.norm(d_controls, axis=(1, 2))
+        factors = (weights / np.maximum(norms / stabilizers.max_norm, 1))[:, None, None]
+        d_controls *= factors
+        d_experts *= factors
+        d_first_spreads *= factors[..., 0]
+        penalty = stabilizers.gate_penalty * float(weights.mean()) / controls.shape[1]
+        for part in MEAN_GATES, MEDIAN_GATES:
+            gates = _compute_softmax(controls[..., part], -1)
+            d_controls[..., part] += penalty * (gates - 1 / gates.shape[-1])
         d_state = output_backward(d_controls)
         if not set(names) <= set(OUTPUT_LAYER):
             splits = np.cumsum([EXPERT_COUNT - 1, SPREAD_COUNT, lead_states.shape[-1]])
@@ -76,7 +98,7 @@ def apply_network(
             d_spreads /= spreads * units
             d_spreads[..., 0] += d_first_spreads
             d_heads = _Heads(d_experts[..., :HEAD_COUNT], d_spreads, d_summary)
-            encoding_backward(d_lead_states, attention_backward(d_heads))
+            encoding_backward(d_lead_states, attention_backward(d_heads, penalty))
         return {name: gradients[name] for name in names}
 
     return np.sinh(loads), backward
@@ -85,14 +107,19 @@ def apply_network(
 def _apply_layer(
     parameters: Parameters, gradients: Gradients, name: str, values: Floats, is_linear: bool = False
 ) -> tuple[Floats, Callable[[Floats], Floats]]:
-    """Transform the last axis of `values`, and rectify the result unless `is_linear`."""
+    """Transform the last axis of `values`, and apply the activation unless `is_linear`."""
     outputs = values @ parameters[name]
     outputs += parameters[f"{name}_bias"]
     if not is_linear:
-        np.maximum(outputs, 0, out=outputs)
+        # A sigmoid approximation of GELU. With a rectifier, a fifth of the units stop learning.
+        gates = np.tanh(0.85 * outputs)
+        gates += 1
+        gates /= 2
+        outputs *= gates
 
     def backward(d_outputs: Floats) -> Floats:
-        d_outputs = d_outputs if is_linear else d_outputs * (outputs > 0)
+        if not is_linear:
+            d_outputs = d_outputs * (gates + 1.7 * outputs * (1 - gates))
         d_outputs = d_outputs.reshape(-1, outputs.shape[-1])
         gradients[name] = values.reshape(len(d_outputs), -1).T @ d_outputs
         gradients[f"{name}_bias"] = d_outputs.sum(0)
@@ -138,7 +165,7 @@ def _encode_inputs(
 
 def _attend_to_analogs(
     parameters: Parameters, gradients: Gradients, inputs: Inputs, pair_states: Floats
-) -> tuple[_Heads, Callable[[_Heads], Floats]]:
+) -> tuple[_Heads, Callable[[_Heads, float], Floats]]:
     logits = np.ascontiguousarray(parameters["attention"].T) @ pair_states
     head_logits = logits[:, :, :HEAD_COUNT] + _MISSING_LOGIT * inputs.pair_features[:, :, -1:]
     row_count, lead_count, _, analog_count = logits.shape
@@ -159,7 +186,7 @@ def _attend_to_analogs(
         (pair_states @ weights[:, :, 0, 0, :, None])[..., 0],
     )
 
-    def backward(d_heads: _Heads) -> Floats:
+    def backward(d_heads: _Heads, penalty: float) -> Floats:
         d_spreads = d_heads.spreads.reshape(spreads.shape)[..., None]
         d_deviations = d_spreads * weights[:, :, :-1] * np.sign(deviations)
         d_means = d_heads.means[..., :-2].reshape(means.shape) - d_deviations.sum(-1)
@@ -171,11 +198,13 @@ def _attend_to_analogs(
         d_values = d_deviations[:, :, :, 0] + d_means[..., :1] * weights[:, :, :-1, 0]
         d_adjusted = d_values.sum(2)
         d_adjusted += d_linear_means[:, :, 0] * weights[:, :, -1, 0] * np.cosh(adjusted)
+        d_forms = form_weights * (inputs.forms - adjusted[:, :, None]) * d_adjusted[:, :, None]
+        d_forms += penalty / analog_count * (form_weights - 1 / form_weights.shape[2])
         # Appending the first head's weights lets one product also propagate the summary.
         d_logits = np.concatenate(
             [
                 _propagate_softmax(weights, d_weights).reshape(head_logits.shape),
-                form_weights * (inputs.forms - adjusted[:, :, None]) * d_adjusted[:, :, None],
+                d_forms,
                 weights[:, :, :1, 0],
             ],
             2,

@@ -26,7 +26,7 @@ EXPERT_COUNT = HEAD_COUNT + SIMPLE_EXPERT_COUNT
 # The output layer gives an offset for each of the 4 outputs, then gates for the mean and median.
 MEAN_GATES = slice(4, 7)
 MEDIAN_GATES = slice(7, 7 + EXPERT_COUNT)
-_ANALOG_WIDTH, _LEAD_WIDTH, _PAIR_WIDTH, _INPUT_WIDTH, _HIDDEN_WIDTH = 24, 32, 24, 44, 32
+_ANALOG_WIDTH, _LEAD_WIDTH, _PAIR_WIDTH, _INPUT_WIDTH, _HIDDEN_WIDTH = 24, 32, 28, 40, 28
 
 _BIASED_SHAPES = {
     "analog": (ANALOG_FEATURE_COUNT, _ANALOG_WIDTH),

@@ -18,11 +18,13 @@ from threadpoolctl import threadpool_limits
 
 from meshfl.learning.analog.examples import Examples, concatenate_examples, select_examples
 from meshfl.learning.analog.loss import compute_gradients
+from meshfl.learning.analog.network import Stabilizers
 from meshfl.learning.analog.optimizer import Optimizer
 from meshfl.learning.analog.parameters import draw_initial_parameters, save_parameters
 from meshfl.learning.analog.pretraining_data import GROUP_EXAMPLE_COUNT, generate_examples
 from meshfl.learning.codec import Parameters
 from meshfl.learning.model import flatten_parameters, unflatten_parameters
+from meshfl.learning.training import retain_heap
 
 _WORKER_BATCH_SIZE = 48
 # A worker holds this many groups (5 MB each), and uses each example _EPOCH_COUNT times.
@@ -60,10 +62,19 @@ def _serve_gradients(
 ) -> None:
     """Answer each vector of parameters with the loss and the gradient of a new minibatch."""
     threadpool_limits(1)
-    for examples in _iterate_minibatches(np.random.default_rng(seed), step_count):
-        vector = np.frombuffer(connection.recv_bytes(), np.float32)
-        losses, gradients = compute_gradients(unflatten_parameters(vector, template), examples)
+    retain_heap(_WORKER_BATCH_SIZE)
+    for step, examples in enumerate(_iterate_minibatches(np.random.default_rng(seed), step_count)):
+        parameters = unflatten_parameters(
+            np.frombuffer(connection.recv_bytes(), np.float32), template
+        )
+        stabilizers = _schedule_stabilizers(step / step_count)
+        losses, gradients = compute_gradients(parameters, examples, stabilizers=stabilizers)
         connection.send_bytes(np.append(losses.mean(), flatten_parameters(gradients)).data)
+
+
+def _schedule_stabilizers(progress: float) -> Stabilizers:
+    """Both stabilizers bias the result, so they fade as `progress` goes from 0 to 1."""
+    return Stabilizers(0.7 / (1.1 - progress), 0.03 * max(1 - progress / 0.8, 0) ** 2)
 
 
 def _iterate_minibatches(random: np.random.Generator, step_count: int) -> Iterator[Examples]:

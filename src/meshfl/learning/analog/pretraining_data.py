@@ -18,6 +18,7 @@ from meshfl.learning.analog.windows import count_history_columns
 from meshfl.learning.arrays import Floats
 from meshfl.learning.calendar import build_calendar
 from meshfl.learning.codec import Parameters
+from meshfl.learning.forecaster import round_readings
 from meshfl.learning.linear import LinearModel
 from meshfl.learning.window import WINDOW_STEPS, build_window, slice_batch
 from meshfl.protocol.settings import FleetSettings
@@ -55,6 +56,7 @@ def generate_examples(random: np.random.Generator) -> Examples:
     for origin in random.integers(first_origin, step_count - 2 * day_steps, _ORIGIN_COUNT):
         rows, origins = np.arange(_SERIES_COUNT), np.full(_SERIES_COUNT, origin)
         episodes = draw_episodes(batch, rows, origins, horizon, random, _EVENT_SHARE)
+        episodes.windows.loads[:] = round_readings(episodes.windows.loads)
         forecasts = None
         if predict_model:
             forecasts = _vary_quality(

@@ -30,6 +30,8 @@ def generate_group(
     loads = generators[random.choice(len(shares), p=shares)](region, series_count)
     loads = loads.reshape(series_count, len(weekdays) * day_steps, -1).mean(-1)
     for series in loads:
+        # Some meters count generation as positive.
+        series *= -1 if region.draw_flag(0.03) else 1
         if region.draw_flag(0.3) and (size := np.abs(series).mean()):
             resolution = size * region.draw_size(0.003, 0.3) * region.draw_size(0.1, 1)
             series[:] = np.round(series / resolution) * resolution
@@ -84,8 +86,8 @@ def _generate_substations(region: Region, count: int) -> Values:
         series += region.draw_size(0.1, 1) * region.repeat_shape(region.draw_shape(19))
         if region.draw_flag(0.8):
             series -= region.draw_size(0.3, 15) * sites.generate_solar_output(region)
-        if region.draw_flag(0.45):
-            series -= region.draw_size(0.3, 10) * sites.generate_wind_output(region)
+        if region.draw_flag(0.6):
+            series -= region.draw_size(0.7, 15) * sites.generate_wind_output(region)
     return loads
 
 
@@ -100,9 +102,9 @@ def _generate_single_loads(region: Region, count: int) -> Values:
 _FAMILY_SHARES: dict[Callable[[Region, int], Values], float] = {
     _generate_households: 0.27,
     _sum_households: 0.12,
-    _generate_buildings: 0.21,
+    _generate_buildings: 0.19,
     _sum_buildings: 0.08,
-    _generate_substations: 0.09,
+    _generate_substations: 0.11,
     _generate_patterns: 0.16,
     _generate_single_loads: 0.07,
 }

@@ -91,8 +91,11 @@ def generate_solar_output(region: Region) -> Values:
 
 
 def generate_wind_output(region: Region) -> Values:
-    speeds = 0.8 * region.draw_smooth_noise(35) + 0.6 * region.draw_noise(8)
-    return np.asarray(1 / (1 + np.exp(region.random.uniform(0, 2) - 2 * speeds)))
+    speeds = 0.8 * region.draw_smooth_noise(35) + 0.5 * region.draw_noise(12)
+    speeds += 0.5 * region.draw_smooth_noise(250) + region.draw_size(0.03, 0.3) * region.draw_noise(
+        0.7
+    )
+    return np.asarray(1 / (1 + np.exp(region.random.uniform(0, 3) - 2 * speeds)))
 
 
 def generate_pattern(region: Region) -> Values:
@@ -111,6 +114,8 @@ def generate_pattern(region: Region) -> Values:
         loads += drift * (loads if region.draw_flag(0.6) else loads.mean() * (loads > 0.01))
     if region.draw_flag(0.07):
         return np.asarray(loads * random.gamma(region.draw_size(0.7, 5), 1, region.step_count))
+    if region.draw_flag(0.07):
+        return np.asarray(loads * random.lognormal(0, random.uniform(0.3, 1), region.step_count))
     noise = (
         deviation * random.choice([0.2, 1, 1, 1, 4]) * region.draw_noise(region.draw_size(0.03, 1))
     )
