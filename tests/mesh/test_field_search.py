@@ -8,7 +8,8 @@ import pytest
 from pyroaring import BitMap
 
 from meshfl.host.packet_exchange import PacketExchange
-from meshfl.mesh.contact import NeighborContact
+from meshfl.mesh.contact import MIN_BATCH_DELAY_SECONDS, NeighborContact
+from meshfl.mesh.monitor import FIELD_REPAIR_SECONDS
 from meshfl.mesh.neighbors import is_absent
 from meshfl.mesh.pacing import Pacer
 from meshfl.mesh.waves import Waves
@@ -63,11 +64,16 @@ def test_a_majority_that_only_an_unused_link_connects_trains_during_a_cut(monkey
 def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_seconds, pass_seconds):
     """A pass takes half of the round interval, but at least 10 s."""
     contact_neighbor, contact_counts = NeighborContact._contact_neighbor, Counter()
+    # Idle links are silent, so a part's time begins with its first lost packet. Its root notices
+    # the cut with the next round, or is elected after a repair. Two passes follow the first delay.
+    initial_seconds = round_seconds + FIELD_REPAIR_SECONDS + MIN_BATCH_DELAY_SECONDS
+    initial_seconds += 2 * pass_seconds
 
     def count_contact(contact, neighbor):
         link = contact._port.index, neighbor
         contact_counts[link] += 1
-        initial_counts[link] += simulation.time <= loss_times.get(PARTS[link[0]], math.inf) + 120
+        loss_time = loss_times.get(PARTS[link[0]], math.inf)
+        initial_counts[link] += simulation.time <= loss_time + initial_seconds
         contact_neighbor(contact, neighbor)
 
     def record_loss(exchange, source, target, *arguments):
@@ -84,12 +90,10 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
             monkeypatch.setattr(NeighborContact, "_contact_neighbor", count_contact)
             send_packet = PacketExchange._send_packet
             monkeypatch.setattr(PacketExchange, "_send_packet", record_loss)
-            # Idle links are silent, so each part's 120 s begin with its first lost packet. They
-            # cover the detection of the cut, the elections and the backoff of the passes.
             simulation.run_for(round_seconds)
             assert loss_times.keys() == set(PARTS)
             last_loss_time = max(loss_times.values())
-            simulation.run_for(last_loss_time + 120 - simulation.time)
+            simulation.run_for(last_loss_time + initial_seconds - simulation.time)
             for link, count in (contact_counts - initial_counts).items():
                 lead_seconds = last_loss_time - loss_times[PARTS[link[0]]]
                 assert count <= math.ceil(lead_seconds / pass_seconds)
@@ -100,7 +104,8 @@ def test_each_outage_contacts_each_cut_link_once_per_pass(monkeypatch, round_sec
             links = [(spec.index, neighbor) for spec in specs for neighbor in spec.neighbors]
             cut_links = [(a, b) for a, b in links if PARTS[a] != PARTS[b]]
             assert contact_counts == dict.fromkeys(cut_links, 480 // pass_seconds)
-            assert all(2 <= initial_counts[link] <= 120 // pass_seconds for link in cut_links)
+            max_count = initial_seconds // pass_seconds
+            assert all(2 <= initial_counts[link] <= max_count for link in cut_links)
 
 
 def list_unsearched_indexes(present):
