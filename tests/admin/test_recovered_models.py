@@ -219,7 +219,8 @@ def test_the_highest_versions_can_be_downloaded(create_fleet, monkeypatch):
     assert compute_hash(fleet.get_client(0).send_request("GET", path)).hex() == saved.model_hash
 
 
-def test_a_failed_rollback_does_not_hide_an_earlier_one(create_fleet, tmp_path):
+def start_frozen_node(create_fleet):
+    """Return a fleet of one node, its data directory, and a version with an earlier model."""
     fleet = create_fleet(6, 1)
     fleet.start_all()
     client, directory = fleet.get_client(0), fleet.get_directory(0) / "data"
@@ -227,6 +228,11 @@ def test_a_failed_rollback_does_not_hide_an_earlier_one(create_fleet, tmp_path):
     post_next_reading(client, fleet.get_device_id(0))
     wait_until(lambda: client.get_fleet().clusters[0].model_hash != first.model_hash)
     wait_for_frozen_model(fleet, 0)
+    return fleet, directory, first
+
+
+def test_a_failed_rollback_does_not_hide_an_earlier_one(create_fleet, tmp_path):
+    fleet, directory, first = start_frozen_node(create_fleet)
     run_command("backup", fleet.get_entry(0).config, "--output", tmp_path / "backup")
     api.roll_back_cluster(fleet.state, "c1", first.version)
     with pytest.raises(api.MeshflError, match="no reachable device"):
@@ -304,14 +310,8 @@ def delete_rows(directory, is_deleted):
 
 
 def test_a_disk_that_knows_a_rollback_supplies_no_withdrawn_model(create_fleet, monkeypatch):
-    fleet = create_fleet(6, 1)
-    fleet.start_all()
-    client, directory = fleet.get_client(0), fleet.get_directory(0) / "data"
-    first = wait_until(client.list_versions)[0]
-    post_next_reading(client, fleet.get_device_id(0))
-    wait_until(lambda: client.get_fleet().clusters[0].model_hash != first.model_hash)
-    wait_for_frozen_model(fleet, 0)
-    withdrawn = client.get_fleet().clusters[0]
+    fleet, directory, first = start_frozen_node(create_fleet)
+    withdrawn = fleet.get_client(0).get_fleet().clusters[0]
     api.roll_back_cluster(fleet.state, "c1", first.version)
     fleet.stop_node(0)
     # As on a disk that has witnessed no version since the rollback.
