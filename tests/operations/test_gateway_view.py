@@ -2,6 +2,9 @@
 
 from datetime import UTC, datetime, timedelta
 from itertools import product
+from types import SimpleNamespace
+
+import pytest
 
 from meshfl.admin.discovery import connect_fleet
 from meshfl.client.fleet import FleetClient
@@ -102,3 +105,9 @@ def test_new_dashboard_finds_the_versions_of_a_long_frozen_cluster(create_fleet,
         tracker = clusters.ClusterTracker()
         tracker.update_details(queried.get_fleet(), queried.get_summaries())
         assert [bool(link.witnesses) for link in tracker.details[cluster_id].chain] == [True] * 3
+
+
+@pytest.mark.parametrize(("epoch", "expected"), [(2, False), (3, True)])
+def test_only_the_head_of_the_newest_epoch_may_lack_its_witnesses(epoch, expected):
+    chain = [clusters.ChainLink(1, 1, "a", None, ["d0"]), clusters.ChainLink(2, 2, "b", None, [])]
+    assert clusters.lacks_versions(chain, SimpleNamespace(round=2), epoch) == expected

@@ -63,11 +63,10 @@ class ClusterTracker:
                     if served_hash not in ("", details.model_hash):
                         typical_days = read_typical_days(node.get_model(served_hash))
                         details = ClusterDetails(details.chain, typical_days, served_hash)
-            chain = self._complete_chain(
-                extend_chain(details.chain, cluster, saved), cluster, [*nodes, *summaries]
-            )
+            chain = extend_chain(details.chain, cluster, saved)
+            chain = self._complete_chain(chain, cluster, fleet.epoch, [*nodes, *summaries])
             updated[cluster.cluster_id] = replace(details, chain=chain)
-        if any(len(updated[c.cluster_id].chain) < count_links(c) for c in fleet.clusters):
+        if any(lacks_versions(updated[c.cluster_id].chain, c, fleet.epoch) for c in fleet.clusters):
             saved = self._search_mesh(sort_by_epoch(summaries)[0])
             for cluster in fleet.clusters:
                 details = updated[cluster.cluster_id]
@@ -85,14 +84,12 @@ class ClusterTracker:
         return saved
 
     def _complete_chain(
-        self, chain: list[ChainLink], cluster: ClusterInfo, nodes: Iterable[NodeClient]
+        self, chain: list[ChainLink], cluster: ClusterInfo, epoch: int, nodes: Iterable[NodeClient]
     ) -> list[ChainLink]:
         """Ask each of `nodes` once for missing versions, which may be old or saved elsewhere."""
         searched = self._searched_nodes[cluster.cluster_id]
         for node in islice((n for n in nodes if n not in searched), MAX_SEARCHED_NODES_PER_POLL):
-            # The head may not be saved yet.
-            saved_count = sum(bool(link.witnesses) for link in chain[:-1])
-            if saved_count >= count_links(cluster) - 1:
+            if not lacks_versions(chain, cluster, epoch):
                 break
             searched.add(node)
             with suppress(NodeError):
@@ -101,9 +98,10 @@ class ClusterTracker:
         return chain
 
 
-def count_links(cluster: ClusterInfo) -> int:
-    """Return the length of the cluster's chain when no version is missing."""
-    return min(cluster.round, MAX_CHAIN_LENGTH)
+def lacks_versions(chain: list[ChainLink], cluster: ClusterInfo, epoch: int) -> bool:
+    """Return whether `chain` lacks a save. The version of the newest `epoch` may have none yet."""
+    known_count = sum(bool(link.witnesses) or link.version == epoch for link in chain)
+    return known_count < min(cluster.round, MAX_CHAIN_LENGTH)
 
 
 def find_sources(summaries: Summaries) -> dict[str, dict[NodeClient, str]]:
